@@ -11,9 +11,11 @@ CREATE TABLE tidemark.former_definitions (
 CREATE INDEX ON tidemark.former_definitions (u);
 CREATE INDEX ON tidemark.former_definitions (name);
 
--- Called before a change is replayed. Gives the change as history keeps it, without passwords.
+-- Called before a change is replayed. Gives the change as history keeps it, with its secrets only in the member that the agent has sealed.
 CREATE FUNCTION tidemark.before_schema_change(batch bigint, change jsonb) RETURNS bytea LANGUAGE plpgsql
     SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
+DECLARE
+    secret CONSTANT text[] = '{secret_sql,secret_settings,secret_from_current}';
 BEGIN
     DELETE FROM tidemark.former_definitions WHERE u <= (SELECT min(u) FROM tidemark.batches);
     INSERT INTO tidemark.former_definitions
@@ -22,9 +24,9 @@ BEGIN
     ON CONFLICT DO NOTHING;
 
     IF change ? 'then' THEN
-        change := jsonb_set(change, '{then}', (SELECT jsonb_agg(s - 'secret_sql') FROM jsonb_array_elements(change->'then') s));
+        change := jsonb_set(change, '{then}', (SELECT jsonb_agg(s - secret) FROM jsonb_array_elements(change->'then') s));
     END IF;
-    RETURN convert_to((change - 'secret_sql')::text, 'UTF8');
+    RETURN convert_to((change - secret || '{"format": 2}')::text, 'UTF8');
 END $$;
 
 CREATE FUNCTION tidemark.note_vacated_name(id bigint, batch bigint, schema text, name text) RETURNS text LANGUAGE sql AS $$

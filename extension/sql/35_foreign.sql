@@ -28,12 +28,13 @@ CREATE FUNCTION tidemark.user_mapping_name(mapping oid) RETURNS text LANGUAGE sq
     FROM pg_user_mapping m JOIN pg_foreign_server s ON s.oid = umserver WHERE m.oid = mapping
 $$;
 
--- History and the archive keep the form without secrets, as they keep a role without its password.
-CREATE FUNCTION tidemark.user_mapping_sql(mapping oid, with_secrets boolean) RETURNS text LANGUAGE sql STABLE AS $$
-    SELECT 'CREATE USER MAPPING ' || tidemark.user_mapping_name(mapping) || tidemark.options_sql(ARRAY(
-        SELECT option FROM unnest(umoptions) option, split_part(option, '=', 1) name
-        WHERE with_secrets OR name = 'password_required' OR name !~* 'pass|pwd|secret|token|credential'))
-    FROM pg_user_mapping WHERE oid = mapping
+CREATE FUNCTION tidemark.user_mapping_sql(mapping oid) RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT 'CREATE USER MAPPING ' || tidemark.user_mapping_name(mapping) || tidemark.options_sql(umoptions) FROM pg_user_mapping WHERE oid = mapping
 $$;
 
-REVOKE ALL ON FUNCTION tidemark.options_sql, tidemark.foreign_table_sql, tidemark.user_mapping_name, tidemark.user_mapping_sql FROM PUBLIC;
+-- Statements in the form that anybody may read. See src/capture/secrets.c.
+CREATE FUNCTION tidemark.without_secrets(sql text, standard_strings boolean) RETURNS text
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_without_secrets';
+
+REVOKE ALL ON FUNCTION tidemark.options_sql, tidemark.foreign_table_sql, tidemark.user_mapping_name, tidemark.user_mapping_sql,
+    tidemark.without_secrets FROM PUBLIC;

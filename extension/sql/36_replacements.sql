@@ -36,25 +36,24 @@ CREATE FUNCTION tidemark.replacement_invariants(change jsonb) RETURNS TABLE (id 
     FROM tidemark.tables t WHERE NOT change->'dropped' ? t.id::text
 $$;
 
--- Replays a change with an operator's statements in place of the primary's. History, and so the archive, gets it in that form.
---
--- The stream's checksums cover the rows that the log changes, and apply_schema_change compares the columns of the tables that
--- the change names. Neither would see a statement that drops or rewrites something else, so that is checked here.
-CREATE FUNCTION tidemark.apply_replacement(term bigint, u bigint, step int, change bytea, failed text) RETURNS void
-    LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+-- A change with an operator's statements in place of the primary's. One that is in that form already stays as it is.
+CREATE FUNCTION tidemark.replacement_of(change bytea, failed text) RETURNS bytea LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     original jsonb = convert_from(change, 'UTF8')::jsonb;
     f tidemark.failed_changes;
     records jsonb;
     roles jsonb;
     replaced jsonb;
-    before jsonb;
-    harmed text;
 BEGIN
+    IF original ? 'replaces' THEN
+        RETURN change;
+    END IF;
     SELECT * INTO STRICT f FROM tidemark.failed_changes WHERE id = failed;
-    SELECT jsonb_agg(jsonb_build_object('sql', sql, 'role', coalesce(f.replaced_as, f.role), 'time', original->'time',
-                                        'settings', original->'settings', 'builds_index', 'true') ORDER BY n)
-        INTO records FROM unnest(f.replacement) WITH ORDINALITY s (sql, n);
+    SELECT jsonb_agg(jsonb_strip_nulls(jsonb_build_object(
+               'sql', open, 'secret_sql', nullif(sql, open), 'role', coalesce(f.replaced_as, f.role), 'time', original->'time',
+               'settings', original->'settings', 'secret_settings', original->'secret_settings', 'builds_index', 'true')) ORDER BY n)
+        INTO records FROM unnest(f.replacement) WITH ORDINALITY s (sql, n),
+             tidemark.without_secrets(sql, original->'settings'->>'standard_conforming_strings' IS DISTINCT FROM 'off') open;
     -- A restore's target lacks the local roles that the replacement names, too. The primary's word on a role comes first.
     SELECT jsonb_agg(role) INTO roles FROM (
         SELECT DISTINCT ON (role->>'name') role
@@ -66,17 +65,31 @@ BEGIN
         || jsonb_strip_nulls(jsonb_build_object('local_roles', roles))
         || coalesce(records->0, jsonb_build_object('sql', original->'sql', 'skipped', 'true'))
         || CASE WHEN jsonb_array_length(records) > 1 THEN jsonb_build_object('then', records - 0) ELSE '{}' END;
+    RETURN convert_to(replaced::text, 'UTF8');
+END $$;
 
-    IF records IS NOT NULL THEN
-        SELECT jsonb_object_agg(id, ARRAY[name, state]) INTO before FROM tidemark.replacement_invariants(original);
+-- Replays the replacement of a change. History, and so the archive, gets it in that form.
+--
+-- The stream's checksums cover the rows that the log changes, and apply_schema_change compares the columns of the tables that
+-- the change names. Neither would see a statement that drops or rewrites something else, so that is checked here.
+CREATE FUNCTION tidemark.apply_replacement(term bigint, u bigint, step int, change bytea, failed text) RETURNS void
+    LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    replacement bytea = tidemark.replacement_of(change, failed);
+    replaced jsonb = convert_from(replacement, 'UTF8')::jsonb;
+    before jsonb;
+    harmed text;
+BEGIN
+    IF NOT replaced ? 'skipped' THEN
+        SELECT jsonb_object_agg(id, ARRAY[name, state]) INTO before FROM tidemark.replacement_invariants(replaced);
     END IF;
-    PERFORM tidemark.apply_schema_change(term, u, step, convert_to(replaced::text, 'UTF8'));
-    IF records IS NOT NULL THEN
-        SELECT before->id::text->>0 INTO harmed FROM tidemark.replacement_invariants(original) WHERE state <> before->id::text->>1 LIMIT 1;
+    PERFORM tidemark.apply_schema_change(term, u, step, replacement);
+    IF NOT replaced ? 'skipped' THEN
+        SELECT before->id::text->>0 INTO harmed FROM tidemark.replacement_invariants(replaced) WHERE state <> before->id::text->>1 LIMIT 1;
         IF FOUND THEN
             RAISE 'the replacement changes %, in a way that the primary''s statement did not', harmed USING ERRCODE = 'TM002';
         END IF;
     END IF;
 END $$;
 
-REVOKE ALL ON FUNCTION tidemark.note_failed_change, tidemark.replacement_invariants, tidemark.apply_replacement FROM PUBLIC;
+REVOKE ALL ON FUNCTION tidemark.note_failed_change, tidemark.replacement_invariants, tidemark.replacement_of, tidemark.apply_replacement FROM PUBLIC;

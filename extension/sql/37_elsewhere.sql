@@ -24,11 +24,7 @@ CREATE FUNCTION tidemark.change_of_notes(notes bytea[]) RETURNS bytea LANGUAGE s
     FROM (SELECT jsonb_agg(statement ORDER BY number, step) FROM statements) ordered (list)
 $$;
 
-CREATE FUNCTION tidemark.roles_dropped_by(note bytea) RETURNS SETOF text LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-    SELECT jsonb_array_elements_text(convert_from(note, 'UTF8')::jsonb->'dropped_roles')
-$$;
-
 CREATE FUNCTION tidemark.log_role_changes() RETURNS void LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_log_role_changes';
 CREATE FUNCTION tidemark.hold_roles() RETURNS boolean LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_hold_roles';
 
-REVOKE ALL ON FUNCTION tidemark.change_of_notes, tidemark.roles_dropped_by, tidemark.log_role_changes, tidemark.hold_roles FROM PUBLIC;
+REVOKE ALL ON FUNCTION tidemark.change_of_notes, tidemark.log_role_changes, tidemark.hold_roles FROM PUBLIC;

@@ -85,45 +85,6 @@ func TestSchemaAForeignServersSecretCanBeSetWhicheverTwinHasIt(t *testing.T) {
 	}
 }
 
-// A standby may go on to be the primary, and then be copied from a twin that has gone back to before these statements.
-func TestSchemaBothTwinsNoteTheNamesThatRolesAndServersGiveUp(t *testing.T) {
-	const names = `SELECT coalesce(string_agg(name, ' ' ORDER BY name), '') FROM (
-		SELECT name FROM tidemark.former_role_names UNION ALL SELECT name FROM tidemark.former_server_names) n`
-	w := startSchemaTwins(t)
-	w.exec(w.admin, "CREATE FOREIGN DATA WRAPPER nowhere; CREATE SERVER far FOREIGN DATA WRAPPER nowhere; CREATE ROLE pay",
-		"ALTER SERVER far RENAME TO near; ALTER ROLE pay RENAME TO fees", "DROP FOREIGN DATA WRAPPER nowhere CASCADE; DROP ROLE IF EXISTS fees, nobody")
-	w.replicates()
-	w.expect(w.admin, names, "far fees near pay")
-	w.expect(w.applier, names, "far fees near pay")
-}
-
-func TestSchemaAPasswordIsRefusedAmongOptionsThatHistoryKeeps(t *testing.T) {
-	w := startSchemaTwins(t)
-	w.exec(w.admin, "CREATE FOREIGN DATA WRAPPER nowhere OPTIONS (password_required 'true', bypass 'a')",
-		"CREATE SERVER far FOREIGN DATA WRAPPER nowhere OPTIONS (password 'hunter2')",
-		"CREATE FOREIGN TABLE s.mail (password text OPTIONS (column_name 'password')) SERVER far OPTIONS (next_token 'b')",
-		"CREATE FOREIGN TABLE scratch.mail () SERVER far OPTIONS (password 'hunter2')", "ALTER TABLE scratch.mail OPTIONS (SET password 'hunter3')",
-		"ALTER FOREIGN TABLE s.mail OPTIONS (DROP next_token, ADD folder 'c'), ADD i int, ALTER password OPTIONS (SET column_name 'pwd')")
-	for _, sql := range []string{
-		"CREATE FOREIGN DATA WRAPPER other OPTIONS (password 'hunter2')",
-		"ALTER FOREIGN DATA WRAPPER nowhere OPTIONS (ADD bindpwd 'hunter2')",
-		`CREATE FOREIGN TABLE s.other () SERVER far OPTIONS ("Passwd" 'hunter2')`,
-		"CREATE FOREIGN TABLE s.other (i int, j int OPTIONS (password 'hunter2')) SERVER far",
-		"ALTER TABLE s.mail OPTIONS (ADD password 'hunter2', DROP password)",
-		"ALTER FOREIGN TABLE s.mail ALTER i OPTIONS (password 'hunter2')",
-		"ALTER FOREIGN TABLE s.mail ADD j int OPTIONS (password 'hunter2')",
-		"CREATE FOREIGN DATA WRAPPER other OPTIONS (pass 'hunter2')",
-		"ALTER FOREIGN DATA WRAPPER nowhere OPTIONS (ADD client_secret 'hunter2')",
-		"CREATE FOREIGN TABLE s.other () SERVER far OPTIONS (token 'hunter2')",
-		`ALTER FOREIGN TABLE s.mail ALTER i OPTIONS ("Credentials" 'hunter2')`,
-		"ALTER FOREIGN TABLE s.mail OPTIONS (standbypass 'hunter2')",
-	} {
-		w.refuses(w.admin, sql)
-	}
-	w.replicates()
-	w.expect(w.reader, "SELECT count(*) FROM tidemark.history WHERE table_id = 0 AND encode(delta, 'escape') ~ 'hunter'", "0")
-}
-
 // The remote table is dropped before the standby replays the import, so the standby cannot have asked for it.
 func TestSchemaImportedForeignTablesAreLoggedAsTheyWereMade(t *testing.T) {
 	w := startSchemaTwins(t)

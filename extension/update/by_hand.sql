@@ -27,3 +27,13 @@ DROP TABLE tidemark.old_decisions;
 -- @changes
 
 -- By hand: changes to rows.
+
+-- The archive now holds secrets sealed. What a standby had kept in their place goes into one table.
+INSERT INTO tidemark.kept_secrets
+SELECT u, step, 'ROLE ' || role, array_remove(ARRAY[password], NULL), current FROM tidemark.dropped_passwords
+UNION ALL SELECT u, step, object, options, true FROM tidemark.former_options
+UNION ALL SELECT -1, 0, 'ROLE ' || role, array_remove(ARRAY[password], NULL), current FROM tidemark.kept_passwords
+UNION ALL SELECT -1, 0, object, options, true FROM tidemark.kept_options;
+INSERT INTO tidemark.passwords_in_doubt SELECT role, password FROM tidemark.doubtful_passwords;
+DROP TABLE tidemark.dropped_passwords, tidemark.former_options, tidemark.kept_passwords, tidemark.kept_options, tidemark.doubtful_options,
+    tidemark.doubtful_passwords, tidemark.former_role_names, tidemark.former_server_names;

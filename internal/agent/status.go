@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/operate/probe"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -35,6 +36,8 @@ func (a *Agent) describe(ctx context.Context, status *wire.ProcessStatus) {
 	}
 	a.lastError.Describe(status)
 	probe.DescribeTime(a.time, status)
+	keys, _ := identity.NodeKeys(a.config, a.server) // a file that cannot be read has none
+	status.NodeKeys = keys.IDs()
 	status.StateDisk = probe.MeasureDisk(a.config.StateDir)
 	status.Shipping = probe.Shipping(a.feed.Progress())
 	applying := a.sessions.Progress()

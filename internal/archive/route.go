@@ -91,6 +91,8 @@ type Itinerary struct {
 	SchemaChanges [][]byte
 	Marker        fleet.Marker
 	Contents      history.Contents // at the sync point
+
+	opened bool // see Opened
 }
 
 // Follow reads a route's metadata. The markers from the base to the end of the last segment must be one chain.

@@ -27,7 +27,8 @@ func certsCommand(o *options) *cobra.Command {
 		Use:   "certs",
 		Short: "Make the certificates that the deployment lacks",
 		Long: `Make an authority, a certificate for each process in the configuration, and one each for "operator" and "viewer",
-in tls.dir. Files that exist are left alone, so run it again after adding a server.
+in tls.dir. Certificates that exist are left alone, so run it again after adding a server. An agent's file also gets the
+keys that seal its node's secrets, if it lacks any.
 
 Each machine needs ca.crt, revoked.* and the NAME.pem of its own processes. Keep ca.key off all of them. Running
 processes pick up new files within a second.`,
@@ -65,6 +66,13 @@ It is needed if "certs revoke" could not read the archive, or if the agent wrote
 away first whatever a thief may have written.`,
 		Example: "  tidemark certs vouch west-n0-a",
 		RunE:    c.vouch,
+	}, &cobra.Command{
+		Use: "new-key", Short: "Seal secrets with a new key for each node from now on", Args: cobra.NoArgs,
+		Long: `Add a master to ca.key, and the key that derives from it to each agent's NAME.pem.
+
+An agent seals with the new key as soon as it has the file. The earlier keys stay, for what the archive holds.`,
+		Example: "  tidemark certs new-key",
+		RunE:    c.run(c.newKey),
 	}, &cobra.Command{
 		Use: "new-authority", Short: "Start a change of authority: trust a new one beside the old", Args: cobra.NoArgs,
 		Example: "  tidemark certs new-authority",
@@ -132,6 +140,17 @@ func (c *certs) provide(cfg *config.Config, renew bool) error {
 		files = append(files, identity.File("", who.Name))
 	}
 	return c.wrote(cfg, files, "Copy each to its holder, with ca.crt and revoked.crl. Keep ca.key off the servers.")
+}
+
+func (c *certs) newKey(cfg *config.Config, _ []string) error {
+	a, err := identity.OpenAuthority(cfg.TLS.Dir, cfg.Deployment)
+	if err == nil {
+		err = a.AddMaster()
+	}
+	if err != nil {
+		return err
+	}
+	return c.provide(cfg, false)
 }
 
 func (c *certs) issue(cfg *config.Config, args []string) error {

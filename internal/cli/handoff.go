@@ -526,7 +526,7 @@ func warnOfPasswords(ctx context.Context, w io.Writer, d *deployment, h fleet.Ha
 	opened, _ := d.store.Reports(ctx, h.Epoch+1, store.Opened)
 	for _, node := range slices.Sorted(maps.Keys(opened)) {
 		if roles := opened[node].Passwordless; len(roles) > 0 {
-			fmt.Fprintf(w, "%s was restored from the archive, which has no passwords. Set those of these roles again, if they had one: %s.\n",
+			fmt.Fprintf(w, "%s was restored from a part of the archive that has no passwords. Set those of these roles again, if they had one: %s.\n",
 				node, strings.Join(roles, ", "))
 		}
 	}

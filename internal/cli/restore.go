@@ -16,8 +16,12 @@ import (
 	"golang.org/x/term"
 
 	"github.com/tidemark-db/tidemark/internal/archive/restore"
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/handoff"
+	"github.com/tidemark-db/tidemark/internal/sealing"
 )
 
 // stamp shows the time of a sync point.
@@ -88,6 +92,7 @@ func restoreCommand(o *options) *cobra.Command {
 	var point pointFlags
 	var into string
 	var memoryMiB int64
+	var withoutSecrets bool
 	var r restore.Options
 	cmd := &cobra.Command{
 		Use:   "restore",
@@ -97,7 +102,10 @@ func restoreCommand(o *options) *cobra.Command {
 The target is the first cluster in the file that --into names. It needs a node for each of the deployment's, with an empty
 database and the extension loaded. The restore ends by hashing every row that it stored and comparing that with the sync
 point's checksum. Until then the target refuses writes; afterwards it is an ordinary database. If the command is
-interrupted, run it again and it goes on. Neither cluster nor etcd has to be up.`,
+interrupted, run it again and it goes on. Neither cluster nor etcd has to be up.
+
+Passwords, the options of foreign objects and custom settings are restored only if tls.dir has the node's keys: in
+ca.key, or in the file of one of its agents.`,
 		Example: `  tidemark restore --point 812 --into audit.yaml
   tidemark restore --at 2027-01-31T23:59:59Z --shard shard_0017 --into audit.yaml`,
 		Args: cobra.NoArgs,
@@ -113,6 +121,13 @@ interrupted, run it again and it goes on. Neither cluster nor etcd has to be up.
 				return err
 			}
 			defer done()
+			cfg, err := config.Load(o.configPath)
+			if err != nil {
+				return err
+			}
+			if !withoutSecrets {
+				r.Keys = func(node fleet.NodeName) sealing.Ring { return identity.FindNodeKeys(cfg.TLS.Dir, node) }
+			}
 			r.Memory = memoryMiB << 20
 			// The heap is mostly buffers with no pointers. To collect it costs less than to map more pages and give them back.
 			debug.SetGCPercent(50)
@@ -129,6 +144,7 @@ interrupted, run it again and it goes on. Neither cluster nor etcd has to be up.
 	cmd.Flags().StringVar(&r.Shard, "shard", "", "only this shard, with its node's schemas that are no shards")
 	cmd.Flags().IntVarP(&r.Jobs, "jobs", "j", 4, "connections to each node")
 	cmd.Flags().Int64Var(&memoryMiB, "memory", 2048, "`MiB` for rows that changed since the base snapshot; with less, the archive is read more often")
+	cmd.Flags().BoolVar(&withoutSecrets, "without-secrets", false, "leave the secrets out, even if tls.dir has the keys")
 	cmd.MarkFlagsOneRequired("point", "at")
 	_ = cmd.MarkFlagRequired("into")
 	return cmd
@@ -189,4 +205,8 @@ func printRestored(w io.Writer, r restore.Result) {
 	fmt.Fprintf(w, "Restored %s (%s): OK, checksum %s\nHashed %s rows (%s) of %d tables on %d nodes; it took %v\n",
 		what, r.U.Time().Format(stamp), r.Checksum.Short(), humanize.Comma(r.Rows), humanize.IBytes(uint64(r.Bytes)), r.Tables,
 		r.Nodes-r.NodesDoneBefore, time.Duration(r.ElapsedMS)*time.Millisecond)
+	if len(r.WithoutSecrets) > 0 {
+		fmt.Fprintf(w, "The secrets of %s were left out: roles have no passwords, options of foreign objects no values, and custom settings are unset. "+
+			"They need the node's key in tls.dir, and an archive that has them.\n", handoff.NameNodes(r.WithoutSecrets))
+	}
 }

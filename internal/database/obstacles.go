@@ -90,15 +90,6 @@ var unrepeatableSchema = []obstacleKind{
 	  WHERE typtype = 'e' AND strategy = 'h' OR t.oid < 16384 AND typname ~ '^(reg|aclitem)'`,
 		"a partition key goes by the OIDs of enum labels or of named objects, which differ on the standby",
 		"Partition by a list of the values, or by a column of another type."},
-	{`SELECT DISTINCT format('option %I of %s', option_name, pg_describe_object(class, object, 0))
-	  FROM (SELECT tableoid, oid, fdwoptions FROM pg_foreign_data_wrapper
-	        UNION ALL SELECT 'pg_class'::regclass, ftrelid, ftoptions FROM pg_foreign_table
-	        UNION ALL SELECT 'pg_class'::regclass, attrelid, attfdwoptions FROM pg_attribute JOIN pg_foreign_table ON ftrelid = attrelid WHERE NOT attisdropped
-	  ) o (class, object, options), pg_options_to_table(options)
-	  WHERE option_name ~* 'pass|pwd|secret|token|credential'
-	    AND lower(option_name) <> ALL ('{bypass,continuation_token,next_page_token,next_token,page_token,passive,passthrough,password_required,tokenizer}')
-	    AND (class, object) NOT IN (TABLE local) AND (class, object) NOT IN (TABLE scripted)`,
-		"a password or another secret would be in the archive", "Put it into a user mapping or among the foreign server's options, or move the table to an excluded schema."},
 }
 
 // Obstacles finds what keeps a database from being replicated faithfully, given the schemas that are excluded.

@@ -21,6 +21,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/durable"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/sealing"
 )
 
 const (
@@ -37,6 +38,7 @@ type Authority struct {
 	dir, deployment string
 	certificate     *x509.Certificate
 	key             crypto.Signer
+	masters         sealing.Ring
 }
 
 // OpenAuthority reads the folder's authority, or makes one if the folder trusts none yet.
@@ -56,10 +58,11 @@ func OpenAuthority(dir, deployment string) (*Authority, error) {
 		return nil, problem.New(problem.BadConfig, "cannot use the authority in %s: it belongs to deployment %q", dir, a.certificate.Subject.Organization).
 			WithHint("Give each deployment a tls.dir of its own.")
 	}
-	return a, nil
+	a.masters, err = readMasters(dir)
+	return a, err
 }
 
-// Replace makes a new authority, and trusts it beside the old ones.
+// Replace makes a new authority, and trusts it beside the old ones. Whoever had the old ca.key has its masters too, so it adds one.
 func (a *Authority) Replace() error {
 	now := time.Now()
 	certificate, key, text, err := sign(&x509.Certificate{
@@ -77,7 +80,7 @@ func (a *Authority) Replace() error {
 	if err := writeFile(filepath.Join(a.dir, TrustFile), append(trusted, encode(certificate)...), 0o644); err != nil {
 		return err
 	}
-	if err := writeFile(filepath.Join(a.dir, AuthorityFile), text, 0o600); err != nil {
+	if err := a.writeWithNewMaster(text); err != nil {
 		return err
 	}
 	a.certificate, a.key = certificate, key
@@ -132,6 +135,9 @@ func (a *Authority) Issue(to Applicant, lifetime time.Duration) error {
 		}
 	}
 	certificate, _, text, err := sign(template, a.certificate, a.key)
+	if err == nil {
+		text, err = a.withNodeKeys(text, to)
+	}
 	if err != nil {
 		return err
 	}

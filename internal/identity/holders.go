@@ -115,7 +115,7 @@ func Processes(cfg *config.Config) []Applicant {
 }
 
 // Provide issues what a deployment still lacks: a certificate for each process, and one each for an operator and a
-// viewer of those names. With renew it also replaces every certificate in the folder that is not revoked. It gives the
+// viewer of those names, and its node's keys for each agent. With renew it also replaces every certificate in the folder that is not revoked. It gives the
 // identities whose files it wrote.
 func Provide(cfg *config.Config, lifetime time.Duration, renew bool) ([]Identity, error) {
 	a, err := OpenAuthority(cfg.TLS.Dir, cfg.Deployment)
@@ -134,13 +134,19 @@ func Provide(cfg *config.Config, lifetime time.Duration, renew bool) ([]Identity
 	}
 	var written []Identity
 	for _, p := range wanted {
-		if i := slices.IndexFunc(holders, func(h Holder) bool { return h.Name == p.Name }); i >= 0 && (!renew || holders[i].Revoked) {
-			continue
+		wrote := false
+		switch i := slices.IndexFunc(holders, func(h Holder) bool { return h.Name == p.Name }); {
+		case i >= 0 && holders[i].Revoked:
+		case i >= 0 && !renew:
+			wrote, err = a.addNodeKeys(p)
+		default:
+			wrote, err = true, a.Issue(p, lifetime)
 		}
-		if err := a.Issue(p, lifetime); err != nil {
+		if err != nil {
 			return written, err
+		} else if wrote {
+			written = append(written, Identity{cfg.Deployment, p.Role, p.Name, p.Cluster, p.Node})
 		}
-		written = append(written, Identity{cfg.Deployment, p.Role, p.Name, p.Cluster, p.Node})
 	}
 	return written, nil
 }

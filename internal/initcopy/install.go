@@ -3,6 +3,7 @@ package initcopy
 import (
 	"context"
 	"errors"
+	"regexp"
 
 	"github.com/jackc/pgx/v5"
 	"google.golang.org/protobuf/proto"
@@ -47,6 +48,21 @@ func CopiedSchema(ctx context.Context, q database.Querier) (*wire.CopySchema, er
 	}
 	schema := &wire.CopySchema{}
 	return schema, proto.Unmarshal(stored, schema)
+}
+
+// mayHaveSecrets spares most steps the way to the server, which has the last word.
+var mayHaveSecrets = regexp.MustCompile(`(?i)\b(OPTIONS|SET)\b`)
+
+// OpenForms gives the text of each step without the values of foreign objects' options and of custom settings.
+func OpenForms(ctx context.Context, q database.Querier, steps []*wire.CopyStep) ([]string, error) {
+	open := make([]string, len(steps))
+	statements := &pgx.Batch{}
+	for i, step := range steps {
+		if open[i] = step.Sql; step.Kind != KindTraits && mayHaveSecrets.MatchString(step.Sql) {
+			statements.Queue(`SELECT tidemark.without_secrets($1, true)`, step.Sql).QueryRow(func(row pgx.Row) error { return row.Scan(&open[i]) })
+		}
+	}
+	return open, q.SendBatch(ctx, statements).Close()
 }
 
 // Install replaces the replicated schemas with empty tables that have their identities, and can take rows. After an error it

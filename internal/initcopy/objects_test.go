@@ -238,21 +238,28 @@ func (w *twins) awaitNoSnapshot() {
 	})
 }
 
-func TestAUserMappingLosesOnlyItsSecretsForTheArchive(t *testing.T) {
+func TestADumpsOpenFormHasNoSecretAndStillRuns(t *testing.T) {
 	t.Parallel()
 	w := startTwins(t, `
-		CREATE FOREIGN DATA WRAPPER nowhere; CREATE SERVER far FOREIGN DATA WRAPPER nowhere;
+		CREATE FOREIGN DATA WRAPPER nowhere OPTIONS (a 'hush'); CREATE SERVER far FOREIGN DATA WRAPPER nowhere OPTIONS (dsn 'key=hush');
 		CREATE USER MAPPING FOR postgres SERVER far OPTIONS ("api token" 'hush');
-		CREATE USER MAPPING FOR PUBLIC SERVER far OPTIONS (password E'it''s,\n    hush', "user" 'pass by', password_required 'true')`)
-	schema, err := initcopy.Describe(t.Context(), w.server("east", w.primary))
+		CREATE USER MAPPING FOR PUBLIC SERVER far OPTIONS (password E'it''s,\n    hush', "user" 'hush', password_required 'true');
+		CREATE FOREIGN TABLE f (i int OPTIONS (b 'hush')) SERVER far OPTIONS (c 'hush');
+		CREATE FUNCTION signed() RETURNS int LANGUAGE sql SET app.key = 'hush' SET work_mem = '7MB' RETURN 1`)
+	east := w.server("east", w.primary)
+	schema, err := initcopy.Describe(t.Context(), east)
 	pgtest.Must(t, err)
-	initcopy.RemoveMappingSecrets(schema.Steps)
-	for _, step := range schema.Steps {
-		w.onStandby(step.Sql)
+	open, err := initcopy.OpenForms(t.Context(), w.connect(east), schema.Steps)
+	pgtest.Must(t, err)
+	for _, sql := range open {
+		if strings.Contains(sql, "hush") {
+			t.Errorf("a secret is left in %s", sql)
+		}
+		w.onStandby(sql)
 	}
-	const want = `{"(postgres,)","(public,\"{password_required=true,\"\"user=pass by\"\"}\")"}`
-	if got := w.ask(`SELECT array_agg((usename, umoptions) ORDER BY usename) FROM pg_user_mappings`); got != want {
-		t.Errorf("the mappings are %s", got)
+	const want = `{password=<sealed>,password_required=<sealed>,user=<sealed>} {work_mem=7MB}`
+	if got := w.ask(`SELECT umoptions::text || ' ' || proconfig::text FROM pg_user_mapping, pg_proc WHERE umuser = 0 AND proname = 'signed'`); got != want {
+		t.Errorf("the open form gives %s", got)
 	}
 }
 

@@ -16,12 +16,9 @@ import (
 const readRoles = `
 	SELECT jsonb_build_object(
 		'roles', ARRAY(SELECT to_jsonb(r) - 'oid' - CASE WHEN oid = 10 OR rolname IN (session_user, 'tidemark_lease') THEN 'rolpassword' ELSE '' END
-		                      || jsonb_build_object('rolvaliduntil', rolvaliduntil AT TIME ZONE 'UTC', 'comment', shobj_description(oid, 'pg_authid'),
-		                                            'doubtful', ` + twinKeepsPassword + `)
+		                      || jsonb_build_object('rolvaliduntil', rolvaliduntil AT TIME ZONE 'UTC', 'comment', shobj_description(oid, 'pg_authid'))
 		               FROM pg_authid r WHERE rolname !~ '^pg_' ORDER BY rolname),
-		'lacks_secrets', EXISTS (SELECT FROM tidemark.doubtful_passwords),
-		'doubtful_options', (SELECT jsonb_object_agg(object, description)
-		                     FROM tidemark.option_holders() JOIN tidemark.doubtful_options USING (id, object)),
+		'lacks_secrets', EXISTS (SELECT FROM tidemark.passwords_in_doubt),
 		'own', ARRAY(SELECT rolname FROM pg_authid WHERE oid IN (SELECT tidemark.own_roles()) ORDER BY 1),
 		'members', ARRAY(SELECT jsonb_build_object('role', pg_get_userbyid(roleid), 'member', pg_get_userbyid(member),
 		                                           'admin', admin_option, 'grantor', g.rolname, 'by_bootstrap', grantor = 10,
@@ -65,8 +62,8 @@ const strayRoles = `
 	  AND rolname NOT IN (SELECT jsonb_array_elements($1::jsonb -> 'roles') ->> 'rolname')`
 
 // roleStatements turns the JSON in $1 into statements that first take away all that the roles here have, apart from the
-// kept ones in $2, and then give them what the primary's have. A role that comes with no word on its password, as in the
-// archive, keeps the one that it has. So does one whose password the primary could not get back in a refill.
+// kept ones in $2, and then give them what the primary's have. A role that comes with no word on its password, as in a
+// restore without the key, keeps the one that it has.
 //
 // A role that the primary has dropped is dropped. If it owns something that is local to this server it cannot be, and is left
 // with no way to log in, no members and no attributes. The strays in $3 lose their login, their memberships and their attributes,
@@ -85,8 +82,7 @@ const roleStatements = `
 		WHERE admin AND grantor = name AND depth < (SELECT count(*) FROM memberships WHERE admin)
 	), wanted AS (
 		SELECT r.*, role ->> 'comment' AS comment, l.oid IS NOT NULL AS present, l.rolvaliduntil IS NOT NULL AS expires,
-		       CASE WHEN role -> 'doubtful' = 'true' AND role ? 'rolpassword' THEN coalesce(l.rolpassword, r.rolpassword)
-		            WHEN role ? 'rolpassword' THEN r.rolpassword ELSE l.rolpassword END AS password
+		       CASE WHEN role ? 'rolpassword' THEN r.rolpassword ELSE l.rolpassword END AS password
 		FROM jsonb_array_elements($1::jsonb -> 'roles') role CROSS JOIN jsonb_populate_record(NULL::pg_authid, role) r
 		LEFT JOIN pg_authid l USING (rolname)
 		WHERE rolname <> ALL ($2::text[])

@@ -83,7 +83,6 @@ func Reset(ctx context.Context, conn *pgx.Conn, term history.Term) error {
 	// A refill that was given up must not be resumed on top of what comes next.
 	statements.Queue(`DELETE FROM tidemark.restore`)
 	// The copy undoes these changes to roles, so a later promotion must not log them.
-	statements.Queue(`INSERT INTO tidemark.former_role_names SELECT tidemark.roles_dropped_by(note), 0 FROM tidemark.role_change_notes ON CONFLICT DO NOTHING`)
 	statements.Queue(`DELETE FROM tidemark.role_change_notes`)
 	queueStart(statements, stageClear)
 	return conn.SendBatch(ctx, statements).Close()
@@ -160,7 +159,7 @@ func NoteFirstPoint(ctx context.Context, q database.Querier, number uint64) erro
 func (c *copier) openBooks(ctx context.Context) error {
 	return holding(ctx, c.Conn, c.Term, func(tx pgx.Tx) error {
 		statements := &pgx.Batch{}
-		queueEndSecretsOfCopy(statements, c.Log)
+		queueStoreLeftovers(statements, c.Log)
 		statements.Queue(pruneMadeTables)
 		if err := tx.SendBatch(ctx, statements).Close(); err != nil {
 			return err

@@ -472,10 +472,12 @@ func (x *CopyPlan) GetLocale() string {
 type CopySchema struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// JSON: the roles, their memberships and settings, and the database's owner and grants.
-	Roles         []byte      `protobuf:"bytes,1,opt,name=roles,proto3" json:"roles,omitempty"`
-	HasPublic     bool        `protobuf:"varint,2,opt,name=has_public,json=hasPublic,proto3" json:"has_public,omitempty"`
-	Steps         []*CopyStep `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`
-	Definitions   [][]byte    `protobuf:"bytes,4,rep,name=definitions,proto3" json:"definitions,omitempty"`
+	Roles       []byte      `protobuf:"bytes,1,opt,name=roles,proto3" json:"roles,omitempty"`
+	HasPublic   bool        `protobuf:"varint,2,opt,name=has_public,json=hasPublic,proto3" json:"has_public,omitempty"`
+	Steps       []*CopyStep `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`
+	Definitions [][]byte    `protobuf:"bytes,4,rep,name=definitions,proto3" json:"definitions,omitempty"`
+	// Only in the archive: a SchemaSecrets, sealed with the node's key. The roles and the steps then lack what that has.
+	Sealed        []byte `protobuf:"bytes,5,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -538,6 +540,66 @@ func (x *CopySchema) GetDefinitions() [][]byte {
 	return nil
 }
 
+func (x *CopySchema) GetSealed() []byte {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
+}
+
+type SchemaSecrets struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Roles []byte                 `protobuf:"bytes,1,opt,name=roles,proto3" json:"roles,omitempty"`
+	// The whole text of each step that has a secret, by its place.
+	Steps         map[int32]string `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SchemaSecrets) Reset() {
+	*x = SchemaSecrets{}
+	mi := &file_internal_wire_seed_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SchemaSecrets) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SchemaSecrets) ProtoMessage() {}
+
+func (x *SchemaSecrets) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_seed_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SchemaSecrets.ProtoReflect.Descriptor instead.
+func (*SchemaSecrets) Descriptor() ([]byte, []int) {
+	return file_internal_wire_seed_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SchemaSecrets) GetRoles() []byte {
+	if x != nil {
+		return x.Roles
+	}
+	return nil
+}
+
+func (x *SchemaSecrets) GetSteps() map[int32]string {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
 // CopyStep is one entry of pg_dump's script.
 type CopyStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -553,7 +615,7 @@ type CopyStep struct {
 
 func (x *CopyStep) Reset() {
 	*x = CopyStep{}
-	mi := &file_internal_wire_seed_proto_msgTypes[8]
+	mi := &file_internal_wire_seed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +627,7 @@ func (x *CopyStep) String() string {
 func (*CopyStep) ProtoMessage() {}
 
 func (x *CopyStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_seed_proto_msgTypes[8]
+	mi := &file_internal_wire_seed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +640,7 @@ func (x *CopyStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyStep.ProtoReflect.Descriptor instead.
 func (*CopyStep) Descriptor() ([]byte, []int) {
-	return file_internal_wire_seed_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_seed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CopyStep) GetKind() string {
@@ -665,14 +727,22 @@ const file_internal_wire_seed_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a[\n" +
 	"\x0eSequencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x123\n" +
-	"\x05value\x18\x02 \x01(\v2\x1d.tidemark.v1.SequencePositionR\x05value:\x028\x01J\x04\b\a\x10\b\"\x90\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.tidemark.v1.SequencePositionR\x05value:\x028\x01J\x04\b\a\x10\b\"\xa8\x01\n" +
 	"\n" +
 	"CopySchema\x12\x14\n" +
 	"\x05roles\x18\x01 \x01(\fR\x05roles\x12\x1d\n" +
 	"\n" +
 	"has_public\x18\x02 \x01(\bR\thasPublic\x12+\n" +
 	"\x05steps\x18\x03 \x03(\v2\x15.tidemark.v1.CopyStepR\x05steps\x12 \n" +
-	"\vdefinitions\x18\x04 \x03(\fR\vdefinitions\"\x93\x01\n" +
+	"\vdefinitions\x18\x04 \x03(\fR\vdefinitions\x12\x16\n" +
+	"\x06sealed\x18\x05 \x01(\fR\x06sealed\"\x9c\x01\n" +
+	"\rSchemaSecrets\x12\x14\n" +
+	"\x05roles\x18\x01 \x01(\fR\x05roles\x12;\n" +
+	"\x05steps\x18\x02 \x03(\v2%.tidemark.v1.SchemaSecrets.StepsEntryR\x05steps\x1a8\n" +
+	"\n" +
+	"StepsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x93\x01\n" +
 	"\bCopyStep\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -698,7 +768,7 @@ func file_internal_wire_seed_proto_rawDescGZIP() []byte {
 	return file_internal_wire_seed_proto_rawDescData
 }
 
-var file_internal_wire_seed_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_wire_seed_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_wire_seed_proto_goTypes = []any{
 	(*SeedOpen)(nil),         // 0: tidemark.v1.SeedOpen
 	(*SeedRead)(nil),         // 1: tidemark.v1.SeedRead
@@ -708,33 +778,36 @@ var file_internal_wire_seed_proto_goTypes = []any{
 	(*CopyPiece)(nil),        // 5: tidemark.v1.CopyPiece
 	(*CopyPlan)(nil),         // 6: tidemark.v1.CopyPlan
 	(*CopySchema)(nil),       // 7: tidemark.v1.CopySchema
-	(*CopyStep)(nil),         // 8: tidemark.v1.CopyStep
-	nil,                      // 9: tidemark.v1.CopyPlan.PagesEntry
-	nil,                      // 10: tidemark.v1.CopyPlan.SequencesEntry
-	(*Twin)(nil),             // 11: tidemark.v1.Twin
-	(*SequencePosition)(nil), // 12: tidemark.v1.SequencePosition
+	(*SchemaSecrets)(nil),    // 8: tidemark.v1.SchemaSecrets
+	(*CopyStep)(nil),         // 9: tidemark.v1.CopyStep
+	nil,                      // 10: tidemark.v1.CopyPlan.PagesEntry
+	nil,                      // 11: tidemark.v1.CopyPlan.SequencesEntry
+	nil,                      // 12: tidemark.v1.SchemaSecrets.StepsEntry
+	(*Twin)(nil),             // 13: tidemark.v1.Twin
+	(*SequencePosition)(nil), // 14: tidemark.v1.SequencePosition
 }
 var file_internal_wire_seed_proto_depIdxs = []int32{
-	11, // 0: tidemark.v1.SeedOpen.twin:type_name -> tidemark.v1.Twin
-	11, // 1: tidemark.v1.SeedRead.twin:type_name -> tidemark.v1.Twin
+	13, // 0: tidemark.v1.SeedOpen.twin:type_name -> tidemark.v1.Twin
+	13, // 1: tidemark.v1.SeedRead.twin:type_name -> tidemark.v1.Twin
 	5,  // 2: tidemark.v1.SeedRead.pieces:type_name -> tidemark.v1.CopyPiece
-	11, // 3: tidemark.v1.SeedRelease.twin:type_name -> tidemark.v1.Twin
+	13, // 3: tidemark.v1.SeedRelease.twin:type_name -> tidemark.v1.Twin
 	7,  // 4: tidemark.v1.CopyPlan.schema:type_name -> tidemark.v1.CopySchema
-	9,  // 5: tidemark.v1.CopyPlan.pages:type_name -> tidemark.v1.CopyPlan.PagesEntry
-	10, // 6: tidemark.v1.CopyPlan.sequences:type_name -> tidemark.v1.CopyPlan.SequencesEntry
-	8,  // 7: tidemark.v1.CopySchema.steps:type_name -> tidemark.v1.CopyStep
-	12, // 8: tidemark.v1.CopyPlan.SequencesEntry.value:type_name -> tidemark.v1.SequencePosition
-	0,  // 9: tidemark.v1.Seed.Open:input_type -> tidemark.v1.SeedOpen
-	1,  // 10: tidemark.v1.Seed.Read:input_type -> tidemark.v1.SeedRead
-	2,  // 11: tidemark.v1.Seed.Release:input_type -> tidemark.v1.SeedRelease
-	4,  // 12: tidemark.v1.Seed.Open:output_type -> tidemark.v1.Parcel
-	4,  // 13: tidemark.v1.Seed.Read:output_type -> tidemark.v1.Parcel
-	3,  // 14: tidemark.v1.Seed.Release:output_type -> tidemark.v1.SeedReleased
-	12, // [12:15] is the sub-list for method output_type
-	9,  // [9:12] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	10, // 5: tidemark.v1.CopyPlan.pages:type_name -> tidemark.v1.CopyPlan.PagesEntry
+	11, // 6: tidemark.v1.CopyPlan.sequences:type_name -> tidemark.v1.CopyPlan.SequencesEntry
+	9,  // 7: tidemark.v1.CopySchema.steps:type_name -> tidemark.v1.CopyStep
+	12, // 8: tidemark.v1.SchemaSecrets.steps:type_name -> tidemark.v1.SchemaSecrets.StepsEntry
+	14, // 9: tidemark.v1.CopyPlan.SequencesEntry.value:type_name -> tidemark.v1.SequencePosition
+	0,  // 10: tidemark.v1.Seed.Open:input_type -> tidemark.v1.SeedOpen
+	1,  // 11: tidemark.v1.Seed.Read:input_type -> tidemark.v1.SeedRead
+	2,  // 12: tidemark.v1.Seed.Release:input_type -> tidemark.v1.SeedRelease
+	4,  // 13: tidemark.v1.Seed.Open:output_type -> tidemark.v1.Parcel
+	4,  // 14: tidemark.v1.Seed.Read:output_type -> tidemark.v1.Parcel
+	3,  // 15: tidemark.v1.Seed.Release:output_type -> tidemark.v1.SeedReleased
+	13, // [13:16] is the sub-list for method output_type
+	10, // [10:13] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_seed_proto_init() }
@@ -749,7 +822,7 @@ func file_internal_wire_seed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_seed_proto_rawDesc), len(file_internal_wire_seed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

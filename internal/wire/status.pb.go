@@ -99,6 +99,8 @@ type ProcessStatus struct {
 	// The newest failure in its log, from any part of it.
 	LastError      string `protobuf:"bytes,41,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
 	LastErrorAgeMs int64  `protobuf:"varint,42,opt,name=last_error_age_ms,json=lastErrorAgeMs,proto3" json:"last_error_age_ms,omitempty"`
+	// The ids of the keys that it has for its node's secrets.
+	NodeKeys []string `protobuf:"bytes,150,rep,name=node_keys,json=nodeKeys,proto3" json:"node_keys,omitempty"`
 	// A coordinator has these.
 	Publishing bool `protobuf:"varint,13,opt,name=publishing,proto3" json:"publishing,omitempty"`
 	// The last sync points that etcd has shown it, if they were asked for.
@@ -281,6 +283,13 @@ func (x *ProcessStatus) GetLastErrorAgeMs() int64 {
 		return x.LastErrorAgeMs
 	}
 	return 0
+}
+
+func (x *ProcessStatus) GetNodeKeys() []string {
+	if x != nil {
+		return x.NodeKeys
+	}
+	return nil
 }
 
 func (x *ProcessStatus) GetPublishing() bool {
@@ -1318,7 +1327,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/status.proto\x12\vtidemark.v1\x1a\x1binternal/wire/barrier.proto\"=\n" +
 	"\rStatusRequest\x12,\n" +
-	"\x12with_recent_points\x18\x01 \x01(\bR\x10withRecentPoints\"\xbb\t\n" +
+	"\x12with_recent_points\x18\x01 \x01(\bR\x10withRecentPoints\"\xd9\t\n" +
 	"\rProcessStatus\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\fR\x04role\x12#\n" +
@@ -1343,7 +1352,8 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\rlease_failure\x18( \x01(\v2\x14.tidemark.v1.FailureR\fleaseFailure\x12\x1d\n" +
 	"\n" +
 	"last_error\x18) \x01(\tR\tlastError\x12)\n" +
-	"\x11last_error_age_ms\x18* \x01(\x03R\x0elastErrorAgeMs\x12\x1e\n" +
+	"\x11last_error_age_ms\x18* \x01(\x03R\x0elastErrorAgeMs\x12\x1c\n" +
+	"\tnode_keys\x18\x96\x01 \x03(\tR\bnodeKeys\x12\x1e\n" +
 	"\n" +
 	"publishing\x18\r \x01(\bR\n" +
 	"publishing\x128\n" +

@@ -80,6 +80,7 @@ func Scenarios() []Scenario {
 		stormScenarios(),
 		restoreScenarios(),
 		certificateScenarios(),
+		secretScenarios(),
 	)
 }
 

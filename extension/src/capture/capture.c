@@ -20,7 +20,6 @@
 #include "catalog/pg_authid.h"
 #include "catalog/pg_constraint.h"
 #include "catalog/pg_extension.h"
-#include "catalog/pg_foreign_server.h"
 #include "catalog/pg_inherits.h"
 #include "catalog/pg_largeobject.h"
 #include "commands/defrem.h"
@@ -208,9 +207,8 @@ object_access(ObjectAccessType access, Oid class, Oid object, int column, void *
 		tm_refuse_collation_import();
 	if (access == OAT_FUNCTION_EXECUTE && tm_is_evaluating() && tm_gate_forbids_builtin(object))
 		tm_note_nested(tm_statement, psprintf("calls %s()", get_func_name(object)));
-	if (access == OAT_FUNCTION_EXECUTE && (object == F_CURRENT_SETTING_TEXT || object == F_CURRENT_SETTING_TEXT_BOOL) &&
-		tm_statement_evaluates_on_standby() && tm_statement->event_trigger == NULL)
-		tm_statement->reads_settings = true;
+	if (access == OAT_FUNCTION_EXECUTE && (object == F_CURRENT_SETTING_TEXT || object == F_CURRENT_SETTING_TEXT_BOOL))
+		tm_watch_settings();
 	if (access == OAT_POST_CREATE && class == RelationRelationId && column == 0 && tm_is_captured())
 		tm_note_new_relation(object, tm_statement != NULL);
 	if (tm_statement == NULL || tm_in_helper || (tm_change != NULL && tm_change->logged))
@@ -239,9 +237,6 @@ object_access(ObjectAccessType access, Oid class, Oid object, int column, void *
 		tm_note_lost_field(object);
 	if (is_replaying() && class == RelationRelationId && column != 0 && access == OAT_POST_ALTER && !IsA(tm_statement->tree, RenameStmt))
 		tm_note_retyped_column(object, column);
-	if ((class == AuthIdRelationId || class == ForeignServerRelationId) &&
-		(access == OAT_DROP || (access == OAT_POST_ALTER && IsA(tm_statement->tree, RenameStmt))))
-		tm_note_former_name(class, object);
 	if (tm_change == NULL)
 		return;
 

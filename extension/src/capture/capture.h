@@ -59,6 +59,9 @@ extern void tm_log_message(StringInfo content);
 extern void tm_check_password_change(Node *tree, bool elsewhere);
 extern void tm_check_password_set(Oid role);
 
+/* read_settings.c */
+extern void tm_watch_settings(void);
+
 /* record.c */
 extern char *tm_describe_environment(TmStatement *statement);
 extern void tm_note_table_from_query(TmStatement *statement);
@@ -66,13 +69,18 @@ extern void tm_note_concurrent_build(TmStatement *statement);
 extern void tm_note_invalid_indexes(TmChange *change);
 extern void tm_record_statement(TmChange *change, TmStatement *statement);
 extern void tm_record_clustering(TmChange *change, ClusterStmt *cluster);
-extern bool tm_is_secret_option(const char *name);
 extern char *tm_note_of_role_change(TmStatement *statement);
 extern void tm_log_change(TmChange *change);
 
 /* refuse.c */
 extern void tm_check_before(TmStatement *statement);
 extern void tm_check_after(TmStatement *statement);
+
+/* secrets.c */
+extern bool tm_is_custom_setting(const char *name);
+extern bool tm_may_have_secret_values(Node *tree, const char *sql);
+extern char *tm_hide_secret_values(const char *sql, bool standard_strings);
+extern char *tm_with_password(Node *tree, const char *sql, int location, const char *clause);
 
 /* subscription.c */
 extern void tm_subscription_init(void);

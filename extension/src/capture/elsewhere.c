@@ -237,11 +237,7 @@ tm_log_role_changes(void)
 	tm_lock_schema_changes();
 
 	/* In the query itself, because a function would delete under the transaction's snapshot, which may be old. */
-	change = tm_query("WITH taken AS (DELETE FROM tidemark.role_change_notes RETURNING number, note),"
-					  " decided AS (UPDATE tidemark.doubtful_passwords SET name = NULL"
-					  "  WHERE pg_get_userbyid(role) IN (SELECT convert_from(note, 'UTF8')::jsonb->>'password_of' FROM taken)),"
-					  " noted AS (INSERT INTO tidemark.former_role_names"
-					  "  SELECT tidemark.roles_dropped_by(note), 0 FROM taken ON CONFLICT DO NOTHING)"
+	change = tm_query("WITH taken AS (DELETE FROM tidemark.role_change_notes RETURNING number, note)"
 					  " SELECT tidemark.change_of_notes(array_agg(note ORDER BY number)) FROM taken", false, 0, NULL);
 	CommandCounterIncrement();
 	if (change == 0)

@@ -21,7 +21,6 @@
 #include "catalog/pg_user_mapping.h"
 #include "commands/dbcommands.h"
 #include "commands/tablespace.h"
-#include "foreign/foreign.h"
 #include "miscadmin.h"
 #include "nodes/nodeFuncs.h"
 #include "parser/parser.h"
@@ -74,10 +73,23 @@ lowered(const char *string)
 	return asc_tolower(string, strlen(string));
 }
 
-/*
- * The role, the time and the settings.  Other settings are included only if
- * the text names them, as in current_setting().
- */
+/* Does the text seem to read this setting, as with current_setting()?  The text is in lower case. */
+static bool
+names_setting(const char *words, struct config_generic *setting)
+{
+	return setting->context == PGC_USERSET && !(setting->flags & GUC_NO_RESET_ALL) &&
+		strncmp(setting->name, "tidemark.", 9) != 0 && strstr(words, lowered(setting->name)) != NULL;
+}
+
+/* Adds an object with these members, unless there are none. */
+static void
+put_object(StringInfo json, const char *name, StringInfo members)
+{
+	if (members->len > 0)
+		appendStringInfo(json, ",\"%s\":{%s}", name, members->data);
+}
+
+/* The role, the time, and PostgreSQL's own settings.  The less meaningful ones are included only if the text names them. */
 static char *
 describe_environment(const char *sql, Oid role)
 {
@@ -98,13 +110,8 @@ describe_environment(const char *sql, Oid role)
 	if (strstr(words, "current") != NULL)
 		settings = tm_settings(&count);
 	for (int i = 0; i < count; i++)
-	{
-		struct config_generic *setting = settings[i];
-
-		if (setting->context == PGC_USERSET && !(setting->flags & GUC_NO_RESET_ALL) &&
-			strncmp(setting->name, "tidemark.", 9) != 0 && strstr(words, lowered(setting->name)) != NULL)
-			put_member(&json, setting->name, GetConfigOption(setting->name, false, false));
-	}
+		if (!tm_is_custom_setting(settings[i]->name) && names_setting(words, settings[i]))
+			put_member(&json, settings[i]->name, GetConfigOption(settings[i]->name, false, false));
 	appendStringInfoChar(&json, '}');
 	return json.data;
 }
@@ -113,40 +120,48 @@ describe_environment(const char *sql, Oid role)
 char *
 tm_describe_environment(TmStatement *statement)
 {
-	List	   *clauses = tm_clauses_from_current(statement->tree);
-	StringInfoData json;
+	StringInfo	json = makeStringInfo();
+	StringInfo	open = makeStringInfo();
+	StringInfo	secret = makeStringInfo();
 	ListCell   *cell;
 
-	initStringInfo(&json);
-	if (tm_has_standard_strings(statement) != standard_conforming_strings)
-		appendStringInfo(&json, "\"standard_strings\":\"%s\",", standard_conforming_strings ? "off" : "on");
-	if (clauses != NIL)
+	appendStringInfoString(json, describe_environment(statement->sql, GetUserId()));
+	statement->standard_strings = tm_has_standard_strings(statement);
+	if (statement->standard_strings != standard_conforming_strings)
+		put_member(json, "standard_strings", standard_conforming_strings ? "off" : "on");
+	foreach(cell, tm_clauses_from_current(statement->tree))
 	{
-		appendStringInfoString(&json, "\"from_current\":{");
-		foreach(cell, clauses)
-		{
-			const char *name = lfirst_node(VariableSetStmt, cell)->name;
+		const char *name = lfirst_node(VariableSetStmt, cell)->name;
 
-			put_member(&json, name, GetConfigOptionByName(name, NULL, true));
-		}
-		appendStringInfoString(&json, "},");
+		put_member(tm_is_custom_setting(name) ? secret : open, name, GetConfigOptionByName(name, NULL, true));
 	}
-	appendStringInfoString(&json, describe_environment(statement->sql, GetUserId()));
-	return json.data;
+	put_object(json, "from_current", open);
+	put_object(json, "secret_from_current", secret);
+	return json->data;
 }
 
+/* If there is a whole statement, "sql" is its form without secrets.  See secrets.c. */
 static StringInfo
-begin_record(const char *sql, const char *environment)
+begin_record(const char *sql, const char *whole, const char *environment)
 {
 	StringInfo	json = makeStringInfo();
 
 	put_member(json, "sql", sql);
+	put_member(json, "secret_sql", whole);
 	appendStringInfo(json, ",%s", environment);
 	if (json->len > MAX_RECORD_BYTES)
 		tm_refuse(psprintf("a schema change that is longer than %d MB", MAX_RECORD_BYTES / 1000000),
 				  "The agents hold each statement whole, with the settings that it ran under, and their memory is bounded.",
 				  "Keep long data in the rows of a table, or use several statements.");
 	return json;
+}
+
+static StringInfo
+begin_secret_record(const char *sql, bool standard_strings, const char *environment)
+{
+	char	   *open = tm_hide_secret_values(sql, standard_strings);
+
+	return begin_record(open, strcmp(open, sql) != 0 ? sql : NULL, environment);
 }
 
 /* The text that a helper gives for one object. */
@@ -168,7 +183,7 @@ record_in_tablespace(const char *sql, Oid role, Oid tablespace)
 
 	(void) set_config_option("default_tablespace", OidIsValid(tablespace) ? get_tablespace_name(tablespace) : "",
 							 PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, 0, false);
-	json = begin_record(sql, describe_environment("", role));
+	json = begin_record(sql, NULL, describe_environment("", role));
 	tm_restore_settings(level);
 	return json;
 }
@@ -177,6 +192,17 @@ static StringInfo
 record_derived(const char *sql, Oid role)
 {
 	return record_in_tablespace(sql, role, InvalidOid);
+}
+
+/* For one that creates a foreign object. */
+static StringInfo
+record_with_options(const char *sql)
+{
+	int			level = tm_fix_settings();
+	StringInfo	json = begin_secret_record(sql, standard_conforming_strings, describe_environment("", GetUserId()));
+
+	tm_restore_settings(level);
+	return json;
 }
 
 /* Refuses an index if the role may not use this schema, which is NULL for a name that has none. */
@@ -272,29 +298,6 @@ first_of_class(List *addresses, Oid class)
 	return InvalidOid;
 }
 
-/* The statement with another clause for its password, or NULL if it has none. */
-static char *
-with_password(TmStatement *statement, const char *clause)
-{
-	List	   *options = NIL;
-	ListCell   *cell;
-
-	if (IsA(statement->tree, CreateRoleStmt))
-		options = ((CreateRoleStmt *) statement->tree)->options;
-	else if (IsA(statement->tree, AlterRoleStmt))
-		options = ((AlterRoleStmt *) statement->tree)->options;
-	foreach(cell, options)
-	{
-		DefElem    *option = lfirst(cell);
-		ListCell   *next = lnext(options, cell);
-
-		if (strcmp(option->defname, "password") == 0)
-			return psprintf("%.*s%s %s", option->location - statement->location, statement->sql, clause,
-							next ? statement->sql + lfirst_node(DefElem, next)->location - statement->location : "");
-	}
-	return NULL;
-}
-
 /* The standby must install the version that was installed here. */
 static char *
 with_version(TmStatement *statement)
@@ -309,6 +312,22 @@ with_version(TmStatement *statement)
 		return statement->sql;
 	return psprintf("%s\n%s %s", statement->sql, creates ? "VERSION" : "TO",
 					quote_literal_cstr(tm_extension_version(tm_scripted_extension(tree))));
+}
+
+/* The statement with another clause for its password, or NULL if it has none. */
+static char *
+with_password(TmStatement *statement, const char *clause)
+{
+	return tm_with_password(statement->tree, statement->sql, statement->location, clause);
+}
+
+/* For a statement that sets no password. */
+static StringInfo
+begin_record_of(TmStatement *statement, const char *environment)
+{
+	if (tm_may_have_secret_values(statement->tree, statement->sql))
+		return begin_secret_record(statement->sql, statement->standard_strings, environment);
+	return begin_record(with_version(statement), NULL, environment);
 }
 
 /* A bound can be any expression, and is evaluated once.  NULL if it is plain. */
@@ -338,40 +357,47 @@ computed_bound(Node *tree)
 	return NULL;
 }
 
-/* Nobody can tell which settings a function read, so this adds all the custom ones.  "settings" is the last member. */
+/* The environment, and the custom settings that the statement names or was seen to read. */
 static char *
-with_custom_settings(const char *environment)
+with_custom_settings(TmStatement *statement)
 {
-	int			count;
-	struct config_generic **settings = tm_settings(&count);
-	StringInfoData json;
+	char	   *words = lowered(statement->sql);
+	bool		may_name = strstr(words, "current") != NULL;
+	int			count = 0;
+	struct config_generic **settings = may_name || statement->read_settings != NIL ? tm_settings(&count) : NULL;
+	StringInfo	json = makeStringInfo();
+	StringInfo	members = makeStringInfo();
 
-	initStringInfo(&json);
-	appendBinaryStringInfo(&json, environment, strlen(environment) - 1);
 	for (int i = 0; i < count; i++)
-		if ((settings[i]->flags & GUC_CUSTOM_PLACEHOLDER) && pg_strncasecmp(settings[i]->name, "tidemark.", 9) != 0)
-			put_member(&json, settings[i]->name, GetConfigOption(settings[i]->name, false, false));
-	appendStringInfoChar(&json, '}');
-	return json.data;
+	{
+		char	   *name = pstrdup(settings[i]->name);
+
+		if (tm_is_custom_setting(name) &&
+			(list_member(statement->read_settings, makeString(name)) || (may_name && names_setting(words, settings[i]))))
+			put_member(members, name, GetConfigOption(name, false, false));
+	}
+	appendStringInfoString(json, statement->environment);
+	put_object(json, "secret_settings", members);
+	return json->data;
+}
+
+/* The standby gets the verifier that was stored here, and never the password itself. */
+static StringInfo
+record_password(TmStatement *statement, const char *without_password)
+{
+	Oid			role = first_of_class(list_concat_copy(statement->created, statement->altered), AuthIdRelationId);
+	char	   *clause = helper_text("SELECT 'PASSWORD ' || quote_nullable(rolpassword) FROM pg_authid WHERE oid = $1", role);
+
+	tm_check_password_set(role);
+	return begin_record(without_password, with_password(statement, clause), statement->environment);
 }
 
 static StringInfo
 record_text(TmStatement *statement)
 {
 	char	   *without_password = with_password(statement, "PASSWORD NULL");
-	StringInfo	json = begin_record(without_password ? without_password : with_version(statement),
-									statement->reads_settings ? with_custom_settings(statement->environment) : statement->environment);
+	StringInfo	json = without_password ? record_password(statement, without_password) : begin_record_of(statement, with_custom_settings(statement));
 
-	if (without_password != NULL)
-	{
-		Oid			role = first_of_class(list_concat_copy(statement->created, statement->altered), AuthIdRelationId);
-		char	   *clause = helper_text("SELECT 'PASSWORD ' || quote_nullable(rolpassword) FROM pg_authid WHERE oid = $1", role);
-
-		tm_check_password_set(role);
-		put_member(json, "secret_sql", with_password(statement, clause));
-		(void) tm_query("WITH decided AS (UPDATE tidemark.doubtful_passwords SET name = NULL WHERE role = $1 AND name IS NOT NULL)"
-						" SELECT NULL::text", false, 1, &(TmArgument) {OIDOID, ObjectIdGetDatum(role)});
-	}
 	if (IsA(statement->tree, RenameStmt) && ((RenameStmt *) statement->tree)->renameType == OBJECT_ROLE)
 	{
 		put_member(json, "role_was", ((RenameStmt *) statement->tree)->subname);
@@ -387,30 +413,17 @@ record_text(TmStatement *statement)
 	return json;
 }
 
-/* For a statement that was made in another database: JSON that holds no secret, and that needs nothing of that database. */
+/* For a statement that was made in another database: JSON that holds no password, and that needs nothing of that database. */
 char *
 tm_note_of_role_change(TmStatement *statement)
 {
 	Node	   *tree = statement->tree;
 	char	   *without_password = with_password(statement, "PASSWORD NULL");
-	StringInfo	json = begin_record(without_password ? without_password : statement->sql, statement->environment);
+	StringInfo	json = without_password ? begin_record(without_password, NULL, statement->environment) : begin_record_of(statement, statement->environment);
 
 	if (without_password != NULL)
 		put_member(json, "password_of", IsA(tree, CreateRoleStmt) ? ((CreateRoleStmt *) tree)->role :
 				   get_rolespec_name(((AlterRoleStmt *) tree)->role));
-	if (IsA(tree, DropRoleStmt))
-	{
-		ListCell   *cell;
-
-		appendStringInfoString(json, ",\"dropped_roles\":[");
-		foreach(cell, ((DropRoleStmt *) tree)->roles)
-		{
-			if (foreach_current_index(cell) > 0)
-				appendStringInfoChar(json, ',');
-			escape_json(json, lfirst_node(RoleSpec, cell)->rolename);
-		}
-		appendStringInfoChar(json, ']');
-	}
 	(void) tm_require_utf8(json->data); /* a note that cannot be logged would stand in the way of every later change */
 	return psprintf("{%s}", json->data);
 }
@@ -461,15 +474,14 @@ record_imported_tables(TmStatement *statement)
 		ObjectAddress *address = lfirst(cell);
 
 		if (address->classId == RelationRelationId && get_rel_relkind(address->objectId) == RELKIND_FOREIGN_TABLE)
-			records = lappend(records, record_derived(helper_text("SELECT tidemark.foreign_table_sql($1)", address->objectId), GetUserId()));
+			records = lappend(records, record_with_options(helper_text("SELECT tidemark.foreign_table_sql($1)", address->objectId)));
 	}
 	return records;
 }
 
 /*
  * The mapping is made anew, because ALTER USER MAPPING fails where an option is
- * not as it expects: a restore lacks the password, and an operator may have
- * given the standby its own.
+ * not as it expects, and an operator may have given the standby its own password.
  */
 static List *
 record_user_mapping(TmStatement *statement)
@@ -481,8 +493,7 @@ record_user_mapping(TmStatement *statement)
 	if (!OidIsValid(mapping))
 		return NIL;
 	drop = record_derived(helper_text("SELECT 'DROP USER MAPPING IF EXISTS ' || tidemark.user_mapping_name($1)", mapping), GetUserId());
-	create = record_derived(helper_text("SELECT tidemark.user_mapping_sql($1, false)", mapping), GetUserId());
-	put_member(create, "secret_sql", helper_text("SELECT tidemark.user_mapping_sql($1, true)", mapping));
+	create = record_with_options(helper_text("SELECT tidemark.user_mapping_sql($1)", mapping));
 	return list_make2(drop, create);
 }
 
@@ -542,57 +553,6 @@ catch_up_with_build(TmStatement *statement, Oid index)
 	}
 }
 
-/* As in tidemark.user_mapping_sql. */
-bool
-tm_is_secret_option(const char *name)
-{
-	static const char *const parts[] = {"pass", "pwd", "secret", "token", "credential"};
-	char	   *lower = lowered(name);
-
-	for (int i = 0; i < lengthof(parts); i++)
-		if (strstr(lower, parts[i]) != NULL)
-			return strcmp(name, "password_required") != 0;
-	return false;
-}
-
-/* CREATE SERVER or ALTER SERVER less its secret options, for history.  NULL for any other statement, or one that has none. */
-static char *
-server_without_secrets(Node *tree)
-{
-	CreateForeignServerStmt *create = IsA(tree, CreateForeignServerStmt) ? (CreateForeignServerStmt *) tree : NULL;
-	AlterForeignServerStmt *alter = IsA(tree, AlterForeignServerStmt) ? (AlterForeignServerStmt *) tree : NULL;
-	List	   *options = create ? create->options : alter ? alter->options : NIL;
-	int			kept = 0;
-	ForeignServer *server;
-	StringInfoData sql;
-	ListCell   *cell;
-
-	if (options == NIL)
-		return NULL;
-	server = GetForeignServerByName(create ? create->servername : alter->servername, false);
-	initStringInfo(&sql);
-	appendStringInfo(&sql, "%s %s", create ? "CREATE SERVER IF NOT EXISTS" : "ALTER SERVER", quote_identifier(server->servername));
-	if (create && server->servertype != NULL)
-		appendStringInfo(&sql, " TYPE %s", quote_literal_cstr(server->servertype));
-	appendStringInfo(&sql, " VERSION %s", server->serverversion ? quote_literal_cstr(server->serverversion) : "NULL");
-	if (create)
-		appendStringInfo(&sql, " FOREIGN DATA WRAPPER %s", quote_identifier(create->fdwname));
-	foreach(cell, options)
-	{
-		DefElem    *option = lfirst(cell);
-
-		if (tm_is_secret_option(option->defname))
-			continue;
-		appendStringInfo(&sql, "%s%s%s", kept++ == 0 ? " OPTIONS (" : ", ",
-						 option->defaction == DEFELEM_SET ? "SET " : option->defaction == DEFELEM_DROP ? "DROP " : "", quote_identifier(option->defname));
-		if (option->defaction != DEFELEM_DROP)
-			appendStringInfo(&sql, " %s", quote_literal_cstr(strVal(option->arg)));
-	}
-	if (kept > 0)
-		appendStringInfoChar(&sql, ')');
-	return kept < list_length(options) ? sql.data : NULL;
-}
-
 /* If the statement has made a table from a query, notes how that table is now.  Only the first call counts. */
 void
 tm_note_table_from_query(TmStatement *statement)
@@ -636,13 +596,6 @@ tm_record_statement(TmChange *change, TmStatement *statement)
 	if (IsA(tree, CreateUserMappingStmt) || IsA(tree, AlterUserMappingStmt))
 	{
 		statement->records = record_user_mapping(statement);
-		return;
-	}
-	if (server_without_secrets(tree) != NULL)
-	{
-		json = begin_record(server_without_secrets(tree), statement->environment);
-		put_member(json, "secret_sql", statement->sql);
-		statement->records = list_make1(json);
 		return;
 	}
 	if (IsA(tree, ExplainStmt))

@@ -20,11 +20,9 @@
 #include "catalog/pg_type.h"
 #include "commands/extension.h"
 #include "commands/trigger.h"
-#include "foreign/foreign.h"
 #include "miscadmin.h"
 #include "nodes/makefuncs.h"
 #include "parser/parse_type.h"
-#include "utils/formatting.h"
 #include "utils/guc.h"
 #include "utils/lsyscache.h"
 #include "utils/syscache.h"
@@ -171,72 +169,6 @@ overloads(TmStatement *statement, Oid class, const char *sql)
 	return false;
 }
 
-/* Names that look like a secret's, and are known to be none. */
-static bool
-is_harmless_option(const char *name)
-{
-	static const char *const names[] = {
-		"bypass", "continuation_token", "next_page_token", "next_token", "page_token", "passive", "passthrough", "password_required", "tokenizer",
-	};
-
-	for (int i = 0; i < lengthof(names); i++)
-		if (strcmp(name, names[i]) == 0)
-			return true;
-	return false;
-}
-
-/*
- * Only the secrets of user mappings and foreign servers are left out of history,
- * so what would be one there is refused here.  internal/database/obstacles.go has
- * the same rule.
- */
-static void
-check_options(List *options)
-{
-	ListCell   *cell;
-
-	foreach(cell, options)
-	{
-		DefElem    *option = lfirst(cell);
-		char	   *name = asc_tolower(option->defname, strlen(option->defname));
-
-		if (option->defaction != DEFELEM_DROP && tm_is_secret_option(name) && !is_harmless_option(name))
-			tm_refuse(psprintf("option \"%s\" of a foreign table or a foreign-data wrapper", option->defname),
-					  "It looks like a password or another secret, and would be in history and in the archive as it was written.",
-					  "Put it into a user mapping or among the foreign server's options, or make the table in an excluded schema.");
-	}
-}
-
-static void
-check_given_options(Node *tree)
-{
-	ListCell   *cell;
-
-	if (IsA(tree, CreateFdwStmt))
-		check_options(((CreateFdwStmt *) tree)->options);
-	else if (IsA(tree, AlterFdwStmt))
-		check_options(((AlterFdwStmt *) tree)->options);
-	else if (IsA(tree, AlterTableStmt))
-		foreach(cell, ((AlterTableStmt *) tree)->cmds)
-		{
-			AlterTableCmd *command = lfirst(cell);
-
-			if (command->subtype == AT_GenericOptions || command->subtype == AT_AlterColumnGenericOptions)
-				check_options((List *) command->def);
-			else if (command->subtype == AT_AddColumn)
-				check_options(castNode(ColumnDef, command->def)->fdwoptions);
-		}
-}
-
-/* This reads the catalog, because IMPORT FOREIGN SCHEMA does not name the options of the tables that it makes. */
-static void
-check_new_foreign_table(Oid relid)
-{
-	check_options(GetForeignTable(relid)->options);
-	for (AttrNumber column = 1; SearchSysCacheExists2(ATTNUM, ObjectIdGetDatum(relid), Int16GetDatum(column)); column++)
-		check_options(GetForeignColumnOptions(relid, column));
-}
-
 /* Settles the statement's scope, now that its objects are visible. */
 void
 tm_check_after(TmStatement *statement)
@@ -259,7 +191,6 @@ tm_check_after(TmStatement *statement)
 		return;
 	if (IsA(statement->tree, CreateFunctionStmt))
 		check_signature((CreateFunctionStmt *) statement->tree);
-	check_given_options(statement->tree);
 
 	foreach(cell, objects)
 	{
@@ -280,9 +211,6 @@ tm_check_after(TmStatement *statement)
 			tm_check_partition_keys(relid);
 			tm_check_key_constants(relid);
 		}
-		if (list_member_ptr(statement->created, address) && get_rel_relkind(relid) == RELKIND_FOREIGN_TABLE &&
-			tm_scripted_extension(statement->tree) == NULL)
-			check_new_foreign_table(relid);
 		if (allowSystemTableMods && IsCatalogNamespace(get_rel_namespace(relid)))
 			tm_check_system_relation(relid);
 		if (tm_scripted_extension(statement->tree) != NULL && list_member_ptr(statement->created, address))

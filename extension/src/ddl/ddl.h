@@ -47,7 +47,8 @@ typedef struct TmStatement
 	int			dropped_constraints;	/* replicated ones */
 	FmgrInfo   *event_trigger;	/* the one that it has fired and that is running */
 	char	   *nested_deed;	/* the first change that one of its expressions made */
-	bool		reads_settings; /* one of its expressions called current_setting() */
+	bool		standard_strings;	/* the value of standard_conforming_strings that its text was read with */
+	List	   *read_settings;	/* the names of the custom settings that its expressions read */
 	bool		loaded_function;	/* from now on, a name may come from a function's body */
 	char	   *first_definition;	/* of the index that it builds concurrently */
 	char	   *table_sql;		/* makes the table that its query made, as it was before any event trigger */
@@ -121,12 +122,12 @@ extern Datum tm_query(const char *sql, bool read_only, int nargs, TmArgument *ar
 extern List *tm_oids_of(Datum array);
 extern List *tm_query_oids(const char *sql, Oid argument);
 extern void tm_note_replicated_role(const char *name);
-extern void tm_note_former_name(Oid class, Oid object);
 extern TmArgument tm_address_array(List *addresses, bool classes);
 
 /* reading.c */
 extern List *tm_parse_with(const char *sql, bool standard_strings);
 extern bool tm_has_standard_strings(TmStatement *statement);
+extern List *tm_set_clauses(Node *tree);
 extern List *tm_clauses_from_current(Node *tree);
 extern void tm_give_value(VariableSetStmt *clause, char *value);
 

@@ -11,7 +11,6 @@
 #include "catalog/pg_authid.h"
 #include "catalog/pg_type.h"
 #include "executor/spi.h"
-#include "foreign/foreign.h"
 #include "miscadmin.h"
 #include "utils/builtins.h"
 #include "utils/guc.h"
@@ -121,21 +120,4 @@ tm_address_array(List *addresses, bool classes)
 		OIDARRAYOID,
 			PointerGetDatum(construct_array(oids, list_length(addresses), OIDOID, sizeof(Oid), true, TYPALIGN_INT))
 	};
-}
-
-/*
- * Call this from the hook for a role or a foreign server that is being dropped or
- * renamed.  The caches still have the name that it gives up.
- */
-void
-tm_note_former_name(Oid class, Oid object)
-{
-	bool		is_role = class == AuthIdRelationId;
-	TmArgument	args[] = {
-		{TEXTOID, CStringGetTextDatum(is_role ? GetUserNameFromId(object, false) : GetForeignServer(object)->servername)},
-		{OIDOID, ObjectIdGetDatum(object)},
-	};
-
-	(void) tm_query(psprintf("WITH noted AS (INSERT INTO tidemark.%s VALUES ($1, $2) ON CONFLICT DO NOTHING) SELECT NULL::text",
-							 is_role ? "former_role_names" : "former_server_names"), false, lengthof(args), args);
 }

@@ -113,9 +113,9 @@ tm_has_standard_strings(TmStatement *statement)
 	return !standard_conforming_strings;
 }
 
-/* A statement's clauses SET ... FROM CURRENT, as VariableSetStmt. */
+/* The clauses that give a function, a role or a database a setting, as VariableSetStmt. */
 List *
-tm_clauses_from_current(Node *tree)
+tm_set_clauses(Node *tree)
 {
 	List	   *options = NIL;
 	List	   *clauses = NIL;
@@ -132,6 +132,16 @@ tm_clauses_from_current(Node *tree)
 	foreach(cell, options)
 		if (strcmp(lfirst_node(DefElem, cell)->defname, "set") == 0)
 			clauses = lappend(clauses, lfirst_node(DefElem, cell)->arg);
+	return clauses;
+}
+
+/* Those of them that say FROM CURRENT. */
+List *
+tm_clauses_from_current(Node *tree)
+{
+	List	   *clauses = tm_set_clauses(tree);
+	ListCell   *cell;
+
 	foreach(cell, clauses)
 		if (lfirst_node(VariableSetStmt, cell)->kind != VAR_SET_CURRENT)
 			clauses = foreach_delete_current(clauses, cell);

@@ -17,9 +17,11 @@
 #include "postgres.h"
 
 #include "access/htup_details.h"
+#include "access/reloptions.h"
 #include "access/xact.h"
 #include "catalog/pg_language.h"
 #include "catalog/pg_proc.h"
+#include "catalog/pg_type.h"
 #include "executor/executor.h"
 #include "fmgr.h"
 #include "miscadmin.h"
@@ -148,6 +150,36 @@ may_read_a_table(Oid oid)
 	return strstr(body, "from") != NULL || strstr(body, "table") != NULL;
 }
 
+/* Has it the arguments of a foreign-data wrapper's validator? */
+static bool
+may_be_validator(Form_pg_proc function)
+{
+	return function->pronargs == 2 && function->proargtypes.values[0] == TEXTARRAYOID && function->proargtypes.values[1] == OIDOID;
+}
+
+/*
+ * A restore without the node's key has placeholders for the options of foreign
+ * objects, which a validator would refuse.  It has accepted the real ones on the
+ * primary.  PostgreSQL calls it from no expression, and ignores its result.
+ */
+static bool
+validates_placeholders(FunctionCallInfo fcinfo)
+{
+	Form_pg_proc function = fcinfo->nargs == 2 && fcinfo->flinfo->fn_expr == NULL ? find_function(fcinfo->flinfo->fn_oid) : NULL;
+	ListCell   *cell;
+
+	if (function == NULL || !may_be_validator(function) || PG_ARGISNULL(0))
+		return false;
+	foreach(cell, untransformRelOptions(PG_GETARG_DATUM(0)))
+	{
+		Node	   *value = lfirst_node(DefElem, cell)->arg;
+
+		if (value != NULL && strcmp(strVal(value), TM_SEALED_VALUE) == 0)
+			return true;
+	}
+	return false;
+}
+
 static bool
 needs_hook(Oid oid)
 {
@@ -157,6 +189,8 @@ needs_hook(Oid oid)
 		return true;
 	if (!(tm_in_gate() || tm_has_our_rights()) || !IsTransactionState() || (function = find_function(oid)) == NULL)
 		return false;
+	if (may_be_validator(function) && function->prorettype == VOIDOID)
+		return true;
 	if (function->prolang == INTERNALlanguageId || function->prolang == ClanguageId)
 		return false;
 	if (blank_calls && function->prolang == SQLlanguageId && function->provolatile == PROVOLATILE_IMMUTABLE && may_read_a_table(oid))
@@ -206,6 +240,8 @@ call_function(FunctionCallInfo fcinfo)
 	Datum		result;
 
 	fcinfo->flinfo->fn_addr = real_function;
+	if (validates_placeholders(fcinfo))
+		PG_RETURN_VOID();
 	if (is_left_blank(fcinfo->flinfo))
 	{
 		has_left_blank = true;

@@ -24,6 +24,9 @@
 
 struct QueryDesc;
 
+/* What an option of a foreign object is, in a restore that lacks the key to its value. */
+#define TM_SEALED_VALUE "<sealed>"
+
 /*
  * Each of these returns a handle for tm_gate_leave, which also undoes every
  * change of a setting since.  They nest.  After an error the abort of the

@@ -695,8 +695,8 @@ tm_check_local_values(Oid relid, int column)
 
 /*
  * ALTER SERVER fails if it adds an option that is there, or sets or drops one that
- * is not.  After a refill on a new disk, only one twin has the options that are
- * secrets.  So each action becomes the one that has the same outcome here.
+ * is not.  An operator may have given the standby other ones, and an archive from
+ * before version 2.0 lacks some.  So each action becomes the one that has the same outcome here.
  */
 static void
 adapt_server_options(AlterForeignServerStmt *alter)

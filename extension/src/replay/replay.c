@@ -38,6 +38,9 @@ PG_FUNCTION_INFO_V1(tidemark_apply_schema_change);
 /* Does the change that is being replayed come from the archive?  See restoring.c. */
 static bool restoring = false;
 
+/* In a restore of a change that has secrets: the roles that are this server's own. */
+static List *own_roles;
+
 /* Is it an operator's replacement, which the primary never ran? */
 static bool is_replacement;
 
@@ -46,7 +49,6 @@ static bool empties_tables;
 
 /* The batch of the change that is being replayed, or 0 in a restore, which keeps no history. */
 static int64 replayed_batch;
-static int32 replayed_step;
 
 /* What the primary calls the database, or NULL if the change that is being replayed does not say. */
 static const char *primarys_database;
@@ -131,9 +133,9 @@ take_session_user(JsonbContainer *record)
 }
 
 static void
-take_settings(JsonbContainer *record)
+take_each_setting(JsonbValue *object)
 {
-	JsonbIterator *settings = JsonbIteratorInit(container_of(member(record, "settings"), "settings"));
+	JsonbIterator *settings = JsonbIteratorInit(container_of(object, "settings"));
 	JsonbIteratorToken token;
 	JsonbValue	value;
 	char	   *name = NULL;
@@ -147,6 +149,14 @@ take_settings(JsonbContainer *record)
 		else if (token == WJB_VALUE)
 			set_locally(name, string_of(&value, name), PGC_USERSET);
 	}
+}
+
+static void
+take_settings(JsonbContainer *record)
+{
+	take_each_setting(member(record, "settings"));
+	if (member(record, "secret_settings") != NULL)
+		take_each_setting(member(record, "secret_settings"));
 	/* A body may name what is local to the primary, and was checked there. */
 	set_locally("check_function_bodies", "off", PGC_USERSET);
 }
@@ -202,46 +212,6 @@ run_tree(Node *tree, const char *sql, const char *dropped_constraints)
 	return statement->created;
 }
 
-/* A user mapping is named after its role and its foreign server. */
-static bool
-renames_role_or_server(Node *tree)
-{
-	return IsA(tree, RenameStmt) &&
-		(((RenameStmt *) tree)->renameType == OBJECT_ROLE || ((RenameStmt *) tree)->renameType == OBJECT_FOREIGN_SERVER);
-}
-
-/* Calls a function on tidemark.former_options, if the statement may drop or rename a user mapping or a foreign server. */
-static void
-track_options(Node *tree, const char *sql)
-{
-	TmArgument	args[] = {{INT8OID, Int64GetDatum(replayed_batch)}, {INT4OID, Int32GetDatum(replayed_step)}};
-
-	if (IsA(tree, DropStmt) || IsA(tree, DropOwnedStmt) || IsA(tree, DropUserMappingStmt) || renames_role_or_server(tree))
-		tm_query(sql, false, lengthof(args), args);
-}
-
-/* The archive has no secrets.  So those that a drop takes away are kept here, for a refill that goes back to before it. */
-static void
-keep_secrets(Node *tree)
-{
-	ListCell   *cell;
-
-	track_options(tree, "SELECT tidemark.keep_former_options($1, $2)::text");
-	if (!IsA(tree, DropRoleStmt))
-		return;
-	foreach(cell, ((DropRoleStmt *) tree)->roles)
-	{
-		char	   *name = lfirst_node(RoleSpec, cell)->rolename;
-		TmArgument	args[] = {
-			{INT8OID, Int64GetDatum(replayed_batch)},
-			{INT4OID, Int32GetDatum(replayed_step)},
-			{TEXTOID, CStringGetTextDatum(name != NULL ? name : "")},
-		};
-
-		tm_query("SELECT tidemark.keep_dropped_password($1, $2, $3)::text", false, lengthof(args), args);
-	}
-}
-
 /* Gives the addresses of what it created. */
 static List *
 run_adapted(JsonbContainer *record, Node *tree, const char *sql, bool second_try)
@@ -259,9 +229,7 @@ run_adapted(JsonbContainer *record, Node *tree, const char *sql, bool second_try
 	if (restoring || second_try)
 		defaults = tm_postpone_defaults(tree);
 	if (restoring)
-		tree = tm_keep_passwords(tree);
-	else
-		keep_secrets(tree);
+		tree = tm_keep_passwords(tree, member(record, "secret_sql") != NULL, own_roles);
 	if (tree != NULL && !is_replacement)
 		tree = tm_trust_checks(tree, &trusts_domain);
 	if (tree == NULL)
@@ -277,9 +245,14 @@ run_adapted(JsonbContainer *record, Node *tree, const char *sql, bool second_try
 		tm_mark_new_checks_valid(created);
 	foreach(cell, defaults)
 		(void) run_tree(lfirst(cell), sql, NULL);
-	if (!restoring)
-		track_options(tree, "SELECT tidemark.forget_present_options($1, $2)::text");
 	return created;
+}
+
+/* What the primary's session had for a setting that the statement takes FROM CURRENT.  An operator's replacement comes without values. */
+static char *
+current_value(JsonbContainer *record, const char *values, const char *name)
+{
+	return member(record, values) != NULL ? optional_string(container_of(member(record, values), values), name) : NULL;
 }
 
 /* Gives the tree that the primary ran.  The record's settings must be in force. */
@@ -288,7 +261,6 @@ read_statement(JsonbContainer *record, const char *sql)
 {
 	char	   *standard_strings = optional_string(record, "standard_strings");
 	List	   *parsed = tm_parse_with(sql, standard_strings ? strcmp(standard_strings, "on") == 0 : standard_conforming_strings);
-	JsonbValue *values = member(record, "from_current");
 	Node	   *tree;
 	ListCell   *cell;
 
@@ -298,12 +270,13 @@ read_statement(JsonbContainer *record, const char *sql)
 				 errmsg("cannot replay %d statements as one", list_length(parsed))));
 	tree = linitial_node(RawStmt, parsed)->stmt;
 
-	/* An operator's replacement comes without values. */
-	foreach(cell, values != NULL ? tm_clauses_from_current(tree) : NIL)
+	foreach(cell, tm_clauses_from_current(tree))
 	{
 		VariableSetStmt *clause = lfirst(cell);
+		char	   *value = current_value(record, "from_current", clause->name);
 
-		tm_give_value(clause, string_of(member(container_of(values, "from_current"), clause->name), "from_current"));
+		if (value != NULL || (value = current_value(record, "secret_from_current", clause->name)) != NULL)
+			tm_give_value(clause, value);
 	}
 	return tree;
 }
@@ -606,8 +579,8 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	replayed_batch = u;
 	is_replacement = member(&change->root, "replaces") != NULL;
 	empties_tables = elements(&change->root, "emptied") != NIL;
+	own_roles = restoring && strstr(json, "secret_sql") != NULL ? tm_query_oids("SELECT ARRAY(SELECT tidemark.own_roles())", InvalidOid) : NIL;
 	primarys_database = optional_string(&change->root, "database");
-	replayed_step = restoring ? 0 : PG_GETARG_INT32(2);
 
 	args[0] = (TmArgument) {INT8OID, Int64GetDatum(u)};
 	args[1] = (TmArgument) {JSONBOID, PointerGetDatum(change)};

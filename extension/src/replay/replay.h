@@ -37,7 +37,7 @@ extern void tm_forget_index_order(void);
 extern int64 tm_replayed_batch(void);
 
 /* restoring.c */
-extern Node *tm_keep_passwords(Node *tree);
+extern Node *tm_keep_passwords(Node *tree, bool opened, List *own_roles);
 extern List *tm_postpone_defaults(Node *tree);
 
 /* temporary.c */

@@ -3,21 +3,22 @@
  *		What a statement needs changed to run in a restore.
  *
  * A restore replays the statements that history has kept, and loads the rows
- * only after the last of them.  So a statement finds every table empty, and
- * carries no password.
+ * only after the last of them.  So a statement finds every table empty.  It
+ * has its password only if the restore has the node's key.
  */
 #include "postgres.h"
 
 #include "catalog/namespace.h"
 #include "catalog/pg_inherits.h"
+#include "catalog/pg_type.h"
 #include "nodes/makefuncs.h"
 #include "parser/parse_type.h"
+#include "utils/acl.h"
 #include "utils/lsyscache.h"
 
 #include "ddl/ddl.h"
 #include "replay/replay.h"
 
-/* History has PASSWORD NULL in place of every password, which would erase the one that the role has here. */
 static List *
 without_password(List *options)
 {
@@ -29,10 +30,37 @@ without_password(List *options)
 	return options;
 }
 
-/* The statement without its password, or NULL if nothing is left of it. */
-Node *
-tm_keep_passwords(Node *tree)
+/*
+ * Is the statement about a role whose password this server decides?  All that a
+ * new disk has count as its own.  CREATE ROLE ends that claim, as a copy would,
+ * unless the role runs the server, or an operator listed it after it was replicated.
+ */
+static bool
+concerns_own_role(Node *tree, List *own_roles)
 {
+	Oid			role;
+
+	if (IsA(tree, AlterRoleStmt))
+		return list_member_oid(own_roles, get_rolespec_oid(((AlterRoleStmt *) tree)->role, true));
+	role = IsA(tree, CreateRoleStmt) ? get_role_oid(((CreateRoleStmt *) tree)->role, true) : InvalidOid;
+	return list_member_oid(own_roles, role) &&
+		tm_query("WITH adopted AS (DELETE FROM tidemark.local_roles l USING pg_authid r WHERE r.oid = $1 AND l.role = r.oid"
+				 "  AND NOT rolsuper AND NOT rolreplication AND rolname NOT IN ('tidemark_peer', 'tidemark_lease')"
+				 "  AND r.oid NOT IN (TABLE tidemark.replicated_roles) RETURNING rolname)"
+				 " SELECT max(rolname::text) FROM adopted", false, 1, &(TmArgument) {OIDOID, ObjectIdGetDatum(role)}) == 0;
+}
+
+/*
+ * Unless its secrets were opened, a statement has PASSWORD NULL in place of any
+ * password, which would erase the one that the role has here.  And the server's
+ * own roles may have been given another since, by hand.  In both cases this gives
+ * the statement without its password, or NULL if nothing is left of it.
+ */
+Node *
+tm_keep_passwords(Node *tree, bool opened, List *own_roles)
+{
+	if (opened && !concerns_own_role(tree, own_roles))
+		return tree;
 	if (IsA(tree, CreateRoleStmt))
 		((CreateRoleStmt *) tree)->options = without_password(((CreateRoleStmt *) tree)->options);
 	if (IsA(tree, AlterRoleStmt))

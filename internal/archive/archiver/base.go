@@ -3,7 +3,6 @@ package archiver
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -19,6 +18,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
@@ -44,13 +44,16 @@ type baseTaker struct {
 	contents history.Contents
 	// waitsForTwin says that the twin may yet write segments which this snapshot can use.
 	waitsForTwin bool
+	// closesGap says that no other snapshot leads to its sync points.
+	closesGap bool
 }
 
 // takeBase stores a base snapshot at the first stop from earliest on whose schema is known.
-func (s *shift) takeBase(ctx context.Context, earliest archive.Point, waitsForTwin bool) (err error) {
+func (s *shift) takeBase(ctx context.Context, earliest archive.Point, waitsForTwin, closesGap bool) (err error) {
 	perSecond := s.config.Archive.RateMiB << 20
 	t := &baseTaker{Archiver: s.Archiver, archive: s.archive, scratch: s.scratch, limiter: rate.NewLimiter(rate.Limit(perSecond), perSecond)}
 	t.waitsForTwin = waitsForTwin
+	t.closesGap = closesGap
 	if t.conn, err = database.Connect(ctx, s.server, "archive base"); err != nil {
 		return err
 	}
@@ -97,8 +100,14 @@ func (t *baseTaker) describe(ctx context.Context, earliest fleet.Timestamp) erro
 		if err := t.settleOn(ctx, tx, earliest, schema); err != nil {
 			return err
 		}
-		t.manifest.SchemaChanges, err = schemaChanges(ctx, tx, 0, t.base.At.U)
-		return err
+		if t.manifest.SchemaChanges, err = schemaChanges(ctx, tx, 0, t.base.At.U); err != nil {
+			return err
+		}
+		// A dump has the secrets that older changes lack, but cannot serve for the sync points before the last of them.
+		if !t.closesGap && !archive.KeepSecrets(t.manifest.SchemaChanges) {
+			return errUnknown
+		}
+		return t.seal(ctx, tx, schema)
 	})
 	if err != errUnknown {
 		return err
@@ -133,7 +142,7 @@ func (t *baseTaker) describe(ctx context.Context, earliest fleet.Timestamp) erro
 		for _, id := range slices.Sorted(maps.Keys(t.contents.Definitions)) {
 			schema.Definitions = append(schema.Definitions, t.contents.Definitions[id].JSON)
 		}
-		return nil
+		return t.seal(ctx, tx, schema)
 	})
 }
 
@@ -195,10 +204,6 @@ func (t *baseTaker) settleOn(ctx context.Context, tx pgx.Tx, earliest fleet.Time
 	if t.contents, err = history.ContentsAt(ctx, tx, point.U); err != nil {
 		return err
 	}
-	if schema.Roles, err = withoutPasswords(schema.Roles); err != nil {
-		return err
-	}
-	initcopy.RemoveMappingSecrets(schema.Steps)
 	t.base = archive.Base{Node: t.server.Node, At: point, Attempt: rand.Uint64()}
 	m := &wire.BaseManifest{Marker: wire.NewMarker(markers[0]), Batch: archive.NewBatch(point.U, t.contents), Schema: schema}
 	t.manifest = m
@@ -211,24 +216,17 @@ func (t *baseTaker) settleOn(ctx context.Context, tx pgx.Tx, earliest fleet.Time
 		Scan(&m.ShardPattern, &m.ExcludedSchemas, &m.Locale)
 }
 
-// withoutPasswords keeps the verifiers from the archive, which auditors read.
-func withoutPasswords(text []byte) ([]byte, error) {
-	var all map[string]json.RawMessage
-	var roles []map[string]json.RawMessage
-	err := json.Unmarshal(text, &all)
-	if err == nil {
-		err = json.Unmarshal(all["roles"], &roles)
-	}
-	for _, role := range roles {
-		delete(role, "rolpassword")
-	}
-	if err == nil {
-		all["roles"], err = json.Marshal(roles)
-	}
+// seal keeps a dump's secrets from the auditors who read the archive.
+func (t *baseTaker) seal(ctx context.Context, tx pgx.Tx, schema *wire.CopySchema) error {
+	keys, err := identity.NodeKeys(t.config, t.server)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return json.Marshal(all)
+	open, err := initcopy.OpenForms(ctx, tx, schema.Steps)
+	if err != nil {
+		return err
+	}
+	return archive.SealSchema(schema, open, keys)
 }
 
 // storeRows reads the tables in rounds. One that a schema change disturbs is left for the next round's snapshot.

@@ -2,7 +2,6 @@ package archiver
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -45,12 +44,5 @@ func TestAnAlteredMarkerBreaksTheChain(t *testing.T) {
 	}
 	if n := len(unbroken(markers, archive.Point{Number: 1, U: 11})); n != 0 {
 		t.Errorf("%d markers pass for those of another ledger", n)
-	}
-}
-
-func TestVerifiersStayOutOfTheArchive(t *testing.T) {
-	kept, err := withoutPasswords([]byte(`{"owner": "app", "roles": [{"rolname": "app", "rolpassword": "SCRAM-secret"}]}`))
-	if text := string(kept); err != nil || strings.Contains(text, "secret") || !strings.Contains(text, `"rolname":"app"`) || !strings.Contains(text, "owner") {
-		t.Errorf("it keeps %s, %v", kept, err)
 	}
 }

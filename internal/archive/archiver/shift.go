@@ -48,6 +48,8 @@ type shift struct {
 	expiredAt  time.Time
 	justBased  bool // the last chore was a base snapshot, whether or not it was stored
 	gapSince   time.Time
+
+	examinedBase, unsealedBase archive.Base // see findUnsealedBase
 }
 
 func (s *shift) run(ctx context.Context) error {
@@ -156,6 +158,7 @@ func (s *shift) survey(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	s.findUnsealedBase(ctx)
 	// History below the horizon is pruned without being archived, so one that no expiry can have written is not believed.
 	s.catalog.Horizon = min(s.catalog.Horizon, fleet.TimestampAt(time.Now().Add(-s.config.Retention.Archive)))
 	if record := s.role.Base; record.BackTo != 0 && !s.catalog.Contradicts(archive.PointOf(record)) {
@@ -165,6 +168,23 @@ func (s *shift) survey(ctx context.Context) (err error) {
 	}
 	s.listedAt, s.cursor, s.writtenAt = time.Now(), archive.Point{}, time.Time{}
 	return nil
+}
+
+// findUnsealedBase looks at the newest base snapshot, once. One from before version 2.0 has no secrets, so the next is due at once.
+func (s *shift) findUnsealedBase(ctx context.Context) {
+	bases := s.catalog.Bases
+	if len(bases) == 0 || bases[len(bases)-1] == s.examinedBase {
+		return
+	}
+	newest := bases[len(bases)-1]
+	manifest, err := s.archive.Manifest(ctx, newest)
+	if problem.Has(err, archive.Unavailable) {
+		return
+	}
+	s.examinedBase = newest
+	if err == nil && !manifest.KeepsSecrets() {
+		s.unsealedBase = newest
+	}
 }
 
 // advance moves the cursor over what the archive has, or else over one new segment, or else over a break in the history.
@@ -219,7 +239,8 @@ func (s *shift) review(ctx context.Context) {
 		period := min(s.config.Archive.BaseEvery, s.config.Retention.Archive)
 		expiryDue := time.Since(s.expiredAt) >= s.surveyEvery()
 		// A base snapshot that fails, or takes longer than the period, is due again at once, and must leave expiry a turn.
-		baseDue := s.cursor.U.Sub(base.At.U) >= period && !(s.justBased && expiryDue)
+		outdated := s.cursor.U.Sub(base.At.U) >= period || base == s.unsealedBase && s.cursor.Number > base.At.Number
+		baseDue := outdated && !(s.justBased && expiryDue)
 		switch {
 		case !s.gapSince.IsZero() && !twinOwes:
 			s.startBase(ctx, run.From)
@@ -262,7 +283,8 @@ func (s *shift) review(ctx context.Context) {
 func (s *shift) startBase(ctx context.Context, earliest archive.Point) {
 	s.baseAt = earliest
 	waitsForTwin := time.Since(s.gapSince) < TwinPatience
-	s.startChore(func() error { return s.takeBase(ctx, earliest, waitsForTwin) })
+	closesGap := !s.gapSince.IsZero()
+	s.startChore(func() error { return s.takeBase(ctx, earliest, waitsForTwin, closesGap) })
 }
 
 func (s *shift) startChore(work func() error) {

@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
+	"github.com/tidemark-db/tidemark/internal/sealing"
 )
 
 // The stages, as tidemark.restore stores them.
@@ -51,6 +52,8 @@ type plan struct {
 	// Lanes share the largest tables. Each of the TableLanes has some of the others to itself. With none, all are shared.
 	Lanes      int `json:"lanes"`
 	TableLanes int `json:"table_lanes"`
+
+	WithoutSecrets bool `json:"without_secrets,omitempty"`
 }
 
 // record is the row of tidemark.restore.
@@ -88,6 +91,9 @@ type node struct {
 	scratch string // the folder for long rows, if they must not be held whole
 	wanted  map[change.TableID]bool
 	result  Result
+	keys    sealing.Ring
+	// leavesSecretsOut is set in a restore that lacks a key. Otherwise the itinerary has its secrets.
+	leavesSecretsOut bool
 	// rehearsal is set if conn is inside its transaction, and is the only worker.
 	rehearsal *initcopy.Rehearsal
 
@@ -107,7 +113,7 @@ func (n *node) queueRecord(statements *pgx.Batch, shard string, memory int64) {
 	statements.Queue(`DELETE FROM tidemark.restore`)
 	statements.Queue(`DELETE FROM tidemark.restore_loads`)
 	statements.Queue(`INSERT INTO tidemark.restore (point, marker, node, shard, plan, stage) VALUES ($1, $2, $3, $4, $5, $6)`,
-		int64(n.Point), hash[:], n.Base.Node, shard, plan{n.Route, rand.Uint64(), sieveRows(memory), loadBytes, lanesFor(n.jobs), tableLanesFor(n.jobs)}, StageSchema)
+		int64(n.Point), hash[:], n.Base.Node, shard, plan{n.Route, rand.Uint64(), sieveRows(memory), loadBytes, lanesFor(n.jobs), tableLanesFor(n.jobs), n.leavesSecretsOut}, StageSchema)
 }
 
 func sieveRows(memory int64) int { return int(max(memory/goneBytes, 1)) }
@@ -118,10 +124,8 @@ func (n *node) run(ctx context.Context) (sums checksum.Sums, err error) {
 	if n.record, err = readRecord(ctx, n.conn); err != nil {
 		return nil, err
 	}
-	if !n.plan.Route.Equal(n.Route) { // the archive has gained a base or a segment since the first attempt
-		if n.Itinerary, err = n.archive.Follow(ctx, n.plan.Route); err != nil {
-			return nil, err
-		}
+	if err := n.follow(ctx); err != nil { // the archive may have gained a base or a segment since the first attempt
+		return nil, err
 	}
 	if err := n.raiseXids(ctx); err != nil {
 		return nil, err

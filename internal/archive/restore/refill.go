@@ -62,7 +62,7 @@ func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn 
 		statements := &pgx.Batch{}
 		statements.Queue(`DELETE FROM tidemark.refilled`)
 		statements.Queue(`INSERT INTO tidemark.refilled (u, resume) VALUES ($1, $2)`, int64(role.Origin().U), int64(resume))
-		initcopy.QueueReturnSecrets(statements)
+		n.queueEndOfSecrets(statements)
 		initcopy.QueuePruneMadeTables(statements)
 		if err := tx.SendBatch(ctx, statements).Close(); err != nil {
 			return err
@@ -97,7 +97,7 @@ func Salvage(ctx context.Context, cfg *config.Config, server config.Server, conn
 			return err
 		}
 		statements := &pgx.Batch{}
-		initcopy.QueueReturnSecrets(statements)
+		n.queueEndOfSecrets(statements)
 		initcopy.QueuePruneMadeTables(statements)
 		initcopy.QueueSalvaging(statements)
 		statements.Queue(`DELETE FROM tidemark.restore`)
@@ -109,6 +109,9 @@ func Salvage(ctx context.Context, cfg *config.Config, server config.Server, conn
 // replaceTables restores the itinerary in place of what the node holds, or goes on with that. It logs news once the old tables are given up.
 func (n *node) replaceTables(ctx context.Context, cfg *config.Config, news string) (sums checksum.Sums, err error) {
 	n.scratch = scratchOf(cfg, n.server)
+	if err := n.openForAgent(cfg); err != nil {
+		return nil, err
+	}
 	if n.record, err = readRecord(ctx, n.conn); err != nil {
 		return nil, err
 	}
@@ -131,7 +134,9 @@ func (n *node) replaceTables(ctx context.Context, cfg *config.Config, news strin
 			return nil, err
 		}
 		statements := n.term.Statements()
-		initcopy.QueueKeepSecrets(statements, n.Marker.U)
+		if !n.Manifest.KeepsSecrets() {
+			initcopy.QueueKeepSecrets(statements, n.Marker.U)
+		}
 		if err := n.conn.SendBatch(ctx, statements).Close(); err != nil {
 			return nil, err
 		}

@@ -42,13 +42,15 @@ func TestARestoreAndARefillEraseNoPassword(t *testing.T) {
 
 	into := s.into()
 	pgtest.Must(t, trial.Exec(t.Context(), s.target().AdminConninfo, `ALTER ROLE postgres PASSWORD 'the auditor''s'`))
-	auditors := ask[string](s, s.target(), superuser)
+	pgtest.Must(t, trial.Exec(t.Context(), s.target().AdminConninfo, `CREATE ROLE pay PASSWORD 'the auditor''s'`))
+	const present = `SELECT string_agg(rolpassword, ' ' ORDER BY rolname) FROM pg_authid WHERE rolname IN ('postgres', 'pay')`
+	auditors := ask[string](s, s.target(), present)
 	s.run(nil, "restore --point", point.Number, into)
-	if got := ask[string](s, s.target(), superuser); got != auditors {
-		t.Errorf("the restore changed the target's superuser's password to %s", got)
+	if got := ask[string](s, s.target(), present); got != auditors {
+		t.Errorf("the restore changed the passwords of the target's own roles to %s", got)
 	}
 
-	if got := ask[string](s, s.target(), `SELECT concat_ws(' ', srvtype, srvversion, srvoptions) FROM pg_foreign_server`); got != "odd 2 {host=b,port=1}" {
+	if got := ask[string](s, s.target(), `SELECT concat_ws(' ', srvtype, srvversion, srvoptions) FROM pg_foreign_server`); got != "odd 2 {host=b,password=second,token=third,port=1}" {
 		t.Errorf("the archive has the foreign server as %s", got)
 	}
 

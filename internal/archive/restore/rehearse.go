@@ -27,6 +27,9 @@ const outOfMemory = "53200"
 func Rehearse(ctx context.Context, cfg *config.Config, a *archive.Archive, it *archive.Itinerary, server config.Server, term history.Term) error {
 	n := &node{Itinerary: it, archive: a, server: server, term: term, log: slog.New(slog.DiscardHandler), jobs: 1, scratch: scratchOf(cfg, server)}
 	n.plan = plan{Route: it.Route, Salt: rand.Uint64(), SieveRows: sieveRows(refillMemory(cfg)), LoadBytes: loadBytes, Lanes: 1}
+	if err := n.openForAgent(cfg); err != nil {
+		return err
+	}
 	weight, err := weigh(ctx, a, it, n.scratch)
 	if err != nil {
 		return err

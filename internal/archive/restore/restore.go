@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/sealing"
 )
 
 const (
@@ -33,6 +34,8 @@ type Options struct {
 	Shard  string
 	Jobs   int   // connections to each node
 	Memory int64 // for the sieves of all nodes
+	// Keys gives what the caller has of a node's keys. If it is nil, or lacks one, the node's secrets are left out.
+	Keys func(fleet.NodeName) sealing.Ring
 
 	// Chosen, if set, is told the sync point and the nodes before any is claimed. Progress is called from many goroutines.
 	Chosen   func(fleet.Marker, []fleet.NodeName)
@@ -56,6 +59,8 @@ type Result struct {
 	ResumedLoads    int   `json:"resumed_loads"`
 	NodesDoneBefore int   `json:"nodes_done_before"`
 	ElapsedMS       int64 `json:"elapsed_ms"`
+	// WithoutSecrets names the nodes whose secrets were left out, for lack of a key or because the archive is too old to have them.
+	WithoutSecrets []fleet.NodeName `json:"without_secrets,omitempty"`
 }
 
 // Run restores a sync point, or goes on with a restore of it.
@@ -90,7 +95,11 @@ func Run(ctx context.Context, o Options) (Result, error) {
 		r.Tables, r.Rows, r.Bytes = r.Tables+n.result.Tables, r.Rows+n.result.Rows, r.Bytes+n.result.Bytes
 		r.ArchiveBytes, r.ResumedLoads = r.ArchiveBytes+n.result.ArchiveBytes, r.ResumedLoads+n.result.ResumedLoads
 		r.NodesDoneBefore += n.result.NodesDoneBefore
+		if n.leavesSecretsOut || !n.Manifest.KeepsSecrets() {
+			r.WithoutSecrets = append(r.WithoutSecrets, n.Base.Node)
+		}
 	}
+	slices.Sort(r.WithoutSecrets)
 	r.ElapsedMS = time.Since(started).Milliseconds()
 	return r, nil
 }
@@ -117,6 +126,13 @@ func (o Options) assign(itineraries []*archive.Itinerary) (map[fleet.NodeName]*n
 				WithHint("Give the target a node for each of the %d that sync point %d needs.", len(itineraries), point)
 		}
 		nodes[name] = &node{Itinerary: it, archive: o.Archive, log: o.Log, jobs: o.Jobs, ahead: loadsAhead * o.Jobs, watcher: o.Progress}
+		var keys sealing.Ring
+		if o.Keys != nil {
+			keys = o.Keys(it.Base.Node)
+		}
+		if err := nodes[name].openIfPossible(keys); err != nil {
+			return nil, err
+		}
 	}
 	return nodes, nil
 }

@@ -1,9 +1,13 @@
 package restore_test
 
 import (
+	"fmt"
+	"os"
 	"strings"
 	"testing"
 
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
 	"github.com/tidemark-db/tidemark/lab/trial"
@@ -21,9 +25,11 @@ func TestWhatWasDroppedAfterThePointReturnsWithItsSecrets(t *testing.T) {
 	s.asSuperuser(1, `CREATE ROLE ledger LOGIN PASSWORD 'sixth'`)
 	const secrets = `
 		SELECT string_agg(rolname || ' ' || coalesce(rolpassword, 'none'), ', ' ORDER BY rolname) ||
-		       (SELECT string_agg(concat(' ', object, options), '' ORDER BY object) FROM tidemark.present_options())
+		       (SELECT string_agg(concat(' ', object, secrets), '' ORDER BY object) FROM tidemark.present_secrets() WHERE object !~ '^ROLE')
 		FROM pg_authid WHERE rolname IN ('pay', 'fees', 'cards')`
 	want := ask[string](s, s.Leaders("east")[0], secrets)
+	const ledger = `SELECT coalesce(rolpassword, 'none') FROM pg_authid WHERE rolname = 'ledger'`
+	wantLedger := ask[string](s, s.Leaders("east")[1], ledger)
 	s.archived()
 	point := s.archived()
 	s.asSuperuser(0, `DROP FOREIGN DATA WRAPPER nowhere CASCADE`, `ALTER ROLE fees RENAME TO oops`, `DROP ROLE pay, oops, cards`,
@@ -31,14 +37,14 @@ func TestWhatWasDroppedAfterThePointReturnsWithItsSecrets(t *testing.T) {
 		`CREATE SERVER far FOREIGN DATA WRAPPER nowhere OPTIONS (token 'a later one')`, `DROP SERVER far`,
 		`CREATE SERVER far FOREIGN DATA WRAPPER nowhere OPTIONS (token 'the last one')`,
 		`ALTER ROLE clerk RENAME TO teller`, `ALTER SERVER bank RENAME TO aside`, `ALTER SERVER mint RENAME TO bank`)
+	s.asSuperuser(1, `ALTER ROLE ledger PASSWORD NULL`)
 	s.archived()
 
 	pgtest.Must(t, s.Kill(t.Context(), "east"))
 	pgtest.Must(t, s.EmptyDisk(t.Context(), "server:west-n1"))
-	// Both nodes are refilled, and only n1 has lost its secrets.
 	_, plan := s.try(nil, "failover --dry-run --to west --point", point.Number, "--deadline", trial.Patience)
-	if !strings.Contains(plan, "\nn1 may open without the passwords") {
-		t.Errorf("the plan does not say that n1, and no other node, will lack its passwords:\n%s", plan)
+	if !strings.Contains(plan, "On n0, n1, passwords") || !strings.Contains(plan, "revoked since will log in again") || strings.Contains(plan, "without the passwords") {
+		t.Errorf("the plan should say that revoked passwords come back, and that none is lacking:\n%s", plan)
 	}
 	code, said := s.try(nil, "failover --yes --to west --accept-loss --point", point.Number, "--deadline", trial.Patience)
 	if code != 0 {
@@ -47,7 +53,57 @@ func TestWhatWasDroppedAfterThePointReturnsWithItsSecrets(t *testing.T) {
 	if got := ask[string](s, s.Leaders("west")[0], secrets); got != want {
 		t.Errorf("the refilled node has\n%s, not\n%s", got, want)
 	}
-	if !strings.Contains(said, "ledger") {
-		t.Errorf("the failover does not name the role whose password went with n1's disk:\n%s", said)
+	if got := ask[string](s, s.Leaders("west")[1], ledger); got != wantLedger {
+		t.Errorf("on the node with a new disk, the role has the password %s", got)
 	}
+}
+
+func TestSecretsAreSealedInABaseSnapshotAndNeedTheNodesKey(t *testing.T) {
+	s := startSite(t, rig.Options{})
+	pgtest.Must(t, s.load.Abort())
+	// file_fdw's validator demands a file, and checks the format.
+	objects := func(n int) string {
+		return fmt.Sprintf(`CREATE ROLE pay%[1]d LOGIN PASSWORD 'hush'; ALTER ROLE pay%[1]d SET app.key = 'hush'; ALTER ROLE pay%[1]d SET work_mem = '7MB';
+			CREATE FOREIGN TABLE public.f%[1]d (i int) SERVER files OPTIONS (filename '/hush', format 'csv'); ALTER TABLE public.f%[1]d OPTIONS (ADD header 'true')`, n)
+	}
+	s.asSuperuser(0, `CREATE EXTENSION file_fdw SCHEMA public`, `CREATE SERVER files FOREIGN DATA WRAPPER file_fdw`, objects(1))
+	s.archived()
+	s.run(nil, "recopy --yes --node n0") // so that a base snapshot has those
+	s.archived()
+	s.run(nil, "certs new-key")
+	s.asSuperuser(0, objects(2))
+	point := s.archived()
+
+	const secrets = `SELECT concat_ws(' | ',
+		(SELECT string_agg(concat_ws(' ', a.rolpassword, ARRAY(SELECT unnest(rolconfig) ORDER BY 1)), ', ' ORDER BY rolname) FROM pg_authid a JOIN pg_roles USING (rolname) WHERE rolname ~ '^pay'),
+		(SELECT string_agg(DISTINCT ARRAY(SELECT unnest(ftoptions) ORDER BY 1)::text, ', ') FROM pg_foreign_table))`
+	if r := s.restore(point, "--without-secrets"); len(r.WithoutSecrets) != 2 {
+		t.Errorf("the restore says that it left out the secrets of %v", r.WithoutSecrets)
+	}
+	if got := ask[string](s, s.target(), secrets); got != "{work_mem=7MB}, {work_mem=7MB} | {filename=<sealed>,format=<sealed>,header=<sealed>}" {
+		t.Errorf("without the key the target has %s", got)
+	}
+	if r := s.restore(point); len(r.WithoutSecrets) != 0 {
+		t.Errorf("the restore left out the secrets of %v", r.WithoutSecrets)
+	}
+	if got, want := ask[string](s, s.target(), secrets), ask[string](s, s.Leaders("east")[0], secrets); got != want {
+		t.Errorf("with the key the target has\n%s, not\n%s", got, want)
+	}
+
+	t.Log("the standby's agent has a file from before there were keys")
+	cfg, err := config.Load(s.ConfigPath())
+	pgtest.Must(t, err)
+	file := identity.File(cfg.TLS.Dir, "west-n0-a")
+	text, err := os.ReadFile(file)
+	pgtest.Must(t, err)
+	withoutKeys, _, _ := strings.Cut(string(text), "-----BEGIN TIDEMARK")
+	pgtest.Must(t, os.WriteFile(file, []byte(withoutKeys), 0o600))
+	s.fails(9, "the agent has no key", "doctor")
+	s.asSuperuser(0, `ALTER ROLE pay1 PASSWORD 'another'`)
+	pgtest.Eventually(t, "the status names the cause", func() bool {
+		_, said := s.try(nil, "status")
+		return strings.Contains(said, "cannot seal a secret")
+	})
+	s.run(nil, "certs")
+	s.fresh()
 }

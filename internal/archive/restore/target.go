@@ -105,6 +105,7 @@ func (n *node) claim(ctx context.Context, shard string, memory int64) (err error
 			VALUES ($1, '', $2, $3, $4, 'standby', 1, true)`, enrolledAs, n.Base.Node, n.Manifest.ShardPattern, append([]string{}, n.Manifest.ExcludedSchemas...))
 		statements.Queue(`SELECT tidemark.note_local_roles('standby')`)
 		statements.Queue(`DELETE FROM tidemark.copy`)
+		statements.Queue(`INSERT INTO tidemark.kept_secrets SELECT -1, 0, object, secrets, true FROM tidemark.present_secrets() ON CONFLICT DO NOTHING`)
 		n.queueRecord(statements, shard, memory)
 		if err := n.conn.SendBatch(ctx, statements).Close(); err != nil {
 			return err
@@ -120,7 +121,8 @@ func (n *node) release(ctx context.Context) error {
 		return err
 	}
 	statements := n.term.Statements()
-	for _, table := range []string{"restore_loads", "copy", "copy_tables", "regroupings", "tables", "node"} {
+	statements.Queue(`SELECT tidemark.return_passwords()`) // a role that was there already keeps its own
+	for _, table := range []string{"kept_secrets", "restore_loads", "copy", "copy_tables", "regroupings", "tables", "node"} {
 		statements.Queue(`DELETE FROM tidemark.` + table)
 	}
 	statements.Queue(`UPDATE tidemark.restore SET finished = now(), plan = '{}'`)

@@ -44,10 +44,6 @@ func TestWhatNoStatementMayMakeIsRefusedBeforeEnrolling(t *testing.T) {
 		{"CREATE TEXT SEARCH DICTIONARY s.d (TEMPLATE = simple); ALTER TEXT SEARCH CONFIGURATION irish ALTER MAPPING FOR word WITH s.d", "irish"},
 		{"CREATE TABLE s.t (m s.mood[]) PARTITION BY HASH (m)", "partition key"},
 		{"CREATE TABLE s.t (r regclass) PARTITION BY RANGE (r)", "partition key"},
-		{"CREATE FOREIGN DATA WRAPPER w OPTIONS (password 'a'); CREATE SERVER far FOREIGN DATA WRAPPER w", "option password of foreign-data wrapper w"},
-		{"ALTER FOREIGN DATA WRAPPER w OPTIONS (DROP password); CREATE FOREIGN TABLE s.f () SERVER far OPTIONS (pwd 'a')", "option pwd of foreign table s.f"},
-		{"CREATE FOREIGN TABLE s.f (i int OPTIONS (passwd 'a')) SERVER far", "option passwd of foreign table s.f"},
-		{"CREATE FOREIGN TABLE s.f () SERVER far OPTIONS (token 'a')", "option token of foreign table s.f"},
 	} {
 		if err := try(c.sql); !problem.Has(err, problem.Refused) || !strings.Contains(fmt.Sprint(err), c.want) {
 			t.Errorf("after %s\nenrolling gives %v, without %q", c.sql, err, c.want)
@@ -64,8 +60,9 @@ func TestWhatNoStatementMayMakeIsRefusedBeforeEnrolling(t *testing.T) {
 		CREATE TABLE own.h (m s.mood PRIMARY KEY) PARTITION BY HASH (m); CREATE TABLE own.h0 PARTITION OF own.h FOR VALUES WITH (MODULUS 1, REMAINDER 0);
 		CREATE TABLE own.k (m s.mood REFERENCES own.h); CREATE STATISTICS own.st ON id, i FROM own.child; CREATE TABLE own.wide (t text);
 		CREATE EXTENSION postgres_fdw SCHEMA own; CREATE EXTENSION citext SCHEMA own; CREATE EXTENSION btree_gist SCHEMA own;
+		CREATE FOREIGN DATA WRAPPER w OPTIONS (password 'a'); CREATE SERVER far FOREIGN DATA WRAPPER w;
 		CREATE FOREIGN TABLE own.f (i int OPTIONS (pwd 'a')) SERVER far OPTIONS (password 'a');
-		CREATE FOREIGN TABLE s.paged () SERVER far OPTIONS (next_token 'a', bypass 'b', password_required 'true');
+		CREATE FOREIGN TABLE s.f (i int OPTIONS (passwd 'a')) SERVER far OPTIONS (token 'a');
 		CREATE PUBLICATION some_tables FOR TABLE own.t, s.t; CREATE PUBLICATION a_schema FOR TABLES IN SCHEMA own;
 		ALTER DEFAULT PRIVILEGES IN SCHEMA own GRANT SELECT ON TABLES TO PUBLIC`))
 }

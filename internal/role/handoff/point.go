@@ -98,7 +98,9 @@ func (p Planner) choosePoint(ctx context.Context, plan *Plan, wish Wish, cluster
 	if err := s.inspect(ctx, plan); err != nil {
 		return err
 	}
-	s.findLackingSecrets(ctx, plan.Ways, point)
+	if wish.namesPoint() || point.Number < s.head.Number {
+		plan.Ways.noteEarlierSecrets()
+	}
 	// A node that has to be refilled applies nothing, so the standby cannot catch up either.
 	if wish.namesPoint() || point.Number < s.head.Number || ways.needRefill() {
 		plan.Target = point

@@ -55,8 +55,10 @@ type Way struct {
 	Source Source         `json:"source"`
 	// Why says what keeps its tables from the point.
 	Why string `json:"why,omitempty"`
-	// LacksPasswords says that it may open without some passwords, or with outdated ones, because the archive has none.
+	// LacksPasswords says that it may open without some passwords, or with outdated ones, because that part of the archive has none.
 	LacksPasswords bool `json:"lacks_passwords,omitempty"`
+	// EarlierSecrets says that passwords which were changed or revoked after the sync point come back.
+	EarlierSecrets bool `json:"earlier_secrets,omitempty"`
 
 	silent  bool            // its server did not answer
 	nearest fleet.Timestamp // the newest U, at or below the point, that it might reach
@@ -322,6 +324,7 @@ func (s *scout) byArchive(ctx context.Context, w *Way, m fleet.Marker) {
 	it, err := view.Itinerary(ctx, catalog, m)
 	if err == nil {
 		w.Source, w.nearest, w.digest = FromArchive, m.U, it.Contents.Digest()
+		w.LacksPasswords = !it.Manifest.KeepsSecrets()
 		return
 	}
 	if problem.Has(err, archive.Gap) {

@@ -62,7 +62,7 @@ func Acknowledge(ctx context.Context, env lease.Env, role fleet.Role) error {
 		}
 	}
 	if len(report.Passwordless) > 0 {
-		env.Log.Warn("the archive has no passwords, so these roles have none: set them again", "roles", report.Passwordless)
+		env.Log.Warn("that part of the archive has no passwords, so these roles have none: set them again", "roles", report.Passwordless)
 	}
 	return env.Store.Report(ctx, role.Epoch, store.Opened, env.Server.Node, report)
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/sealing"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -41,8 +42,9 @@ type Limits struct {
 type Applier struct {
 	server       config.Server
 	limits       Limits
-	conn         *pgx.Conn   // for seals, small batches and schema changes
-	lanes        []*pgx.Conn // opened when first needed
+	nodeKeys     func() (sealing.Ring, error) // read for each schema change that has a secret
+	conn         *pgx.Conn                    // for seals, small batches and schema changes
+	lanes        []*pgx.Conn                  // opened when first needed
 	term         history.Term
 	decompressor *zstd.Decoder
 	replacements map[string]*time.Time   // read at the first schema change
@@ -62,11 +64,12 @@ type Applier struct {
 func (a *Applier) UnusedXidEpoch() history.XidEpoch { return history.XidEpoch(a.xidEpoch.Load()) }
 
 // New gives an Applier for a node that is settled at state.
-func New(server config.Server, conn *pgx.Conn, term history.Term, state history.State, limits Limits) (*Applier, error) {
+func New(server config.Server, conn *pgx.Conn, term history.Term, state history.State, limits Limits,
+	nodeKeys func() (sealing.Ring, error)) (*Applier, error) {
 	decompressor, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true))
 	a := &Applier{
 		server: server, limits: limits, conn: conn, lanes: make([]*pgx.Conn, limits.Lanes), term: term, decompressor: decompressor,
-		state: state, unsaved: map[change.TableID]bool{},
+		nodeKeys: nodeKeys, state: state, unsaved: map[change.TableID]bool{},
 	}
 	a.xidEpoch.Store(int32(state.UnusedXidEpoch()))
 	for id := range state.Sums { // we do not know how old the stored checkpoint is

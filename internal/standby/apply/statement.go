@@ -81,11 +81,7 @@ func (b *batch) replay(ctx context.Context, committed fleet.Timestamp, s change.
 		}
 	}
 	id := history.ChangeID(committed, text)
-	if b.replacements[id] == nil {
-		_, err = b.conn.Exec(ctx, `SELECT tidemark.apply_schema_change($1, $2, $3, $4)`, int64(b.term), int64(b.end.U), b.step, text)
-	} else {
-		_, err = b.conn.Exec(ctx, `SELECT tidemark.apply_replacement($1, $2, $3, $4, $5)`, int64(b.term), int64(b.end.U), b.step, text, id)
-	}
+	err = b.sealAndRun(ctx, id, text)
 	if e := database.ServerError(err); e.SeverityUnlocalized != "ERROR" || e.Code == database.StaleTerm {
 		return err // none, or not the statement's fault
 	}
@@ -103,6 +99,24 @@ func (b *batch) replay(ctx context.Context, committed fleet.Timestamp, s change.
 	}
 	return problem.New(SchemaChangeFailed, "could not replay %s %w", what, failure).WithDetail("%v", errors.Join(err, noteErr)).
 		WithHint(`Give the standby what it lacks, and the next try succeeds. Or run "tidemark replace --node %s" to replace or skip the statement.`, b.server.Node)
+}
+
+// sealAndRun hands the extension a change together with its sealed secrets, which are all that history keeps of those.
+func (b *batch) sealAndRun(ctx context.Context, id string, text []byte) (err error) {
+	if b.replacements[id] != nil {
+		if err := b.conn.QueryRow(ctx, `SELECT tidemark.replacement_of($1, $2)`, text, id).Scan(&text); err != nil {
+			return err
+		}
+	}
+	if text, err = history.SealChange(text, b.nodeKeys); err != nil {
+		return err
+	}
+	if b.replacements[id] == nil {
+		_, err = b.conn.Exec(ctx, `SELECT tidemark.apply_schema_change($1, $2, $3, $4)`, int64(b.term), int64(b.end.U), b.step, text)
+	} else {
+		_, err = b.conn.Exec(ctx, `SELECT tidemark.apply_replacement($1, $2, $3, $4, $5)`, int64(b.term), int64(b.end.U), b.step, text, id)
+	}
+	return err
 }
 
 // describeFailure finds the statement that failed, since a change can hold several, and the table that it concerns.

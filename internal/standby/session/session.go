@@ -21,8 +21,10 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/sealing"
 	"github.com/tidemark-db/tidemark/internal/standby/apply"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/transport"
@@ -159,7 +161,7 @@ func (s *session) newApplier(state history.State) (*apply.Applier, error) {
 	limits := s.Config.Agent
 	return apply.New(s.Server, s.conn, s.term, state, apply.Limits{
 		Lanes: limits.ApplyWorkers, ChunkBytes: min(limits.MemoryMiB<<20/32, 8<<20), ReaderPatience: limits.ReaderPatience,
-	})
+	}, func() (sealing.Ring, error) { return identity.NodeKeys(s.Config, s.Server) })
 }
 
 // pin waits for a value that is not zero, and calls end when it changes.

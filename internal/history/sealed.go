@@ -1,0 +1,125 @@
+package history
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"strings"
+
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/release"
+	"github.com/tidemark-db/tidemark/internal/sealing"
+)
+
+// The primary puts whatever may be secret in a schema change into members whose names begin with "secret_". The extension replays
+// those, and leaves them out of history. The agent adds the member "sealed" beforehand, from which a restore can put them back.
+const (
+	secretPrefix = "secret_"
+	changeUse    = "schema changes"
+	// sealedFormat is the first in which history keeps secrets.
+	sealedFormat = 2
+)
+
+type members map[string]json.RawMessage
+
+// statements are those of a schema change. The first has the change's own members too.
+type statements []members
+
+func parseStatements(text []byte) (statements, error) {
+	var first members
+	var others statements
+	err := json.Unmarshal(text, &first)
+	if then, has := first["then"]; has {
+		err = json.Unmarshal(then, &others)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot read a schema change: %w", err)
+	}
+	return append(statements{first}, others...), nil
+}
+
+// texts are what a sealed value is bound to, so that it fits no other change.
+func (s statements) texts() []byte {
+	var texts []byte
+	for _, statement := range s {
+		var sql string
+		_ = json.Unmarshal(statement["sql"], &sql) // the extension reports one that is malformed
+		texts = append(append(texts, sql...), 0)
+	}
+	return texts
+}
+
+// SealChange adds the member "sealed" to a schema change that has secrets. It asks for the node's keys only then.
+func SealChange(text []byte, nodeKeys func() (sealing.Ring, error)) ([]byte, error) {
+	if !bytes.Contains(text, []byte(`"`+secretPrefix)) {
+		return text, nil
+	}
+	all, err := parseStatements(text)
+	if err != nil {
+		return nil, err
+	}
+	secrets := make(statements, len(all))
+	found := false
+	for i, statement := range all {
+		secrets[i] = maps.Clone(statement)
+		maps.DeleteFunc(secrets[i], func(name string, _ json.RawMessage) bool { return !strings.HasPrefix(name, secretPrefix) })
+		found = found || len(secrets[i]) > 0
+	}
+	if !found {
+		return text, nil
+	}
+	keys, err := nodeKeys()
+	if err != nil {
+		return nil, err
+	}
+	value, _ := json.Marshal(secrets) // here and below, all of it has just been parsed
+	sealed, err := keys.Derive(changeUse).Seal(value, all.texts())
+	if err != nil {
+		return nil, err
+	}
+	all[0]["sealed"], _ = json.Marshal(sealed)
+	return json.Marshal(all[0])
+}
+
+// OpenChange gives a schema change of history its secrets back.
+func OpenChange(text []byte, nodeKeys sealing.Ring) ([]byte, error) {
+	var head struct {
+		Format int    `json:"format"`
+		Sealed []byte `json:"sealed"`
+	}
+	if err := json.Unmarshal(text, &head); err != nil {
+		return nil, fmt.Errorf("cannot read a schema change: %w", err)
+	} else if head.Format > release.Format {
+		return nil, problem.Newer("a schema change").WithDetail("It has format %d, and this release has %d.", head.Format, release.Format)
+	} else if head.Sealed == nil {
+		return text, nil
+	}
+	all, err := parseStatements(text)
+	if err != nil {
+		return nil, err
+	}
+	value, err := nodeKeys.Derive(changeUse).Open(head.Sealed, all.texts())
+	if err != nil {
+		return nil, err
+	}
+	var secrets statements
+	if err := json.Unmarshal(value, &secrets); err != nil {
+		return nil, fmt.Errorf("cannot read the secrets of a schema change: %w", err)
+	}
+	for i := range min(len(all), len(secrets)) {
+		maps.Copy(all[i], secrets[i])
+	}
+	if len(all) > 1 {
+		all[0]["then"], _ = json.Marshal(all[1:])
+	}
+	return json.Marshal(all[0])
+}
+
+// KeepsSecrets is false for a schema change that history took before version 2.0, which left secrets out.
+func KeepsSecrets(text []byte) bool {
+	var head struct {
+		Format int `json:"format"`
+	}
+	return json.Unmarshal(text, &head) == nil && head.Format >= sealedFormat
+}
