@@ -2,7 +2,7 @@
 
 2027-01-06
 
-**Open in part.** The case in `test/known-bugs` loses the primary and a standby node's disk, and fails over to an archived sync point. The role is there, without the password that it had.
+**Open in part, until [secrets were sealed](a-nodes-key-seals-its-secrets.md).** The case loses the primary and a standby node's disk, and fails over to an archived sync point. The role is there, without the password that it had.
 
 **What was mended.** The failover said so only at its end, when the old primary had been fenced. An operator who could have waited for the disk, or for a copy from a living primary, learnt it too late.
 The plan now names each node that may open without its passwords, in a dry run too, and before the question. Those are the nodes that are to be refilled and do not hold the changes through the sync point,

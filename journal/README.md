@@ -57,6 +57,7 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [Comparing schemas and roles](comparing-schemas.md)
 - [The archive](archive.md)
 - [Restoring without replaying](restoring.md)
+- [A node's key seals its secrets](a-nodes-key-seals-its-secrets.md)
 
 ## Operating
 
