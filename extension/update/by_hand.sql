@@ -37,3 +37,10 @@ UNION ALL SELECT -1, 0, object, options, true FROM tidemark.kept_options;
 INSERT INTO tidemark.passwords_in_doubt SELECT role, password FROM tidemark.doubtful_passwords;
 DROP TABLE tidemark.dropped_passwords, tidemark.former_options, tidemark.kept_passwords, tidemark.kept_options, tidemark.doubtful_options,
     tidemark.doubtful_passwords, tidemark.former_role_names, tidemark.former_server_names;
+
+-- A copy made by 1.0 marked a partition's keys otherwise than its original, so one DROP CONSTRAINT could have two outcomes.
+-- Both twins now take the marks that a dump gives.
+UPDATE pg_catalog.pg_constraint SET connoinherit = true FROM pg_catalog.pg_class c
+WHERE c.oid = conrelid AND c.oid >= 16384 AND contype IN ('f', 'p', 'u', 'x') AND NOT connoinherit AND (contype <> 'f' OR relkind <> 'p');
+UPDATE pg_catalog.pg_constraint SET connoinherit = false FROM pg_catalog.pg_class c
+WHERE c.oid = conrelid AND contype = 'f' AND connoinherit AND relkind = 'p';
