@@ -2,7 +2,7 @@
 
 2027-01-06
 
-**Open.** The case in `test/known-bugs` compiles a type whose input function looks its value up in a table. It stores a value, deletes that row, and has the node copied. The copy fails at the value, and says so.
+**Open in part.** The case in `test/known-bugs` compiles a type whose input function looks its value up in a table. It stores a value, deletes that row, and has the node copied. The copy fails at the value, and says so.
 A restore reads values by the same function. `pg_dump` has the same flaw.
 
 **The cause.** Values travel as text, and the input function is the only way back. It is C code, so the primary cannot tell which later commit makes which stored value unreadable, short of reading every such value again at every commit.
@@ -18,3 +18,9 @@ So the attempt would mend only a type that remembers nothing. It would also refu
 **What was not built.** Reading the value back in a new process would see past what a session remembers. But whether a type looks anything up can depend on the value, so that takes a process for each value.
 A copy could use a type's binary functions, but the case's type has none, they may look the row up as well, and a restore has only the text. What could work for every type is to carry its stored bytes in place of its text.
 That changes the stream, the archive and the checksum, which an auditor recomputes from the text.
+
+**The refusal, on 2027-01-08.** The first lookup in a session does show, if one is watching when it happens. So every call of an extension's input or receive function now goes through the function manager's hook, and a query that
+reads a table meanwhile marks the type for that session (`admit/lookups.c`). The session then cannot commit a write to a replicated table with that type. That catches the type that remembers, and reads no value back.
+Looking for `SPI_connect` among a library's imports would have needed no call, but also refuses every type whose library runs queries for another purpose.
+
+**What is left.** A session that makes its values by a function or a cast, and never reads one from text; values from before `init`; and a lookup that uses no query.

@@ -11,3 +11,6 @@ finds the job's following transaction.
 **Why it is not mended.** Nothing was built for it. Waiting longer only moves the limit, and harms the primary: migrations wait meanwhile, and the table's holder may be one of them, which
 is a deadlock that the server cannot see. Keeping the first step's lock makes the next step queue behind the job, as in [S3b](S3b-a-copy-behind-its-own-lock.md). A cure would have to make
 `pg_dump`'s session share the locks of ours, as a parallel worker does.
+
+**A lock group was worked out against the code on 2027-01-08, and not built.** `pg_blocking_pids` names a group's leader in place of its members. The watch that [ends a frozen `pg_dump`](S3d-a-frozen-copy-keeps-its-locks.md)
+goes by that function, so it would end our session and leave the dump its locks, with payments queued behind them.

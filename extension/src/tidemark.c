@@ -53,6 +53,7 @@ static void (*const parts[]) (void) = {
 	tm_called_init,				/* fmgr */
 	tm_lacking_init,			/* ExecutorStart, object_access */
 	tm_constants_init,			/* ExecutorStart */
+	tm_lookups_init,			/* fmgr, ExecutorStart, Xact, settings */
 	tm_circular_init,			/* ExecutorStart */
 
 	/* Schema changes. */

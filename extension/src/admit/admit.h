@@ -12,6 +12,7 @@
 
 #include "access/xlogdefs.h"
 #include "catalog/objectaddress.h"
+#include "executor/execdesc.h"
 #include "executor/tuptable.h"
 #include "nodes/parsenodes.h"
 #include "utils/relcache.h"
@@ -66,6 +67,7 @@ extern void tm_check_circular(Relation rel, TupleTableSlot *slot);
 extern void tm_circular_init(void);
 
 /* constants.c */
+extern Oid	tm_table_read_by(QueryDesc *query);
 extern void tm_check_key_constants(Oid relid);
 extern void tm_check_all_key_constants(void);
 extern void tm_constants_init(void);
@@ -80,6 +82,9 @@ extern bool tm_standby_lacks(Oid class, Oid object);
 extern void tm_begin_lacking(void);
 extern void tm_end_lacking(void);	/* also after an error */
 extern void tm_lacking_init(void);
+
+/* lookups.c */
+extern void tm_lookups_init(void);
 
 /* members.c */
 extern void tm_check_extension_members(Node *tree);

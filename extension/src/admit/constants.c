@@ -33,19 +33,27 @@ static ExecutorStart_hook_type next_executor_start;
 static bool watching;
 static Oid	read_table;
 
-static void
-on_executor_start(QueryDesc *query, int flags)
+/* One of the application's tables that a query reads, or InvalidOid. */
+Oid
+tm_table_read_by(QueryDesc *query)
 {
 	ListCell   *cell;
 
-	if (watching && !tm_in_helper)
-		foreach(cell, query->plannedstmt->rtable)
-		{
-			RangeTblEntry *entry = lfirst(cell);
+	foreach(cell, tm_in_helper ? NIL : query->plannedstmt->rtable)
+	{
+		RangeTblEntry *entry = lfirst(cell);
 
-			if (entry->rtekind == RTE_RELATION && entry->relid >= FirstNormalObjectId && entry->relkind != RELKIND_VIEW)
-				read_table = entry->relid;
-		}
+		if (entry->rtekind == RTE_RELATION && entry->relid >= FirstNormalObjectId && entry->relkind != RELKIND_VIEW)
+			return entry->relid;
+	}
+	return InvalidOid;
+}
+
+static void
+on_executor_start(QueryDesc *query, int flags)
+{
+	if (watching && !OidIsValid(read_table))
+		read_table = tm_table_read_by(query);
 	(next_executor_start ? next_executor_start : standard_ExecutorStart) (query, flags);
 }
 

@@ -1,0 +1,169 @@
+/*
+ * lookups.c
+ *		Refuses values of an extension's type that looks up a row as it reads one.
+ *
+ * Values travel as text.  If a type's input function needs a row of some table,
+ * nothing keeps that row from being deleted later, and then no copy and no
+ * restore can store the value again.
+ *
+ * Such a type often remembers what it has found, so reading a value back shows
+ * nothing.  But the first lookup in a session does show, wherever it happens.  So
+ * every call of such an input function is watched, and a session that has seen a
+ * type look something up cannot commit a write to a table that stores it.
+ */
+#include "postgres.h"
+
+#include "access/htup_details.h"
+#include "access/transam.h"
+#include "access/xact.h"
+#include "catalog/dependency.h"
+#include "catalog/pg_language.h"
+#include "catalog/pg_proc.h"
+#include "catalog/pg_type.h"
+#include "commands/extension.h"
+#include "executor/executor.h"
+#include "fmgr.h"
+#include "storage/lmgr.h"
+#include "utils/builtins.h"
+#include "utils/guc.h"
+#include "utils/lsyscache.h"
+#include "utils/memutils.h"
+#include "utils/snapmgr.h"
+#include "utils/syscache.h"
+#include "utils/varlena.h"
+
+#include "admit/admit.h"
+#include "ddl/ddl.h"
+#include "gate/gate.h"
+#include "tables/tables.h"
+
+static needs_fmgr_hook_type next_needs_hook;
+static fmgr_hook_type next_hook;
+static ExecutorStart_hook_type next_executor_start;
+
+static char *lookup_types_setting;
+
+/* The outermost input function that is running. */
+static FmgrInfo *reading;
+
+/* The types that this session has seen look something up. */
+static List *looking_types;
+
+/* The type whose values this function reads, if it is in C and takes text or a message.  Else InvalidOid. */
+static Oid
+type_read_by(Oid function)
+{
+	HeapTuple	tuple = function >= FirstNormalObjectId && IsTransactionState() ? SearchSysCache1(PROCOID, ObjectIdGetDatum(function)) : NULL;
+	Form_pg_proc form;
+	Oid			type = InvalidOid;
+
+	if (tuple == NULL)
+		return InvalidOid;
+	form = (Form_pg_proc) GETSTRUCT(tuple);
+	if (form->prolang == ClanguageId && form->prorettype >= FirstNormalObjectId && form->pronargs > 0 &&
+		(form->proargtypes.values[0] == CSTRINGOID || form->proargtypes.values[0] == INTERNALOID))
+		type = form->prorettype;
+	ReleaseSysCache(tuple);
+	if (!OidIsValid(type) || (tuple = SearchSysCache1(TYPEOID, ObjectIdGetDatum(type))) == NULL)
+		return InvalidOid;
+	if (((Form_pg_type) GETSTRUCT(tuple))->typinput != function && ((Form_pg_type) GETSTRUCT(tuple))->typreceive != function)
+		type = InvalidOid;
+	ReleaseSysCache(tuple);
+	return type;
+}
+
+static bool
+needs_hook(Oid function)
+{
+	return (next_needs_hook != NULL && next_needs_hook(function)) || (OidIsValid(type_read_by(function)) && tm_is_captured());
+}
+
+static void
+around_call(FmgrHookEventType event, FmgrInfo *function, Datum *private)
+{
+	if (event != FHET_START && reading == function)
+		reading = NULL;
+	if (next_hook != NULL)
+		next_hook(event, function, private);
+	if (event == FHET_START && reading == NULL && OidIsValid(type_read_by(function->fn_oid)))
+		reading = function;
+}
+
+static void
+on_executor_start(QueryDesc *query, int flags)
+{
+	if (reading != NULL && OidIsValid(tm_table_read_by(query)))
+	{
+		Oid			type = type_read_by(reading->fn_oid);
+		MemoryContext caller = MemoryContextSwitchTo(TopMemoryContext);
+
+		looking_types = list_append_unique_oid(looking_types, type);
+		MemoryContextSwitchTo(caller);
+	}
+	(next_executor_start ? next_executor_start : standard_ExecutorStart) (query, flags);
+}
+
+/* PostGIS's values are read back without their reference systems: see image/geography.c. */
+static bool
+is_allowed(Oid type)
+{
+	Oid			extension = getExtensionOfObject(TypeRelationId, type);
+	HeapTuple	tuple = SearchSysCacheCopy1(TYPEOID, ObjectIdGetDatum(type));
+	List	   *names;
+	ListCell   *cell;
+
+	if (tuple == NULL || (OidIsValid(extension) && extension == get_extension_oid("postgis", true)))
+		return true;
+	if (SplitIdentifierString(pstrdup(lookup_types_setting), ',', &names))
+		foreach(cell, names)
+			if (namestrcmp(&((Form_pg_type) GETSTRUCT(tuple))->typname, lfirst(cell)) == 0)
+				return true;
+	return false;
+}
+
+/* A lock shows that this transaction may have written.  The session's counts tell a deletion from that, if they are kept. */
+static bool
+may_have_stored_rows(Oid relid)
+{
+	return tm_table_id(relid) != 0 && CheckRelationOidLockedByMe(relid, RowExclusiveLock, true) &&
+		tm_query("SELECT CASE WHEN NOT current_setting('track_counts')::bool"
+				 " OR pg_stat_get_xact_tuples_inserted($1) + pg_stat_get_xact_tuples_updated($1) > 0 THEN 'yes' END",
+				 true, 1, &(TmArgument) {OIDOID, ObjectIdGetDatum(relid)}) != 0;
+}
+
+static void
+before_commit(XactEvent event, void *arg)
+{
+	ListCell   *type;
+	ListCell   *table;
+
+	if (looking_types == NIL || (event != XACT_EVENT_PRE_COMMIT && event != XACT_EVENT_PRE_PREPARE) ||
+		!TransactionIdIsValid(GetTopTransactionIdIfAny()) || !tm_is_captured())
+		return;
+	PushActiveSnapshot(GetTransactionSnapshot());
+	foreach(type, looking_types)
+		foreach(table, is_allowed(lfirst_oid(type)) ? NIL : tm_query_oids("SELECT tidemark.tables_using(ARRAY[$1])", lfirst_oid(type)))
+			if (may_have_stored_rows(lfirst_oid(table)))
+				tm_refuse(psprintf("a row of \"%s\", which has a value of type %s", get_rel_name(lfirst_oid(table)), format_type_be(lfirst_oid(type))),
+						  "That type looks up a row as it reads a value. Once that row is gone, no copy and no restore could store the value.",
+						  "Store it as text, or in an excluded schema. If such rows are never changed or deleted, add the type to tidemark.lookup_types.");
+	PopActiveSnapshot();
+}
+
+void
+tm_lookups_init(void)
+{
+	/*
+	 * This lets an application store such a type; there is no gain to measure.  It is empty because a deleted row then makes sync
+	 * points unrestorable.  Name a type only if its rows stay for good.  See journal/D33b-a-type-that-looks-up-a-row.md.
+	 */
+	DefineCustomStringVariable("tidemark.lookup_types", "Types that may be stored although they look up a row as they read a value.",
+							   "Their names, without schemas.", &lookup_types_setting, "", PGC_SUSET, GUC_LIST_INPUT, NULL, NULL, NULL);
+	next_needs_hook = needs_fmgr_hook;
+	needs_fmgr_hook = needs_hook;
+	next_hook = fmgr_hook;
+	fmgr_hook = around_call;
+	next_executor_start = ExecutorStart_hook;
+	ExecutorStart_hook = on_executor_start;
+	RegisterXactCallback(before_commit, NULL);
+}
