@@ -14,3 +14,5 @@ round if steps are slewed, and every commit would still wait for some millisecon
 
 That wait exists: `tidemark.order_delay` gives it to a session, a role or a whole server. As a default it would leave 150,000 connections waiting at 300,000 commits a second, so the loss of one agent would stop the primary.
 An application that passes timestamps, as the Go package does, has the order with no wait.
+
+**Later.** [A wait at grid lines](commits-wait-at-grid-lines.md) has since closed most of it, and shows where the argument above goes wrong.

@@ -11,3 +11,5 @@ decision, and the part's own client does not finish it. The part stays prepared,
 lets the stranger forge a half in the second. So the only other safe course is to refuse every such `PREPARE` while an agent is down, and writes are promised to go on through the loss of any agent.
 
 An identifier that ends in `:login=<name>` needs no agent, and is not affected. The Go package uses it.
+
+**Later.** [Tickets](tickets.md) have since closed it.

@@ -14,3 +14,5 @@ the same statements from the same login in both runs. The first needs n2's part 
 refuses every transaction on three nodes as well, until each such client is changed to state its participants. And with the agents paused during the two `PREPARE`s nothing was counted, so the part was still committed. We took it out again.
 
 An identifier with enough random characters, as the Go package and the example make, is never shared.
+
+**Later.** [Tickets](tickets.md) have since closed it.

@@ -12,6 +12,8 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [Staying out of publications](staying-out-of-publications.md)
 - [Three holes in what a reply promises](what-a-reply-promises.md)
 - [Misuse of the protocol across nodes](misusing-the-protocol.md)
+- [A decision names its parts](tickets.md)
+- [Commits wait only at grid lines](commits-wait-at-grid-lines.md)
 - [The output plugin](output-plugin.md)
 - [Messages that nobody else can write or read](messages-without-a-database.md)
 - [Where rows are encoded and hashed](decoding-ceiling.md)

@@ -14,7 +14,8 @@ CREATE FUNCTION tidemark.follow_clock(ts bigint) RETURNS bigint
 
 -- Says how far another node's clock can be behind: by unseen_lag microseconds, and by so many milliseconds more until a timestamp.
 -- See src/commit/order.c.
-CREATE FUNCTION tidemark.hold_replies(until bigint, milliseconds int, wall_spread bigint, unseen_lag int DEFAULT 3000) RETURNS void
+CREATE FUNCTION tidemark.hold_replies(until bigint, milliseconds int, wall_spread bigint, unseen_lag int DEFAULT 3000,
+                                      peer_is_silent boolean DEFAULT false) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_hold_replies';
 -- The time of day as far as it is believed, or 0. A clock that nobody raises falls back to this.
 CREATE FUNCTION tidemark.believed_time() RETURNS bigint

@@ -25,8 +25,8 @@ func TestObserveWaitsAndDoesNotPushTheClock(t *testing.T) {
 	commitExpect(t, app, `SELECT tidemark.clock() - `+clockWall+` < 100000`, "t")
 }
 
-// The server is told a time that is 400 ms behind, and so ignores its wall clock. Then it is told one that is 200 ms behind, and
-// so comes to trust a wall clock that is ahead of its own time. That is the same to it as a step of the wall clock.
+// The server starts with a wall clock that is 200 ms ahead of the agreed time. Then the agreed time follows that clock. To the
+// server, that is the same as a step of its wall clock.
 func TestAPrimaryDoesNotFollowAStepOfItsWallClock(t *testing.T) {
 	t.Parallel()
 	s := pgtest.Start(t)
@@ -35,7 +35,7 @@ func TestAPrimaryDoesNotFollowAStepOfItsWallClock(t *testing.T) {
 		s.Exec(`SELECT tidemark.set_time(tidemark.monotonic(), ` + clockWall + ` - ` + behind + `)`)
 	}
 	s.Exec(`SELECT tidemark.enrol('d', 'west', 'n0', 'standby', 1, 'shard_*', '{}')`)
-	tell("400000")
+	tell("200000")
 	s.Exec(`SELECT tidemark.take_side('primary', 2)`)
 	// The keeper raises the ceiling once in each of its rounds.
 	keeperHasRun := func() {
@@ -44,7 +44,24 @@ func TestAPrimaryDoesNotFollowAStepOfItsWallClock(t *testing.T) {
 		}
 	}
 	keeperHasRun()
-	tell("200000")
+	tell("0")
 	keeperHasRun()
-	commitExpect(t, admin, `SELECT tidemark.believed_time() - `+clockWall+` < -300000`, "t")
+	commitExpect(t, admin, `SELECT tidemark.believed_time() - `+clockWall+` < -150000`, "t")
+}
+
+func TestAPrimarySlewsBackOnlyWhileItsPeersAreHeard(t *testing.T) {
+	t.Parallel()
+	s := pgtest.Start(t)
+	admin := s.Connect("postgres")
+	s.Exec(`SELECT tidemark.enrol('d', 'west', 'n0', 'standby', 1, 'shard_*', '{}')`)
+	s.Exec(`SELECT tidemark.set_time(tidemark.monotonic(), ` + clockWall + ` + 200000)`)
+	s.Exec(`SELECT tidemark.hold_replies(0, 0, 0, 0, true), tidemark.take_side('primary', 2)`)
+	const silent, heard = ` FROM tidemark.hold_replies(0, 0, 0, 0, true)`, ` FROM tidemark.hold_replies(0, 0, 0, 0, false)`
+	// The clocks are read in such an order that a delay between them cannot fail the test.
+	lead := commitAsk(t, admin, `SELECT tidemark.believed_time() - tidemark.monotonic()`)
+	const fallen = `-tidemark.monotonic() + tidemark.believed_time() < `
+	until := commitAsk(t, admin, `SELECT tidemark.monotonic() + 2000000`)
+	commitAwait(t, admin, `tidemark.monotonic() > `+until+silent)
+	commitExpect(t, admin, `SELECT `+fallen+lead+` - 100`, "f")
+	commitAwait(t, admin, fallen+lead+` - 100`+heard)
 }

@@ -88,6 +88,7 @@ tm_hold_replies(PG_FUNCTION_ARGS)
 	pg_atomic_write_u64(&tm_shared->steered_at, tm_monotonic());
 	pg_atomic_write_u64(&tm_shared->wall_spread, Max(PG_GETARG_INT64(2), 0));
 	pg_atomic_write_u32(&tm_shared->unseen_lag, Min(Max(PG_GETARG_INT32(3), 0), MAX_DELAY_MS * 1000));
+	pg_atomic_write_u32(&tm_shared->peer_is_silent, PG_GETARG_BOOL(4));
 	PG_RETURN_VOID();
 }
 

@@ -46,6 +46,9 @@
 /* How far the wall clock may be from the agreed time, and still be believed. */
 #define WALL_TOLERANCE_US	250000
 
+/* How close it must be for the believed time to start from it.  Agents count such clocks as agreeing. */
+#define WALL_AGREES_US	100000
+
 /* The believed time gains or loses one part in so many, towards the wall clock. */
 #define SLEW_FORWARD	10000
 #define SLEW_BACK		1000
@@ -102,17 +105,18 @@ is_near(int64 time, int64 agreed)
 	return time >= agreed - WALL_TOLERANCE_US && time <= agreed + WALL_TOLERANCE_US;
 }
 
+/* The agreed time is only as exact as its agent is quick, so a wall clock that agrees with it is the better one. */
 static int64
-wall_clock_if_near(int64 agreed)
+starting_time(int64 agreed)
 {
 	int64		wall = wall_clock();
 
-	return is_near(wall, agreed) ? wall : agreed;
+	return wall >= agreed - WALL_AGREES_US && wall <= agreed + WALL_AGREES_US ? wall : agreed;
 }
 
 /*
- * The time of day as far as it can be trusted, or 0.  It steps only when the
- * agreed time has left it far behind or ahead, as after the machine was frozen.
+ * The time of day as far as it can be trusted, or 0.  On a primary it steps only
+ * if it comes to be far from the agreed time, as after the machine was frozen.
  */
 static int64
 believed_time(void)
@@ -124,7 +128,7 @@ believed_time(void)
 	/* No reading of a standby is kept: see forget_unchecked_readings. */
 	if (offset == 0)
 		return is_known_not_primary() ? wall_clock() : 0;
-	return is_near(slewed, now + offset) ? slewed : wall_clock_if_near(now + offset);
+	return is_near(slewed, now + offset) ? slewed : starting_time(now + offset);
 }
 
 /* Where the clock would be if it had given no readings. */
@@ -191,8 +195,8 @@ tm_clock_start(int64 ceiling)
 
 /*
  * Moves the believed time a little towards the wall clock.  Nothing moves while
- * our agent is silent, and we gain nothing while another node's clock lags or is
- * unknown.  But up to where gossip has raised the clock anyway, we may go at once.
+ * our agent is silent or misses a peer, and we gain nothing while any clock lags
+ * or is unknown.  But up to where gossip has raised the clock, we may go at once.
  */
 static void
 slew(void)
@@ -201,13 +205,14 @@ slew(void)
 	int64		now = tm_monotonic();
 	int64		elapsed = Min(now - slewed_at, USECS_PER_SEC);
 	int64		agreed = now + tm_get(&tm_shared->agreed_offset);
-	int64		goal = wall_clock_if_near(agreed);
+	int64		wall = wall_clock();
+	int64		goal = is_near(wall, agreed) ? wall : agreed;
 	int64		believed = now + tm_get(&tm_shared->slewed_offset);
 
 	slewed_at = now;
 	if (!is_near(believed, agreed))
-		believed = goal;
-	else if (tm_clock_is_unwatched())
+		believed = starting_time(agreed);
+	else if (tm_clock_is_unwatched() || pg_atomic_read_u32(&tm_shared->peer_is_silent))
 		return;
 	else if (goal < believed)
 		believed = Max(goal, believed - elapsed / SLEW_BACK);

@@ -110,6 +110,7 @@ typedef struct TmShared
 	pg_atomic_uint64 uneven_until;	/* see order.c */
 	pg_atomic_uint32 uneven_delay_ms;
 	pg_atomic_uint32 unseen_lag;	/* in microseconds */
+	pg_atomic_uint32 peer_is_silent;
 	pg_atomic_uint64 wall_spread;
 	pg_atomic_uint64 steered_at;	/* on the monotonic clock */
 	pg_atomic_uint64 grid;

@@ -306,8 +306,8 @@ func (s *Service) steer(ctx context.Context, nodes int, delay time.Duration) err
 		var news wire.ClockReading
 		err := conn.QueryRow(ctx, `
 			SELECT tidemark.clock(), tidemark.follow_clock($1), tidemark.running_time(), tidemark.believed_time()
-			FROM tidemark.hold_replies($2, $3, $4, $5)`,
-			known.Fastest, max(known.UnevenUntil, known.DriftUntil), hold.Milliseconds(), spread.Microseconds(), unseenLag(nodes, trip).Microseconds()).
+			FROM tidemark.hold_replies($2, $3, $4, $5, $6)`,
+			known.Fastest, max(known.UnevenUntil, known.DriftUntil), hold.Milliseconds(), spread.Microseconds(), unseenLag(nodes, trip).Microseconds(), silent).
 			Scan(&before, nil, &news.Fastest, &news.FastestWall)
 		if err != nil {
 			return err
