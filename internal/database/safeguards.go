@@ -2,7 +2,6 @@ package database
 
 import (
 	"context"
-	"fmt"
 	"path/filepath"
 	"strings"
 
@@ -73,48 +72,53 @@ func (s safeguards) shortfalls(hasReplicas bool) (found []Shortfall) {
 			Fact: "max_slot_wal_keep_size has no limit, so a stuck standby can fill the primary's disk and stop writes",
 			Fix:  "ALTER SYSTEM SET max_slot_wal_keep_size = '100GB'; then reload. Choose what the WAL's disk can spare."})
 	}
-	if isOff(s.value("tidemark.require_enrolment", "on", func(file string) bool { return filepath.Base(file) != "postgresql.auto.conf" })) {
+	if isOff(s.value("tidemark.require_enrolment", "on", isAlterSystem)) {
 		found = append(found, Shortfall{Fact: "tidemark.require_enrolment is turned off in a file or on the command line, so with an empty disk this server would take writes",
 			Fix: "Take it out there. Until the server is enrolled, turn it off with ALTER SYSTEM instead."})
 	}
-	if lost := s.lostWithDisk(); lost != "" {
-		found = append(found, Shortfall{Waiver: config.OutsideSettings,
-			Fact: fmt.Sprintf("%s is set only in the data directory, so with an empty disk this server would take writes", lost),
-			Fix: `Run "tidemark-require-enrolment" on that machine. Without Debian's packages, put shared_preload_libraries and tidemark.database ` +
-				"on the server's command line, or in a file outside the data directory that it reads at every start."})
+	const move = `Run "tidemark-require-enrolment" on that machine. Without Debian's packages, put shared_preload_libraries and tidemark.database ` +
+		"on the server's command line, or in a file outside the data directory that it reads at every start."
+	if lost := s.lostWithout(isAlterSystem); lost != "" {
+		found = append(found, Shortfall{Fact: lost + " is set only by ALTER SYSTEM, so with an empty disk this server would take writes", Fix: move})
+	} else if lost := s.lostWithout(s.isInDataDirectory); lost != "" {
+		found = append(found, Shortfall{Waiver: config.OutsideSettings, Fix: move,
+			Fact: lost + " is set only in the data directory, so with an empty disk this server would take writes"})
 	}
 	return found
 }
 
-// value is what a setting would be if the server read only some of its files.
-func (s safeguards) value(name, unset string, reads func(file string) bool) string {
+func isAlterSystem(file string) bool { return filepath.Base(file) == "postgresql.auto.conf" }
+
+func (s safeguards) isInDataDirectory(file string) bool {
+	relative, err := filepath.Rel(s.Settings["data_directory"], file)
+	return err == nil && filepath.IsLocal(relative)
+}
+
+// value is what a setting would be if some of the server's files were lost.
+func (s safeguards) value(name, unset string, lost func(file string) bool) string {
 	for _, line := range s.Lines {
-		if line.Name == name && (line.File == "" || reads(line.File)) {
+		if line.Name == name && (line.File == "" || !lost(line.File)) {
 			unset = line.Value
 		}
 	}
 	return unset
 }
 
-// lostWithDisk names a setting that the fence needs, and that is right only thanks to the data directory. It gives "" if there is none.
-func (s safeguards) lostWithDisk() string {
-	outside := func(file string) bool {
-		relative, err := filepath.Rel(s.Settings["data_directory"], file)
-		return err != nil || !filepath.IsLocal(relative)
-	}
-	wrong := func(reads func(string) bool) string {
+// lostWithout names a setting that the fence needs, and that is right only thanks to some files. It gives "" if there is none.
+func (s safeguards) lostWithout(files func(string) bool) string {
+	wrong := func(lost func(string) bool) string {
 		switch {
-		case !strings.Contains(s.value("shared_preload_libraries", "", reads), "tidemark"):
+		case !strings.Contains(s.value("shared_preload_libraries", "", lost), "tidemark"):
 			return "shared_preload_libraries"
-		case s.value("tidemark.database", "postgres", reads) != s.Database:
+		case s.value("tidemark.database", "postgres", lost) != s.Database:
 			return "tidemark.database"
 		}
 		return ""
 	}
-	if wrong(func(string) bool { return true }) != "" {
+	if wrong(func(string) bool { return false }) != "" {
 		return "" // the library is not loaded at all, which is reported as that
 	}
-	return wrong(outside)
+	return wrong(files)
 }
 
 // isOff reads a Boolean as PostgreSQL does, which takes any unambiguous start of a word.

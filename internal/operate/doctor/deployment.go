@@ -91,7 +91,7 @@ func (r *Report) checkEtcd(cfg *config.Config, all *facts) {
 func (r *Report) checkProcesses(cfg *config.Config, all *facts) {
 	if cfg.Archive.URL == "" {
 		level := Failure
-		if cfg.Waives(config.NoArchive) {
+		if cfg.Waives(config.NoArchive) || all.fleet != nil && all.fleet.Role.Epoch != 0 { // only "tidemark init" demands one
 			level = Warning
 		}
 		r.add(Processes, level, cfg.Path, fmt.Sprintf("there is no archive, so sync points older than %v cannot be restored", cfg.Retention.History),

@@ -24,14 +24,14 @@ func (c serverCheck) checkEnrolment(all *facts) {
 	}
 }
 
-// checkSafeguards reports what "tidemark init" would refuse. One that the configuration waives is only a warning.
+// checkSafeguards reports what "tidemark init" would refuse. What could be waived is only a warning once it is, or once init is past.
 func (c serverCheck) checkSafeguards() {
 	for _, s := range c.shortfalls {
 		area := Settings
 		if s.Waiver == config.NarrowRoles {
 			area = Privileges
 		}
-		if c.cfg.Waives(s.Waiver) {
+		if c.cfg.Waives(s.Waiver) || s.Waiver != "" && c.enrolled() {
 			c.warn(area, s.Fact, s.Fix)
 		} else {
 			c.fail(area, s.Fact, s.Fix)
