@@ -7,14 +7,11 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/stale"
 )
 
-// StaleEtcd is the code for an etcd that knows less than a server does.
-const StaleEtcd problem.Code = "stale_etcd"
-
-// RebuildHint goes with StaleEtcd.
-const RebuildHint = `If this lasts, etcd has lost its data or was restored from an old snapshot. Run "tidemark rebuild".`
+// StaleEtcd is the code for an etcd that knows less than a server does, and RebuildHint goes with it.
+const StaleEtcd, RebuildHint = stale.Code, stale.RebuildHint
 
 // Pins is what a server remembers of etcd. It is how an etcd that has gone back is noticed, and what it is rebuilt from.
 type Pins struct {
@@ -27,8 +24,13 @@ type Pins struct {
 	Led   fleet.Led
 }
 
+// Witness gives the pins as the word of a server.
+func (p Pins) Witness(name string, node fleet.NodeName) stale.Witness {
+	return stale.Witness{Name: name, Node: node, Pinned: p.Role, Led: p.Led, Point: p.Point, LeasedFrom: p.Cluster}
+}
+
 // Outdates reports whether the server must not act on a role record.
-func (p Pins) Outdates(role fleet.Role) bool { return p.Role.Outdates(role) || p.Led.Contradicts(role) }
+func (p Pins) Outdates(role fleet.Role) bool { return p.CheckRole(role) != nil }
 
 // ReadPins works on a replica too.
 func ReadPins(ctx context.Context, q Querier) (p Pins, err error) {
@@ -61,22 +63,12 @@ func RequireRole(ctx context.Context, q Querier, role fleet.Role) error {
 }
 
 // CheckRole refuses a role record that is older than one which the server knows.
-func (p Pins) CheckRole(role fleet.Role) error {
-	if !p.Outdates(role) {
-		return nil
-	}
-	return problem.New(StaleEtcd, "could not use the role record of epoch %d: the server has seen a later one, of epoch %d", role.Epoch, p.Role.Epoch).
-		WithHint(RebuildHint)
-}
+func (p Pins) CheckRole(role fleet.Role) error { return p.Check(role, fleet.Marker{Number: p.Point}) }
 
 // Check also refuses a ledger that lacks a sync point which the server holds. The head must be no older than the pins: it
 // was read after them, or no sync point can have been published since it was.
 func (p Pins) Check(role fleet.Role, head fleet.Marker) error {
-	if err := p.CheckRole(role); err != nil || p.Point <= head.Number {
-		return err
-	}
-	return problem.New(StaleEtcd, "could not use the ledger in etcd: it ends at sync point %d, and the server holds %d", head.Number, p.Point).
-		WithHint(RebuildHint)
+	return stale.Judge(stale.Etcd{Role: role, Head: head}, stale.Anyone(), p.Witness("the server", "")).Err()
 }
 
 // RequireCurrent must pass before a standby node is rolled back to a head from etcd. Otherwise an etcd that was restored from

@@ -20,9 +20,9 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tidemark-db/tidemark/internal/config"
-	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/stale"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -160,7 +160,7 @@ func ask[T any](ctx context.Context, s *Store, request func(context.Context, *cl
 					wentBack[a.member] = true
 				}
 				if 2*len(wentBack) > len(s.members) {
-					return a.value, problem.New(database.StaleEtcd, "could not use etcd: %s", WentBack).WithHint(database.RebuildHint)
+					return a.value, stale.Refuse(WentBack)
 				}
 				lastErr, patience, next = a.err, hedgeAfter, time.After(hedgeAfter/8)
 			case <-next:

@@ -1,6 +1,9 @@
 package wire
 
-import "github.com/tidemark-db/tidemark/internal/fleet"
+import (
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/stale"
+)
 
 // NewPosition converts to a message.
 func NewPosition(p fleet.Position) *Position {
@@ -40,8 +43,15 @@ func (p *Pins) Version() fleet.RoleVersion {
 	}
 }
 
+// Witness gives the pins as the word of a server.
+func (p *Pins) Witness(name string, node fleet.NodeName) stale.Witness {
+	return stale.Witness{
+		Name: name, Node: node, Pinned: p.Version(), Point: p.GetPoint(), LeasedFrom: p.GetEtcdCluster(),
+		Led: fleet.Led{Reign: fleet.Epoch(p.GetLedReign()), IdentityAt: fleet.Timestamp(p.GetLedIdentityAt())},
+	}
+}
+
 // Outdates is database.Pins.Outdates.
 func (p *Pins) Outdates(role fleet.Role) bool {
-	led := fleet.Led{Reign: fleet.Epoch(p.GetLedReign()), IdentityAt: fleet.Timestamp(p.GetLedIdentityAt())}
-	return p.Version().Outdates(role) || led.Contradicts(role)
+	return stale.Judge(stale.Etcd{Role: role, Head: fleet.Marker{Number: p.GetPoint()}}, stale.Anyone(), p.Witness("", "")).Stale
 }

@@ -26,7 +26,7 @@ import (
 // does not run etcd until its own log, or that of a peer which answers, reaches them all. It then votes only with peers that do (see lag).
 // An honest quorum holds every committed entry, so this never stops one. model/members.pml checks both claims.
 //
-// The gate hears only those who are awake. A client that comes later finds out by itself that etcd has gone back.
+// The gate hears only those who are awake. A client that comes later finds out by itself that etcd has gone back (package stale).
 
 // gate is what the clients have told one member that is starting.
 type gate struct {

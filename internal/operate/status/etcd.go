@@ -3,7 +3,6 @@ package status
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -11,7 +10,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/stale"
 	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // codeLapsed is lease.Lapsed.
@@ -28,49 +29,24 @@ func (s *Survey) contradiction() string {
 	if s.EtcdErr != nil || s.Removed {
 		return ""
 	}
+	var servers, processes []stale.Witness
 	for _, name := range slices.Sorted(maps.Keys(s.Agents)) {
-		pins := s.Agents[name].Status.GetDatabase().GetPins()
-		overheard := s.Agents[name].Status.GetOverheardPoint().Value()
-		switch known := pins.Version(); {
-		case known.Epoch == 0:
-		case s.Role.Epoch == 0:
-			return fmt.Sprintf("etcd has no record of this deployment, but %s is in epoch %d", name, known.Epoch)
-		case known.Outdates(s.Role):
-			return fmt.Sprintf("etcd is in epoch %d, but %s has seen a later record, of epoch %d", s.Role.Epoch, name, known.Epoch)
-		case pins.Outdates(s.Role):
-			return fmt.Sprintf("%s has taken writes as the primary under a record that etcd knows nothing of", name)
-		case pins.Point > s.Head.Number:
-			return fmt.Sprintf("etcd's ledger ends at sync point %d, but %s holds %d", s.Head.Number, name, pins.Point)
-		case s.Role.HasForgotten(overheard, s.Head):
-			return fmt.Sprintf("etcd's ledger ends at sync point %d, but the agent of %s has seen %d", s.Head.Number, name, overheard.Number)
-		case known.Identity == s.Role.Identity.ID && pins.EtcdCluster != "" && pins.EtcdCluster != s.Cluster:
-			return fmt.Sprintf("etcd is another cluster than the one that %s had its leases from", name)
-		}
+		said := s.Agents[name].Status
+		servers = append(servers, said.GetDatabase().GetPins().Witness(string(name), ""))
+		processes = append(processes, processWitness("the agent of "+string(name), said))
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.Coordinators)) {
-		if seen := s.Coordinators[name].Status.GetOverheardPoint().Value(); s.Role.Epoch != 0 && s.Role.HasForgotten(seen, s.Head) {
-			return fmt.Sprintf("etcd's ledger ends at sync point %d, but %s has seen %d", s.Head.Number, name, seen.Number)
-		}
+		processes = append(processes, processWitness(name, s.Coordinators[name].Status))
 	}
-	for _, name := range slices.Sorted(maps.Keys(s.Agents)) {
-		if s.followsLostRole(s.Agents[name]) {
-			return fmt.Sprintf("the agent of %s follows a role record that etcd no longer has", name)
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(s.Coordinators)) {
-		if s.followsLostRole(s.Coordinators[name]) {
-			return fmt.Sprintf("%s follows a role record that etcd no longer has", name)
-		}
-	}
-	return ""
+	return stale.Judge(stale.Etcd{Role: s.Role, Head: s.Head, Cluster: s.Cluster}, stale.Anyone(), append(servers, processes...)...).Fact()
 }
 
-// followsLostRole reports whether a process has heard of a role record that a restore has taken from etcd. It does not go back
-// to the earlier one, so etcd refuses its work, even if no server has stored anything that etcd lacks.
-func (s *Survey) followsLostRole(a Answer) bool {
-	var heard fleet.Role
-	return s.Role.Epoch != 0 && a.Status.GetRoleRevision() > s.Role.Revision &&
-		json.Unmarshal(a.Status.GetRole(), &heard) == nil && heard.Identity == s.Role.Identity
+func processWitness(name string, said *wire.ProcessStatus) stale.Witness {
+	w := stale.Witness{Name: name, Overheard: said.GetOverheardPoint().Value()}
+	if json.Unmarshal(said.GetRole(), &w.Follows) == nil {
+		w.Follows.Revision = said.GetRoleRevision()
+	}
+	return w
 }
 
 // etcdIsAnother is how a process that has run for a while sees an etcd that was emptied: its store takes no answers from the

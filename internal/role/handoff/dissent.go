@@ -2,26 +2,20 @@ package handoff
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/stale"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
 
-// A server that knows more than etcd shows that etcd has gone back, or else its machine is stolen and its records are forged. One
-// stolen machine must not keep the other nodes from being promoted. So a single node that any other contradicts is treated like one that
-// does not answer: with --accept-loss a failover goes ahead, and that node stays closed. That holds only for a claim that can cost nothing
-// if it is true: a later epoch of this same etcd, in which the node took no writes and stored no sync point.
-//
-// If any other claim is true, there might be a second etcd that gives the primary its leases, or the numbers of sync points might be
-// used twice. No answer of any machine tells it from a forged one. So it is passed over only if the operator names that very node.
-
-// outvotedBy is how many other nodes must answer, and agree with etcd. It takes no majority, since the claim may be passed over
-// even if it is true. But with no other node, nobody could be promoted.
-const outvotedBy = 1
+// A server that knows more than etcd shows that etcd has gone back, or else its machine is stolen and its records are forged.
+// stale.Promoting says when a single node is outvoted. It is then treated like one that does not answer: with --accept-loss a failover
+// goes ahead, and that node stays closed.
 
 // dissent is the claim of one node of the standby that etcd has gone back.
 type dissent struct {
@@ -30,34 +24,26 @@ type dissent struct {
 	claim   error
 }
 
-// judgePins compares etcd with what the standby's servers know. It gives a dissent that is outvoted, and refuses any other.
-func judgePins(servers []config.Server, known map[fleet.ServerName]database.Pins, etcd store.Standing, disbelieved fleet.NodeName) (*dissent, error) {
-	var d dissent
-	agreeing := map[fleet.NodeName]bool{}
-	sameEtcd := true
+// judgePins compares etcd with what the standby's servers know, and its coordinators have overheard. It gives a dissent that is outvoted,
+// and refuses any other.
+func judgePins(servers []config.Server, known map[fleet.ServerName]database.Pins, etcd store.Standing, disbelieved fleet.NodeName, overheard ...stale.Witness) (*dissent, error) {
+	witnesses := slices.Clone(overheard)
 	for _, server := range servers {
-		pins := known[server.Name]
-		claim := pins.Check(etcd.Role, etcd.Head.Marker)
-		switch {
-		case claim == nil && pins.Role.Identity == etcd.Role.Identity.ID:
-			agreeing[server.Node] = true
-		case claim == nil:
-		case d.node != "" && d.node != server.Node:
-			return nil, claim
-		default:
-			d = dissent{node: server.Node, servers: append(d.servers, string(server.Name)), claim: claim}
-			sameEtcd = sameEtcd && pins.Role.Identity == etcd.Role.Identity.ID && !pins.Led.Contradicts(etcd.Role) && pins.Point <= etcd.Head.Number
-		}
+		witnesses = append(witnesses, known[server.Name].Witness(string(server.Name), server.Node))
 	}
-	delete(agreeing, d.node)
-	switch {
-	case d.node == "":
-		return nil, nil
-	case (sameEtcd || d.node == disbelieved) && len(agreeing) >= outvotedBy:
-		return &d, nil
+	verdict := stale.Judge(stale.Etcd{Role: etcd.Role, Head: etcd.Head.Marker}, stale.Promoting(disbelieved), witnesses...)
+	if verdict.Lone == "" {
+		return nil, verdict.Err()
+	}
+	d := &dissent{node: verdict.Lone, claim: stale.Refuse(verdict.Claims[0].Fact)}
+	for _, claim := range verdict.Claims {
+		d.servers = append(d.servers, claim.Name)
+	}
+	if !verdict.Stale {
+		return d, nil
 	}
 	refusal := problem.New(database.StaleEtcd, "%w", d.claim).WithDetail("Only %s says so.", d.who())
-	if len(agreeing) < outvotedBy {
+	if verdict.Agreeing == 0 {
 		return nil, refusal.WithHint("%s No other node that answers agrees with etcd.", database.RebuildHint)
 	}
 	return nil, refusal.WithHint("%s If you are certain that etcd is well and that those records are forged, "+

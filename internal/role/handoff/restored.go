@@ -34,10 +34,7 @@ func (p Planner) compare(ctx context.Context, name fleet.ClusterName, epoch flee
 	if err != nil {
 		return etcd, nil, err
 	}
-	if err := seen.Check(etcd.Role, etcd.Head.Marker); err != nil {
-		return etcd, nil, err
-	}
-	outvoted, err := judgePins(cluster.Servers(), known, etcd, disbelieved)
+	outvoted, err := judgePins(cluster.Servers(), known, etcd, disbelieved, seen...)
 	return etcd, outvoted, err
 }
 
@@ -50,9 +47,8 @@ func pinsByServers(ctx context.Context, cluster config.Cluster) map[fleet.Server
 func (p Planner) pinsByAgents(ctx context.Context, cluster config.Cluster) map[fleet.ServerName]database.Pins {
 	known := map[fleet.ServerName]database.Pins{}
 	for name, status := range p.askAgents(ctx, cluster) {
-		pins := status.GetDatabase().GetPins()
-		led := fleet.Led{Reign: fleet.Epoch(pins.GetLedReign()), IdentityAt: fleet.Timestamp(pins.GetLedIdentityAt())}
-		known[name] = database.Pins{Role: pins.Version(), Point: pins.GetPoint(), Led: led}
+		said := status.GetDatabase().GetPins().Witness("", "")
+		known[name] = database.Pins{Role: said.Pinned, Point: said.Point, Led: said.Led}
 	}
 	return known
 }

@@ -145,7 +145,8 @@ func TestThePrimaryAloneCanTellThatEtcdHasGoneBack(t *testing.T) {
 	network, err := transport.New(cfg, "")
 	pgtest.Must(t, err)
 	pgtest.Eventually(t, "the primary's agent has heard of the sync point", func() bool {
-		for _, point := range coordinator.AskOverheard(ctx, network, nil, cfg.Cluster("east").Servers()) {
+		for _, agent := range coordinator.AskOverheard(ctx, network, nil, cfg.Cluster("east").Servers()) {
+			point := agent.Overheard
 			return int64(point.Number) > lost
 		}
 		return false
@@ -181,7 +182,8 @@ func TestAPrimaryThatWasSilentIsAskedAgainWhetherEtcdHasGoneBack(t *testing.T) {
 	// The agent answers from its memory, and writes each sync point to its file before it takes in the next.
 	var heard uint64
 	pgtest.Eventually(t, "the primary's agent has stored the sync point", func() bool {
-		for _, point := range coordinator.AskOverheard(ctx, network, nil, cfg.Cluster("east").Servers()) {
+		for _, agent := range coordinator.AskOverheard(ctx, network, nil, cfg.Cluster("east").Servers()) {
+			point := agent.Overheard
 			if heard == 0 && int64(point.Number) > lost {
 				heard = point.Number
 			}

@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/stale"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
 )
@@ -141,29 +142,21 @@ func (e evidence) finding() string {
 	case e.etcd.Role.Epoch == 0:
 		return "etcd has no record of this deployment"
 	}
+	var witnesses []stale.Witness
 	for _, r := range e.servers {
-		switch {
-		case r.pins.Role.Outdates(e.etcd.Role):
-			return fmt.Sprintf("etcd is in epoch %d, and %s has seen a later record, of epoch %d", e.etcd.Role.Epoch, r.Name, r.pins.Role.Epoch)
-		case r.pins.Outdates(e.etcd.Role):
-			return fmt.Sprintf("%s has taken writes as the primary under a record that etcd knows nothing of", r.Name)
-		case r.pins.Point > e.etcd.Head.Number:
-			return fmt.Sprintf("etcd's ledger ends at sync point %d, and %s holds %d", e.etcd.Head.Number, r.Name, r.pins.Point)
-		case e.etcd.Role.HasForgotten(e.agents[r.Name].overheard, e.etcd.Head):
-			return fmt.Sprintf("etcd's ledger ends at sync point %d, and the agent of %s has seen %d", e.etcd.Head.Number, r.Name, e.agents[r.Name].overheard.Number)
-		case r.pins.Role.Identity == e.etcd.Role.Identity.ID && r.pins.Cluster != "" && r.pins.Cluster != e.etcd.Cluster:
-			return fmt.Sprintf("etcd is another cluster than the one that %s had its leases from", r.Name)
-		}
-	}
-	if r, found := e.promotedUnseen(e.etcd.Role); found {
-		return fmt.Sprintf("%s is in reign %d, of which etcd knows nothing", r.Name, r.state.Reign)
+		agent := stale.Witness{Name: "the agent of " + string(r.Name), Node: r.Node, Overheard: e.agents[r.Name].overheard}
+		witnesses = append(witnesses, r.pins.Witness(string(r.Name), r.Node), agent)
 	}
 	for _, c := range e.coordinators {
-		if i := slices.IndexFunc(c.overheard, func(m fleet.Marker) bool { return e.etcd.Role.HasForgotten(m, e.etcd.Head) }); i >= 0 {
-			return fmt.Sprintf("etcd's ledger ends at sync point %d, and a coordinator of %s has seen %d", e.etcd.Head.Number, c.cluster, c.overheard[i].Number)
+		for _, m := range c.overheard {
+			witnesses = append(witnesses, stale.Witness{Name: "a coordinator of " + string(c.cluster), Overheard: m})
 		}
 	}
-	return ""
+	verdict := stale.Judge(stale.Etcd{Role: e.etcd.Role, Head: e.etcd.Head, Cluster: e.etcd.Cluster}, stale.Anyone(), witnesses...)
+	if r, found := e.promotedUnseen(e.etcd.Role); found && !verdict.Stale {
+		return fmt.Sprintf("%s is in reign %d, of which etcd knows nothing", r.Name, r.state.Reign)
+	}
+	return verdict.Fact()
 }
 
 // unheard requires the leader of every node, on both sides. A majority would not do: the one node that does not answer may

@@ -4,15 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
-	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/stale"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/transport"
@@ -38,17 +36,17 @@ func Listeners(role fleet.Role) []fleet.NodeName {
 	return role.Nodes[:min(maxListeners, len(role.Nodes))]
 }
 
-// Overheard has, by the name of a process, the newest sync point that it has seen in etcd.
-type Overheard map[string]fleet.Marker
+// Overheard has the word of each process that has answered: the newest sync point that it has seen in etcd.
+type Overheard []stale.Witness
 
 // AskOverheard asks these coordinators and the agents of these servers, and passes over those that do not answer in time.
 func AskOverheard(ctx context.Context, t *transport.Transport, coordinators []config.Coordinator, servers []config.Server) Overheard {
 	ctx, cancel := context.WithTimeout(ctx, overheardTimeout)
 	defer cancel()
-	overheard := Overheard{}
+	var overheard Overheard
 	var mu sync.Mutex
 	var all sync.WaitGroup
-	ask := func(name, address string) {
+	ask := func(name string, node fleet.NodeName, address string) {
 		conn, err := t.Shared(address)
 		if err != nil {
 			return
@@ -59,15 +57,16 @@ func AskOverheard(ctx context.Context, t *transport.Transport, coordinators []co
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		overheard[name] = status.GetOverheardPoint().Value()
+		overheard = append(overheard, stale.Witness{Name: name, Node: node, Overheard: status.GetOverheardPoint().Value()})
 	}
 	for _, coordinator := range coordinators {
-		all.Go(func() { ask(fmt.Sprintf("coordinator %q", coordinator.Name), coordinator.Address) })
+		all.Go(func() { ask(fmt.Sprintf("coordinator %q", coordinator.Name), "", coordinator.Address) })
 	}
 	for _, server := range servers {
-		all.Go(func() { ask(agentName(server), server.Address) })
+		all.Go(func() { ask(agentName(server), server.Node, server.Address) })
 	}
 	all.Wait()
+	slices.SortFunc(overheard, func(a, b stale.Witness) int { return cmp.Compare(a.Name, b.Name) })
 	return overheard
 }
 
@@ -76,13 +75,9 @@ func agentName(server config.Server) string { return fmt.Sprintf("the agent of %
 // lacksListener reports whether no agent of some listening node of the primary has answered. A node that the configuration does not
 // list cannot be asked, so waiting for it would be in vain.
 func (o Overheard) lacksListener(cfg *config.Config, role fleet.Role) bool {
-	answered := func(server config.Server) bool {
-		_, found := o[agentName(server)]
-		return found
-	}
 	return slices.ContainsFunc(Listeners(role), func(node fleet.NodeName) bool {
-		servers := cfg.Cluster(role.Primary).Node(node).Servers
-		return len(servers) > 0 && !slices.ContainsFunc(servers, answered)
+		answered := slices.ContainsFunc(o, func(w stale.Witness) bool { return w.Node == node })
+		return !answered && len(cfg.Cluster(role.Primary).Node(node).Servers) > 0
 	})
 }
 
@@ -98,16 +93,9 @@ func listeningServers(cfg *config.Config, role fleet.Role) (servers []config.Ser
 	return servers
 }
 
-// Check refuses a ledger that lacks one of the sync points. The head must have been read after the processes were asked. Each is
-// judged by itself, since one of them may remember only an earlier deployment.
+// Check refuses a ledger that lacks one of the sync points. The head must have been read after the processes were asked.
 func (o Overheard) Check(role fleet.Role, head fleet.Marker) error {
-	for _, name := range slices.Sorted(maps.Keys(o)) {
-		if role.HasForgotten(o[name], head) {
-			return problem.New(database.StaleEtcd, "could not use the ledger in etcd: it ends at sync point %d, and %s has seen sync point %d",
-				head.Number, name, o[name].Number).WithHint(database.RebuildHint)
-		}
-	}
-	return nil
+	return stale.Judge(stale.Etcd{Role: role, Head: head}, stale.Anyone(), o...).Err()
 }
 
 // checkedHead is Store.HeadUnder, with a check that the ledger has not gone back. A restore restarts etcd's members, so after the

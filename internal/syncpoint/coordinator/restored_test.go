@@ -18,10 +18,10 @@ func TestAProcessThatRemembersAnEarlierDeploymentDoesNotSpeakForTheOthers(t *tes
 	began := time.Now()
 	later := began.Add(time.Minute)
 	overheard := Overheard{
-		"a": {Number: 900, Epoch: 1, D: fleet.TimestampAt(began.Add(time.Hour)), Time: began.Add(-time.Minute)},
-		"b": {Number: 7, Epoch: 1, D: fleet.TimestampAt(later), Time: later},
+		{Name: "a", Overheard: fleet.Marker{Number: 900, Epoch: 1, D: fleet.TimestampAt(began.Add(time.Hour)), Time: began.Add(-time.Minute)}},
+		{Name: "b", Overheard: fleet.Marker{Number: 7, Epoch: 1, D: fleet.TimestampAt(later), Time: later}},
 	}
-	if err := overheard.Check(fleet.Role{Identity: fleet.NewIdentity(1, began)}, fleet.Marker{}); !problem.Has(err, database.StaleEtcd) {
+	if err := overheard.Check(fleet.Role{Epoch: 1, Identity: fleet.NewIdentity(1, began)}, fleet.Marker{}); !problem.Has(err, database.StaleEtcd) {
 		t.Errorf("a ledger that lacks sync point 7 gave %v", err)
 	}
 }
