@@ -1,10 +1,14 @@
-# N81b: after a rebuild, a repeated `rejoin` misses a failover whose whole report has left with its nodes
+# N81b: after a rebuild, a repeated `rejoin` missed a failover whose whole report had left with its nodes
 
-2027-01-06. Found by an independent tester who attacked the fix of [N81](N81-a-repeated-report-was-a-part.md). **This bug is open, and no further fix was tried.**
+**How it showed.** A failover loses a payment on one node. After a rejoin, a switchover and a rebuild of etcd, that node is retired or loses its disk. `rejoin` then said that nothing was lost, and named no node as incomplete.
 
-**How it shows.** A failover loses a payment on one node. After a rejoin, a switchover and a rebuild of etcd, that node is retired or loses its disk. `rejoin` then says that nothing was lost, and names no node as incomplete.
-Its `lost_in_epoch` is that of the switchover. The case is in `test/known-bugs`.
+**The cause.** A rebuild loses the records of handoffs, and the command then found the last failover only by the lost writes that some node still held.
 
-**The cause.** A rebuild loses the records of handoffs, and the command then finds the last failover only by the lost writes that some node still holds.
+| Where to note a reign's cause | Verdict |
+|---|---|
+| In `tidemark.reigns`, on every node | The note goes with the disks of the very nodes whose absence is to be reported, and the table would need a migration. |
+| **In the role record** | Chosen. Every server keeps it, a new disk gets it again, and a rebuild restores it. |
 
-**What is left to try.** Every node could note in `tidemark.reigns` that a reign began with a failover.
+Each swap carries the last failover forward: who lost, in which reigns, and which nodes it retired (`fleet.Loss`). The command then names each node that has no whole report of those reigns.
+
+**The test.** `TestTheRoleRecordNamesTheLastFailoverAfterAnySwitchovers`. A failover that was followed by a switchover before the upgrade has no such note, and is still found the old way.

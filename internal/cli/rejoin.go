@@ -263,8 +263,11 @@ func retiredSince(ctx context.Context, d *deployment, role fleet.Role, since fle
 
 // droppedNodes lists the nodes of a cluster that were retired by the failovers which began some reigns.
 func droppedNodes(ctx context.Context, d *deployment, role fleet.Role, cluster fleet.ClusterName, since, through fleet.Epoch) (names []fleet.NodeName, err error) {
+	// A rebuild loses the records of handoffs.
 	if through == role.Reign {
-		names = slices.Clone(role.Dropped) // a rebuild loses the records of handoffs
+		names = slices.Clone(role.Dropped)
+	} else if through == role.EarlierLoss.Through {
+		names = slices.Clone(role.EarlierLoss.Dropped)
 	}
 	handoffs, err := d.store.Handoffs(ctx, 0)
 	for _, h := range handoffs {
@@ -291,6 +294,10 @@ func lastLoss(ctx context.Context, d *deployment, role fleet.Role) (loser fleet.
 	if lost, err := rejoin.WriteReport(ctx, io.Discard, nodes, role.Reign, role.Reign); err != nil || lost > 0 {
 		return role.Standby, role.Reign, role.Reign, err
 	}
+	if loss := role.LastLoss(); loss.Through != 0 {
+		return loss.Loser, loss.Since, loss.Through, nil
+	}
+	// A failover from before "tidemark upgrade" may be missing from the role record.
 	handoffs, err := d.store.Handoffs(ctx, 0)
 	for i, h := range slices.Backward(handoffs) {
 		if h.Kind != fleet.Failover || h.Epoch >= role.Reign {

@@ -307,7 +307,7 @@ func swap(s situation, m *store.Move) {
 	if s.Handoff.Course == fleet.Again {
 		r.Standby = s.Role.Standby
 	}
-	r.Base, r.Diverged = s.Head.Marker, s.Handoff.Kind == fleet.Failover
+	r.Base, r.Diverged, r.EarlierLoss = s.Head.Marker, s.Handoff.Kind == fleet.Failover, s.Role.LastLoss()
 	r.LostWatermark = 0
 	setOrigin(s, m)
 	// A node that was still joining has no state at the base. It could never open, and would hold up every sync point.
