@@ -59,6 +59,7 @@ func diskFaults() []Fault {
 		either("standby-disk", unlessReplicas(standbyDisk)), either("primary-disk", unlessReplicas(primaryDisk)),
 		either("agent-disk", agentDisk), either("etcd-disk", etcdDisk),
 		{Name: "forgetful-member", Weight: 1, Alone: true, Inject: forgetfulMember},
+		{Name: "restored-etcd", Weight: 1, Alone: true, Inject: copying(nothing, restoredEtcd)},
 		{Name: "drop-slot", Weight: 1, Alone: true, Inject: dropSlot((*Run).Primary)},
 		{Name: "overflow-slot", Weight: 1, Alone: true, Inject: overflowSlot},
 	}
@@ -70,6 +71,8 @@ type diskLoss string
 const (
 	oldDisk   diskLoss = "old-disk"
 	emptyDisk diskLoss = "empty-disk"
+	// unseenOldDisk is for all of etcd: its clients are frozen while it starts, so it runs from those disks.
+	unseenOldDisk diskLoss = "unseen-old-disk"
 )
 
 // ageDisk saves a disk, and lets the lab move on from it. The returned function restarts the process with the loss.

@@ -89,6 +89,7 @@ func etcdFaults() []Fault {
 	return []Fault{
 		{Name: "lose-etcd", Weight: 1, Inject: func(ctx context.Context, r *Run) error { return r.LoseEtcdAndRebuild(ctx, emptyDisk) }},
 		{Name: "roll-back-etcd", Weight: 1, Inject: func(ctx context.Context, r *Run) error { return r.LoseEtcdAndRebuild(ctx, oldDisk) }},
+		{Name: "roll-back-etcd-unseen", Weight: 1, Inject: func(ctx context.Context, r *Run) error { return r.LoseEtcdAndRebuild(ctx, unseenOldDisk) }},
 	}
 }
 
@@ -119,6 +120,10 @@ func (r *Run) harmEtcd(ctx context.Context, loss diskLoss) error {
 	}
 	if err := errors.Join(r.Lab.SnapshotEtcd(ctx), r.Linger(ctx, 200*time.Millisecond, 3*time.Second)); err != nil {
 		return err
+	}
+	if loss == unseenOldDisk {
+		r.Fault("roll-back-etcd", "unseen")
+		return r.Lab.RollBackEtcdUnseen(ctx)
 	}
 	r.Fault("roll-back-etcd", "")
 	return r.Lab.RollBackEtcd(ctx)
