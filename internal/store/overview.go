@@ -81,6 +81,7 @@ func (o Overview) Leader(cluster fleet.ClusterName, node fleet.NodeName) fleet.S
 // MemberHealth is what one member of etcd says of itself.
 type MemberHealth struct {
 	Name, Site, Version string
+	Room                Room
 	// Err is set if it does not answer, or is cut off from the quorum.
 	Err error
 }
@@ -114,7 +115,7 @@ func (s *Store) Members(ctx context.Context) []MemberHealth {
 			// Client.Status would make a new connection each time.
 			reply, err := pb.NewMaintenanceClient(m.client.ActiveConnection()).Status(clientv3.WithRequireLeader(ctx), &pb.StatusRequest{})
 			if all[i] = (MemberHealth{Name: m.Name, Site: m.Site, Err: err}); err == nil {
-				all[i].Version = reply.Version
+				all[i].Version, all[i].Room = reply.Version, roomOf(reply)
 			}
 			done <- struct{}{}
 		}()

@@ -1,8 +1,6 @@
 package store_test
 
 import (
-	"fmt"
-	"net/url"
 	"os"
 	"path/filepath"
 	"testing"
@@ -12,7 +10,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
-	"go.uber.org/zap"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -24,30 +21,19 @@ import (
 
 // startOwnEtcd follows the recipe in docs/security.md, with one member and the operator's user alone.
 func startOwnEtcd(t *testing.T) *config.Config {
-	client := url.URL{Scheme: "https", Host: fmt.Sprint("127.0.0.1:", pgtest.FreePort(t))}
-	peer := url.URL{Scheme: "http", Host: fmt.Sprint("127.0.0.1:", pgtest.FreePort(t))}
-	cfg := &config.Config{Deployment: "d", TLS: config.TLS{Dir: t.TempDir()}, Etcd: []config.EtcdMember{{Name: "own", Client: client.Host, Peer: peer.Host}}}
+	cfg := &config.Config{Deployment: "d", TLS: config.TLS{Dir: t.TempDir()}, Etcd: []config.EtcdMember{{Name: "own", Client: "127.0.0.1:1", Peer: "127.0.0.1:2"}}}
 	_, err := identity.Provide(cfg, time.Hour, false)
 	pgtest.Must(t, err)
 	authority := filepath.Join(cfg.TLS.Dir, identity.TrustFile)
 	pgtest.Must(t, os.Link(authority, filepath.Join(cfg.TLS.Dir, "etcd-ca.crt")))
 
-	settings := embed.NewConfig()
-	settings.Dir = t.TempDir()
-	settings.UnsafeNoFsync = true
-	settings.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())
-	settings.ListenClientUrls = []url.URL{client}
-	settings.AdvertiseClientUrls = settings.ListenClientUrls
-	settings.ListenPeerUrls = []url.URL{peer}
-	settings.AdvertisePeerUrls = settings.ListenPeerUrls
-	settings.InitialCluster = settings.InitialClusterFromName(settings.Name)
-	settings.EnableGRPCGateway = false
 	own := identity.File(cfg.TLS.Dir, "own")
-	settings.ClientTLSInfo = transport.TLSInfo{CertFile: own, KeyFile: own, TrustedCAFile: authority, ClientCertAuth: true}
-	etcd, err := embed.StartEtcd(settings)
-	pgtest.Must(t, err)
-	t.Cleanup(etcd.Close)
-	<-etcd.Server.ReadyNotify()
+	etcd, member := plainEtcd(t, func(settings *embed.Config) {
+		settings.ListenClientUrls[0].Scheme, settings.AdvertiseClientUrls[0].Scheme = "https", "https"
+		settings.EnableGRPCGateway = false
+		settings.ClientTLSInfo = transport.TLSInfo{CertFile: own, KeyFile: own, TrustedCAFile: authority, ClientCertAuth: true}
+	})
+	cfg.Etcd[0].Client = member.Client
 
 	admin := v3client.New(etcd.Server)
 	defer admin.Close()

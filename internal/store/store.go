@@ -191,8 +191,11 @@ func (s *Store) handshakeFailure() string {
 	return ""
 }
 
-// refused recognises a member's verdict on the caller's role, which asking again cannot change.
+// refused recognises a member's verdict on the caller's role or on its own room, which asking again cannot change.
 func refused(err error) error {
+	if errors.Is(err, rpctypes.ErrNoSpace) {
+		return problem.New(Full, "cannot write to etcd: it has reached its quota").WithHint(RoomHint)
+	}
 	if errors.Is(err, rpctypes.ErrPermissionDenied) {
 		return problem.New(problem.Forbidden, "cannot do this in etcd: %w", err).WithHint("Use an operator's certificate, with --as.")
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/operate/status"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
 )
 
 var inlinePassword = regexp.MustCompile(`\bpassword\s*=|://[^/@:]*:[^/@]+@`)
@@ -77,11 +78,19 @@ func (r *Report) checkEtcd(cfg *config.Config, all *facts) {
 	}
 	for _, member := range all.fleet.Etcd {
 		switch {
+		case member.Says(store.ErrWentBack): // reported above
+		case member.Says(store.ErrMemberBehind):
+			r.add(Etcd, Failure, member.Name, "the member lacks writes that etcd has confirmed, and waits for a peer that has them",
+				`Bring back the members that do not answer. If their disks are gone for good, run "tidemark rebuild".`)
 		case member.Err != nil && 2*answering > len(cfg.Etcd):
 			r.add(Etcd, Warning, member.Name, "the member does not answer, so one more loss would stop writes", `Start it: "tidemark witness --name NAME".`)
 		case member.Err != nil:
 			r.add(Etcd, Failure, member.Name, "the member does not answer, and etcd has no quorum: "+status.Reason(member.Err),
 				`Start it: "tidemark witness --name NAME".`)
+		case member.Room.Full:
+			r.add(Etcd, Failure, member.Name, "etcd has reached its quota, so it takes no sync points and renews no leases", store.RoomHint)
+		case member.Room.IsShort():
+			r.add(Etcd, Warning, member.Name, "the member uses over half of its quota, and writes stop when that is reached", store.RoomHint)
 		case strings.HasPrefix(member.Version, "3.4."), strings.HasPrefix(member.Version, "3.3."):
 			r.add(Etcd, Warning, member.Name, "Tidemark has not been tested with etcd "+member.Version, "Upgrade to etcd 3.7.")
 		}

@@ -96,7 +96,16 @@ func TestTheScreenLeadsToTheRightAction(t *testing.T) {
 		"a coordinator sees an emptied etcd": {stall, func(s *Survey) { replaceMembers(s, 2) }, "STALE ETCD", "no_quorum"},
 		"two members have lost their disks":  {stall, func(s *Survey) { loseDisks(s, 2) }, `run "tidemark rebuild"`, "STALE ETCD"},
 		"one member can be taken in again":   {stall, func(s *Survey) { loseDisks(s, 1) }, "no_quorum", "tidemark rebuild"},
-		"one foreign member is not that":     {stall, func(s *Survey) { replaceMembers(s, 1) }, "no_quorum", "STALE ETCD"},
+		"every member has gone back": {stall, func(s *Survey) {
+			turnAway(s, 3, store.ErrWentBack)
+			s.crossCheck(t.Context(), nil, Patience)
+		}, "STALE ETCD", "no_quorum"},
+		"two members wait for the third": {stall, func(s *Survey) { turnAway(s, 2, store.ErrMemberBehind) }, "Bring back the members", "STALE ETCD"},
+		"etcd is full": {stall, func(s *Survey) {
+			s.Etcd[1].Room, s.Pulse = store.Room{InUse: 9, Quota: 9, Full: true}, &lease.Pulse{Watched: stall}
+		}, "[etcd_full]", "PRIMARY LOST"},
+		"and soon will be":               {0, func(s *Survey) { s.Etcd[1].Room = store.Room{InUse: 5, Quota: 9} }, "over half of its quota", "HEALTHY"},
+		"one foreign member is not that": {stall, func(s *Survey) { replaceMembers(s, 1) }, "no_quorum", "STALE ETCD"},
 	} {
 		s := dense(c.age)
 		c.spoil(s)
@@ -108,9 +117,11 @@ func TestTheScreenLeadsToTheRightAction(t *testing.T) {
 	}
 }
 
-func loseDisks(s *Survey, members int) {
+func loseDisks(s *Survey, members int) { turnAway(s, members, store.ErrMemberLostDisk) }
+
+func turnAway(s *Survey, members int, answer error) {
 	s.EtcdErr = problem.New(problem.Unreachable, "could not reach a quorum of etcd")
 	for i := range members {
-		s.Etcd[i].Err = store.ErrMemberLostDisk
+		s.Etcd[i].Err = answer
 	}
 }

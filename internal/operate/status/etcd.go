@@ -87,13 +87,17 @@ func (s *Survey) crossCheck(ctx context.Context, from *store.Store, patience tim
 	}
 }
 
-// recordsHoldup finds the two states in which etcd's word on who may write is not to be relied on. They come before all else,
-// because each makes the primary look lost, and a failover would be the wrong answer to both.
+// recordsHoldup finds the states in which etcd cannot say who may write, or is not to be relied on. They come before all else,
+// because each makes the primary look lost, and a failover would be the wrong answer to them.
 func (d *diagnosis) recordsHoldup() (Holdup, bool) {
 	h := Holdup{Server: "etcd", Shards: []string{}, Stage: StagePublish}
 	if d.Contradiction != "" {
 		h.Code, h.Cause = string(database.StaleEtcd), d.Contradiction
 		h.Hint = `etcd has lost its data, or was restored from a snapshot. Run "tidemark rebuild".`
+		return h, true
+	}
+	if slices.ContainsFunc(d.Etcd, func(m store.MemberHealth) bool { return m.Room.Full }) {
+		h.Code, h.Cause, h.Hint = string(store.Full), "etcd has reached its quota, so it takes no sync points and renews no leases", store.RoomHint
 		return h, true
 	}
 	if d.EtcdErr != nil || d.Role.Phase == fleet.Revoked {

@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/truetime"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -57,6 +58,9 @@ func (d *diagnosis) findWarnings() {
 	for _, member := range d.Etcd {
 		if member.Err != nil {
 			d.warn("etcd_member_down", member.Name, "a member of etcd is down or cut off", "Bring it back. Writes stop if a majority is lost.")
+		}
+		if member.Room.IsShort() && !member.Room.Full {
+			d.warn("etcd_filling", member.Name, "a member of etcd uses over half of its quota, and writes stop when that is reached", store.RoomHint)
 		}
 	}
 	for _, node := range d.Role.Nodes {

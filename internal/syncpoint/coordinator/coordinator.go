@@ -73,6 +73,9 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	return supervise.Retry(ctx, c.log, "coordinating", func(ctx context.Context) error {
 		return c.store.Campaign(ctx, c.self.Cluster, c.self.Name, func(ctx context.Context, term int64) error {
 			c.log.Info("elected", "term", term)
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			go c.keepRoom(ctx)
 			return supervise.Follow(ctx, c.store.WatchRole(ctx), func(ctx context.Context, role fleet.Role) error {
 				if role.Standby != c.self.Cluster || !role.Publishes() {
 					return nil
@@ -123,6 +126,18 @@ func (c *Coordinator) publish(ctx context.Context, authority store.Authority) er
 		}
 	}
 	return err
+}
+
+// keepRoom keeps an etcd that nobody else compacts from filling up.
+func (c *Coordinator) keepRoom(ctx context.Context) {
+	const every = 10 * time.Second
+	var revision int64
+	_ = supervise.Every(ctx, every, func(ctx context.Context) (err error) {
+		if revision, err = c.store.KeepRoom(ctx, revision); err != nil && ctx.Err() == nil {
+			c.log.Warn("etcd is filling up, and could not be compacted; turn on its automatic compaction", "error", err)
+		}
+		return nil
+	})
 }
 
 func (c *Coordinator) keepEtcdNear(ctx context.Context, flowing <-chan struct{}) {
