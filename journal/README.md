@@ -46,6 +46,8 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [A lost primary, or a cut link](lost-or-cut.md)
 - [Failing over to an earlier point, and never wiping the only copy](forks.md)
 - [An etcd member that has forgotten](forgetful-members.md)
+- [Has etcd gone back?](has-etcd-gone-back.md)
+- [A full etcd stopped all writes while `doctor` said ok](a-full-etcd.md)
 - [An etcd that is lost, and a failover with no quorum](rebuilding-etcd.md)
 - [A fence that outlives the database](lost-enrolment.md)
 - [A fence that is closed by default, and the hook that fences a region](a-fence-that-is-closed-by-default.md)
@@ -447,7 +449,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N75: a transaction that outlived its reign was acknowledged in a later one](N75-a-transaction-that-outlives-its-reign.md)
 - [N76: a rejoin rolled back a part whose home's commit was still waiting for its replica](N76-a-decision-that-is-logged-but-not-visible.md)
 - [N81: a repeated `rejoin` gave a part of the report of lost writes as the whole](N81-a-repeated-report-was-a-part.md)
-- [N81b: after a rebuild, a repeated `rejoin` misses a failover whose whole report has left with its nodes](N81b-a-report-that-only-a-lost-node-held.md)
+- [N81b: after a rebuild, a repeated `rejoin` missed a failover whose whole report had left with its nodes](N81b-a-report-that-only-a-lost-node-held.md)
 - [N84: a restore into a target that had been emptied exited with 0 and restored nothing](N84-a-restore-into-an-emptied-target.md)
 - [N91: a rejoin rolled back a part whose home had lost its disk, and called that node's report whole](N91-a-home-with-an-empty-disk.md)
 - [N92: `repair` waits for a migration that waits for the repair](N92-a-repair-waits-for-a-prepared-migration.md)
