@@ -45,4 +45,4 @@ Each agent reads the newest base's manifest once. A restore without the key no l
 ## Rows in the server's log (Q14)
 
 With `log_min_duration_statement`, a standby logged the parameters of apply, which are whole rows. Eight settings can log a statement, a parameter or a plan, and the test turns on each.
-All of Tidemark's sessions as the superuser now turn them off. `log_min_messages = log` would also have kept an error's detail out of `csvlog`, but would hide the extension's warnings, so it was not used.
+All of Tidemark's sessions as the superuser now turn them off. `csvlog` and `jsonlog` ignore `log_error_verbosity`, so a hook takes an error's detail and context out there. `log_min_messages = log` would have done that too, but would hide the extension's warnings.

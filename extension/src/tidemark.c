@@ -34,6 +34,7 @@ static int	format;
  * from the bottom of this table to its top.
  */
 static void (*const parts[]) (void) = {
+	tm_quiet_init,				/* emit_log */
 	tm_dumped_init,				/* object_access */
 	tm_xid_epoch_init,			/* resource manager */
 	tm_planner_init,			/* planner */

@@ -84,6 +84,16 @@ func KeepSecrets(changes []*wire.ArchivedChange) bool {
 	return !slices.ContainsFunc(changes, func(c *wire.ArchivedChange) bool { return !history.KeepsSecrets(c.Delta) })
 }
 
+// KeysNeeded gives the ids of the keys that Opened needs.
+func (it *Itinerary) KeysNeeded() []string {
+	ids := []string{sealing.KeyOf(it.Manifest.Schema.Sealed)}
+	for _, text := range it.SchemaChanges {
+		ids = append(ids, sealing.KeyOf(history.SealedIn(text)))
+	}
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id string) bool { return id == "" })
+}
+
 // Opened gives a copy of the itinerary whose schema and schema changes have their secrets. If a key is missing, the error has the
 // code sealing.KeyMissing.
 func (it *Itinerary) Opened(nodeKeys sealing.Ring) (*Itinerary, error) {

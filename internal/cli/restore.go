@@ -206,7 +206,7 @@ func printRestored(w io.Writer, r restore.Result) {
 		what, r.U.Time().Format(stamp), r.Checksum.Short(), humanize.Comma(r.Rows), humanize.IBytes(uint64(r.Bytes)), r.Tables,
 		r.Nodes-r.NodesDoneBefore, time.Duration(r.ElapsedMS)*time.Millisecond)
 	if len(r.WithoutSecrets) > 0 {
-		fmt.Fprintf(w, "The secrets of %s were left out: roles have no passwords, options of foreign objects no values, and custom settings are unset. "+
-			"They need the node's key in tls.dir, and an archive that has them.\n", handoff.NameNodes(r.WithoutSecrets))
+		fmt.Fprintf(w, "The secrets of %s were left out. Passwords, the options of foreign objects and custom settings "+
+			"need the node's key in tls.dir, and an archive that has them.\n", handoff.NameNodes(r.WithoutSecrets))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -15,7 +16,7 @@ import (
 
 func TestNoLoggingSettingPutsOurRowsOrPasswordsIntoTheServersLog(t *testing.T) {
 	t.Parallel()
-	s := pgtest.Start(t)
+	s := pgtest.Start(t, "logging_collector = on", "log_destination = 'stderr,csvlog,jsonlog'", "log_filename = 'all.log'")
 	s.Exec(`CREATE TABLE cards (number text PRIMARY KEY); CREATE FUNCTION store(bytea) RETURNS void LANGUAGE plpgsql AS
 		$$BEGIN INSERT INTO public.cards VALUES (encode($1, 'escape')); END$$`)
 	for i, settings := range [][]string{
@@ -40,8 +41,16 @@ func TestNoLoggingSettingPutsOurRowsOrPasswordsIntoTheServersLog(t *testing.T) {
 			}
 		}
 		database.Close(conn)
-		log, err := os.ReadFile(s.LogPath())
-		pgtest.Must(t, err)
+		s.Exec(fmt.Sprintf(`DO $$BEGIN RAISE LOG 'end of round %%', %d; END$$`, i))
+		var log []byte
+		for _, file := range []string{"all.log", "all.csv", "all.json"} {
+			var text []byte
+			pgtest.Eventually(t, "the collector has written "+file, func() bool {
+				text, _ = os.ReadFile(filepath.Join(s.Dir, "log", file))
+				return strings.Contains(string(text), fmt.Sprint("end of round ", i))
+			})
+			log = append(log, text...)
+		}
 		text := strings.Join(strings.Fields(string(log)), " ")
 		for _, form := range []string{secret, hex.EncodeToString([]byte(secret)), strings.Trim(fmt.Sprint([]byte(secret)), "[]")} {
 			if strings.Contains(text, form) {

@@ -82,12 +82,15 @@ func SealChange(text []byte, nodeKeys func() (sealing.Ring, error)) ([]byte, err
 	return json.Marshal(all[0])
 }
 
+// sealedHead is what a schema change in history says of its secrets.
+type sealedHead struct {
+	Format int    `json:"format"`
+	Sealed []byte `json:"sealed"`
+}
+
 // OpenChange gives a schema change of history its secrets back.
 func OpenChange(text []byte, nodeKeys sealing.Ring) ([]byte, error) {
-	var head struct {
-		Format int    `json:"format"`
-		Sealed []byte `json:"sealed"`
-	}
+	var head sealedHead
 	if err := json.Unmarshal(text, &head); err != nil {
 		return nil, fmt.Errorf("cannot read a schema change: %w", err)
 	} else if head.Format > release.Format {
@@ -118,8 +121,13 @@ func OpenChange(text []byte, nodeKeys sealing.Ring) ([]byte, error) {
 
 // KeepsSecrets is false for a schema change that history took before version 2.0, which left secrets out.
 func KeepsSecrets(text []byte) bool {
-	var head struct {
-		Format int `json:"format"`
-	}
+	var head sealedHead
 	return json.Unmarshal(text, &head) == nil && head.Format >= sealedFormat
+}
+
+// SealedIn gives the sealed value of a schema change in history, or nil if it has none.
+func SealedIn(text []byte) []byte {
+	var head sealedHead
+	_ = json.Unmarshal(text, &head) // OpenChange reports one that is malformed
+	return head.Sealed
 }

@@ -126,6 +126,14 @@ func (r Ring) Open(sealed, context []byte) ([]byte, error) {
 	return value, nil
 }
 
+// KeyOf gives the id of the key that a value was sealed with. It is empty for what is no sealed value.
+func KeyOf(sealed []byte) string {
+	if len(sealed) < headerSize || sealed[0] != version {
+		return ""
+	}
+	return Key{id: [idSize]byte(sealed[1:])}.String()
+}
+
 // PEM gives a block for each key. The label says what they are for.
 func (r Ring) PEM(label string) (text []byte) {
 	for _, k := range r {

@@ -13,6 +13,7 @@
  * calls.c		the time limit, and the net under calls that missed the gate
  * own_schema.c	tells our schema from one that an application has given its name
  * probe.c		asks a CHECK constraint about a value
+ * quiet.c		keeps what an error quotes out of the server's log
  * settings.c	the settings that an owner's code expects
  */
 #ifndef TIDEMARK_GATE_H
@@ -78,6 +79,7 @@ extern void tm_gate_rules_init(void);
 extern void tm_gate_calls_init(void);
 extern void tm_gate_settings_init(void);
 extern void tm_own_schema_init(void);
+extern void tm_quiet_init(void);
 extern bool tm_is_confined_outside_gate(void);
 extern Node *tm_gate_permitted(void);
 extern bool tm_gate_is_open_to_script(void);

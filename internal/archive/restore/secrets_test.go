@@ -43,7 +43,7 @@ func TestWhatWasDroppedAfterThePointReturnsWithItsSecrets(t *testing.T) {
 	pgtest.Must(t, s.Kill(t.Context(), "east"))
 	pgtest.Must(t, s.EmptyDisk(t.Context(), "server:west-n1"))
 	_, plan := s.try(nil, "failover --dry-run --to west --point", point.Number, "--deadline", trial.Patience)
-	if !strings.Contains(plan, "On n0, n1, passwords") || !strings.Contains(plan, "revoked since will log in again") || strings.Contains(plan, "without the passwords") {
+	if !strings.Contains(plan, "On n0, n1, passwords") || !strings.Contains(plan, "revoked since may log in again") || strings.Contains(plan, "without the passwords") {
 		t.Errorf("the plan should say that revoked passwords come back, and that none is lacking:\n%s", plan)
 	}
 	code, said := s.try(nil, "failover --yes --to west --accept-loss --point", point.Number, "--deadline", trial.Patience)
@@ -86,7 +86,8 @@ func TestSecretsAreSealedInABaseSnapshotAndNeedTheNodesKey(t *testing.T) {
 	if r := s.restore(point); len(r.WithoutSecrets) != 0 {
 		t.Errorf("the restore left out the secrets of %v", r.WithoutSecrets)
 	}
-	if got, want := ask[string](s, s.target(), secrets), ask[string](s, s.Leaders("east")[0], secrets); got != want {
+	want := ask[string](s, s.Leaders("east")[0], secrets)
+	if got := ask[string](s, s.target(), secrets); got != want {
 		t.Errorf("with the key the target has\n%s, not\n%s", got, want)
 	}
 
@@ -105,5 +106,31 @@ func TestSecretsAreSealedInABaseSnapshotAndNeedTheNodesKey(t *testing.T) {
 		return strings.Contains(said, "cannot seal a secret")
 	})
 	s.run(nil, "certs")
-	s.fresh()
+	s.archived()
+
+	t.Log("a refill waits for the key, and keeps the node's tables meanwhile")
+	pgtest.Must(t, os.WriteFile(file, []byte(withoutKeys), 0o600))
+	pgtest.Must(t, s.Kill(t.Context(), "east"))
+	failover := []any{"failover --to west --accept-loss --point", point.Number}
+	if _, plan := s.try(nil, append(failover, "--dry-run")...); !strings.Contains(plan, "The agent of west-n0-a lacks a key") {
+		t.Errorf("the plan does not name the agent:\n%s", plan)
+	}
+	done := make(chan int, 1)
+	go func() {
+		code, _ := s.try(nil, append(failover, "--yes --deadline", trial.Patience)...)
+		done <- code
+	}()
+	pgtest.Eventually(t, "the agent says which key it lacks", func() bool {
+		return strings.Contains(s.LogTail("agent:west-n0-a", 1<<20), "this process lacks key")
+	})
+	if n := ask[int](s, s.Leaders("west")[0], `SELECT count(*) FROM pg_foreign_table`); n != 2 {
+		t.Errorf("the node has %d foreign tables left", n)
+	}
+	s.run(nil, "certs")
+	if code := <-done; code != 0 {
+		t.Fatalf("the failover ended with %d", code)
+	}
+	if got := ask[string](s, s.Leaders("west")[0], secrets); got != want {
+		t.Errorf("the refilled node has\n%s, not\n%s", got, want)
+	}
 }

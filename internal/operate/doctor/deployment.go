@@ -112,6 +112,7 @@ func (r *Report) checkProcesses(cfg *config.Config, all *facts) {
 		}
 	}
 	if all.fleet == nil {
+		r.checkNodeKeys(cfg, nil)
 		return
 	}
 	r.checkNodeKeys(cfg, all.fleet.Agents)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/operate/status"
 )
 
@@ -13,15 +14,19 @@ import (
 func (r *Report) checkNodeKeys(cfg *config.Config, agents map[fleet.ServerName]status.Answer) {
 	const hint = `Run "tidemark certs" where ca.key is, and copy the agent's NAME.pem to its machine.`
 	servers := append(cfg.Clusters[0].Servers(), cfg.Clusters[1].Servers()...)
+	heldBy := map[fleet.ServerName][]string{}
 	inUse := map[fleet.NodeName][]string{}
 	for _, server := range servers {
-		inUse[server.Node] = append(inUse[server.Node], agents[server.Name].Status.GetNodeKeys()...)
+		if answer := agents[server.Name].Status; answer != nil {
+			heldBy[server.Name] = answer.NodeKeys
+		} else if keys, err := identity.NodeKeys(cfg, server); err == nil { // its file may be here, as before it first starts
+			heldBy[server.Name] = keys.IDs()
+		}
+		inUse[server.Node] = append(inUse[server.Node], heldBy[server.Name]...)
 	}
 	for _, server := range servers {
-		answer := agents[server.Name]
-		held := answer.Status.GetNodeKeys()
-		switch {
-		case answer.Status == nil:
+		switch held, known := heldBy[server.Name]; {
+		case !known:
 		case len(held) == 0:
 			r.add(Security, Failure, string(server.Name), "the agent has no key to seal its node's secrets with", hint)
 		case slices.ContainsFunc(inUse[server.Node], func(id string) bool { return !slices.Contains(held, id) }):

@@ -98,6 +98,7 @@ func (p Planner) choosePoint(ctx context.Context, plan *Plan, wish Wish, cluster
 	if err := s.inspect(ctx, plan); err != nil {
 		return err
 	}
+	p.findLackingKeys(ctx, plan.Ways, p.Config.Cluster(cluster))
 	if wish.namesPoint() || point.Number < s.head.Number {
 		plan.Ways.noteEarlierSecrets()
 	}

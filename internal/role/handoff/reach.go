@@ -59,6 +59,8 @@ type Way struct {
 	LacksPasswords bool `json:"lacks_passwords,omitempty"`
 	// EarlierSecrets says that passwords which were changed or revoked after the sync point come back.
 	EarlierSecrets bool `json:"earlier_secrets,omitempty"`
+	// LacksKey names the agents that could not open its secrets in the archive.
+	LacksKey []fleet.ServerName `json:"lacks_key,omitempty"`
 
 	silent  bool            // its server did not answer
 	nearest fleet.Timestamp // the newest U, at or below the point, that it might reach
@@ -71,6 +73,8 @@ type Way struct {
 	empty bool
 	// catalog is what the archive has of the node. It is nil if the archive was not asked, or did not answer.
 	catalog *archive.Catalog
+	// keysNeeded are those that its secrets in the archive are sealed with.
+	keysNeeded []string
 }
 
 // Ways has a Way for each node.
@@ -325,6 +329,7 @@ func (s *scout) byArchive(ctx context.Context, w *Way, m fleet.Marker) {
 	if err == nil {
 		w.Source, w.nearest, w.digest = FromArchive, m.U, it.Contents.Digest()
 		w.LacksPasswords = !it.Manifest.KeepsSecrets()
+		w.keysNeeded = it.KeysNeeded()
 		return
 	}
 	if problem.Has(err, archive.Gap) {
