@@ -108,6 +108,17 @@ func TestCodeThatNeedsWhatOnlyThePrimaryHasIsRefused(t *testing.T) {
 		`CREATE UNLOGGED TABLE child AS SELECT 1 i; ALTER TABLE cached ADD PRIMARY KEY (i); ALTER TABLE child ADD FOREIGN KEY (i) REFERENCES cached`)
 }
 
+// The standby could not prepare a transaction that has read another server.
+func TestADefaultThatReadsAForeignTableIsRefused(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.admin, `CREATE EXTENSION file_fdw; CREATE SERVER files FOREIGN DATA WRAPPER file_fdw;
+		CREATE FOREIGN TABLE public.rates (rate int) SERVER files OPTIONS (filename '/dev/null'); GRANT SELECT ON public.rates TO PUBLIC`)
+	w.replicates(`CREATE TABLE t AS SELECT 1 i; CREATE FUNCTION rate() RETURNS bigint STABLE LANGUAGE sql AS 'SELECT count(*) FROM public.rates'`)
+	w.refuses(w.app, `ALTER TABLE t ADD rate bigint DEFAULT rate()`)
+	w.refuses(w.app, `ALTER TABLE t ADD CHECK (rate() = 0)`)
+	w.replicates(`ALTER TABLE t ADD rate bigint; ALTER TABLE t ALTER rate SET DEFAULT rate(); UPDATE t SET rate = DEFAULT`)
+}
+
 // The standby's table is empty for such a statement, so it has no use for the expression.
 func TestUsingMayNameWhatOnlyThePrimaryHas(t *testing.T) {
 	w := startSchemaTwins(t)

@@ -3,9 +3,10 @@
  *		Notices when an application's code uses what only the primary has.
  *
  * The standby has no temporary objects and no excluded schemas, no rows in its
- * unlogged tables and materialized views, and none of a session's settings.  In
- * a trial such a use fails at once, as it would there.  In a schema change it is
- * noted, and the statement is refused if it turns out to be replicated.
+ * unlogged tables and materialized views, and none of a session's settings.  It
+ * reads no foreign table.  In a trial such a use fails at once, as it would
+ * there.  In a schema change it is noted, and the statement is refused if it
+ * turns out to be replicated.
  */
 #include "postgres.h"
 
@@ -118,7 +119,9 @@ note_use(const char *verb, Oid class, Oid object)
 static bool
 standby_lacks_rows(Oid relid)
 {
-	return get_rel_relkind(relid) == RELKIND_MATVIEW || get_rel_persistence(relid) == RELPERSISTENCE_UNLOGGED ||
+	char		kind = get_rel_relkind(relid);
+
+	return kind == RELKIND_MATVIEW || kind == RELKIND_FOREIGN_TABLE || get_rel_persistence(relid) == RELPERSISTENCE_UNLOGGED ||
 		tm_standby_lacks(RelationRelationId, relid);
 }
 

@@ -12,6 +12,7 @@
 #include "access/transam.h"
 #include "access/xact.h"
 #include "catalog/objectaccess.h"
+#include "catalog/pg_class.h"
 #include "catalog/pg_proc.h"
 #include "executor/executor.h"
 #include "tcop/utility.h"
@@ -87,6 +88,18 @@ tm_gate_runs_for_statement(QueryDesc *query)
 	return tm_validates_foreign_key(query) || query->dest->mydest == DestIntoRel || query->dest->mydest == DestTransientRel;
 }
 
+/* Another server may hang, or be lost with the primary's region.  Nor can a transaction that has read it be prepared. */
+static bool
+reads_foreign_table(PlannedStmt *plan)
+{
+	ListCell   *cell;
+
+	foreach(cell, plan->rtable)
+		if (lfirst_node(RangeTblEntry, cell)->relkind == RELKIND_FOREIGN_TABLE)
+			return true;
+	return false;
+}
+
 static void
 on_executor_start(QueryDesc *query, int flags)
 {
@@ -100,6 +113,8 @@ on_executor_start(QueryDesc *query, int flags)
 			XactReadOnly = false;
 		else if (!CommandIsReadOnly(plan))
 			refuse("a query that locks rows");
+		else if (reads_foreign_table(plan))
+			refuse("a query that reads a foreign table");
 	}
 	(next_executor_start ? next_executor_start : standard_ExecutorStart) (query, flags);
 }
