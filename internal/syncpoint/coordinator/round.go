@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/barrier"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -43,7 +44,8 @@ type round struct {
 	onPropose func(fleet.Marker) error
 	vet       func(context.Context, fleet.Marker) error
 	now       func() time.Time
-	flowing   chan struct{} // holds a token once the round has published
+	renewals  func() (store.Renewals, error) // of the primary
+	flowing   chan struct{}                  // holds a token once the round has published
 	holdings  holdings
 	proposed  atomic.Int64 // the U of sent
 	secured   atomic.Int64 // the watermark in etcd
@@ -64,6 +66,8 @@ type round struct {
 	// etcdRanFor is Store.HasRunFor, and opening is the number of the head with which the round began. See gap.go.
 	etcdRanFor func(context.Context, time.Duration) bool
 	opening    uint64
+	// renewedAhead is how far the clock in the primary's last renewal was ahead, when that was last read.
+	renewedAhead time.Duration
 }
 
 // attendee is one session of one node.
@@ -86,6 +90,7 @@ func newRound(ctx context.Context, s *store.Store, log *slog.Logger, authority s
 	r.barrier.Limit(authority.Role.Aim.Through)
 	r.proposed.Store(int64(head.U))
 	r.ctx, r.fail = context.WithCancelCause(ctx)
+	r.renewals = func() (store.Renewals, error) { return s.Renewals(r.ctx, authority.Role, false) }
 	return r
 }
 
@@ -138,8 +143,10 @@ func (r *round) report(a *attendee, m *wire.Report) {
 		return
 	}
 	// Every node would wait for such a target, even once this session had ended.
-	if lead := max(r.head.U.Time().Sub(r.head.Time), 0); r.head.Number != 0 && m.Earliest > r.now().Add(lead+maxEarliestAhead).UnixMicro() {
-		a.end(errors.New("the node says that it can apply only up to a time that lies in the future"))
+	if r.isInTheFuture(fleet.Timestamp(m.Earliest)) {
+		a.end(problem.New(problem.Refused, "the node says that it can apply only up to a time that lies in the future").
+			WithHint("If this lasts, the primary's clock has never been that far. Copy the node again."))
+		go r.learnPrimaryClock()
 		return
 	}
 	r.stored[a.node], r.lacksHead[a.node] = m.StoredMarker, m.LacksHead
@@ -153,6 +160,21 @@ func (r *round) report(a *attendee, m *wire.Report) {
 		event.Seals = append(event.Seals, barrier.Seal{U: fleet.Timestamp(seal.U), Digest: fleet.DigestFrom(seal.Digest)})
 	}
 	r.step(event)
+}
+
+// isInTheFuture goes by the primary's timestamps, which can be far ahead of the time of day. The head shows by how much they were when it was
+// published. A reign that began under a wrong clock has no sync point yet, so the primary's renewals count too.
+func (r *round) isInTheFuture(t fleet.Timestamp) bool {
+	lead := max(r.head.U.Time().Sub(r.head.Time), r.renewedAhead, 0)
+	return r.head.Number != 0 && t.Time().After(r.now().Add(lead+maxEarliestAhead))
+}
+
+// learnPrimaryClock runs on a goroutine of its own. No key of the standby's agents can write what it reads. If it fails, the node's next
+// session asks again.
+func (r *round) learnPrimaryClock() {
+	if renewals, err := r.renewals(); err == nil {
+		r.post(func() { r.renewedAhead = renewals.Newest().Ceiling.Time().Sub(r.now()) })
+	}
 }
 
 func (r *round) step(event barrier.Event) {
