@@ -1,40 +1,55 @@
 
--- How far a failover may move a sequence before a CHECK constraint refuses its values: see src/gate/probe.c.
+-- How far a failover may move a sequence before the application's own code refuses its values: see internal/history/headroom.
+
+-- The outcomes of trials, which are run ahead of time. The key is a hash of all that an outcome rests on, and of the format.
+CREATE TABLE tidemark.sequence_trials (
+    trial      bytea       PRIMARY KEY CHECK (length(trial) = 32),
+    verdict    text        NOT NULL CHECK (verdict IN ('passed', 'refused', 'broke')),
+    last_value bigint      NOT NULL, -- the last that passed
+    tried_at   timestamptz NOT NULL
+);
 
 CREATE FUNCTION tidemark.probe(owner oid, query text, value numeric) RETURNS boolean
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_probe';
 
--- The query stands for a constraint: it gives a row if the value $1 passes, and none or an error otherwise.
+-- The query stands for a constraint, and gives a row if the value $1 passes. The result is NULL if it fails. A wait for a lock says nothing
+-- of the value.
 CREATE FUNCTION tidemark.passes(owner oid, query text, value numeric) RETURNS boolean
 LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    passes boolean := false;
+    passes boolean;
 BEGIN
     passes := tidemark.probe(owner, query, value);
     RAISE 'this lets go of the locks that the query took';
-EXCEPTION WHEN OTHERS OR assert_failure THEN
-    RETURN passes;
+EXCEPTION
+    WHEN lock_not_available OR deadlock_detected THEN
+        RAISE;
+    WHEN OTHERS OR assert_failure THEN
+        RETURN passes;
 END $$;
 
--- The last value that passes such a query within that many steps after "used". It is NULL if the furthest passes, and also if the very next
--- does not: then either the sequence is at its end already, or the query does not show what the constraint asks of it.
-CREATE FUNCTION tidemark.last_passing(owner oid, query text, used numeric, step numeric, steps numeric) RETURNS numeric
+-- How many of the steps after "used" pass such a query. It is NULL if the very next fails with an error. The search widens its stride
+-- before it halves it, so that it does not leap over the values that are refused to some far ones that pass again.
+CREATE FUNCTION tidemark.steps_passing(owner oid, query text, used numeric, step numeric, steps numeric) RETURNS numeric
 LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    give_up timestamptz := clock_timestamp() + interval '20 s'; -- a slow function must not hold a failover for 64 calls
     passed numeric := 0;
     failed numeric := steps + 1;
     tried numeric := 1;
+    passes boolean;
 BEGIN
-    WHILE failed - passed > 1 AND clock_timestamp() < give_up LOOP
-        IF tidemark.passes(owner, query, used + step * tried) THEN
+    WHILE failed - passed > 1 LOOP
+        passes := tidemark.passes(owner, query, used + step * tried);
+        IF passes THEN
             passed := tried;
+        ELSIF passes IS NULL AND tried = 1 THEN
+            RETURN NULL;
         ELSE
             failed := tried;
         END IF;
-        tried := CASE WHEN tried = 1 THEN steps ELSE div(passed + failed, 2) END;
+        tried := CASE WHEN failed > steps THEN least(8 * passed, steps) ELSE div(passed + failed, 2) END;
     END LOOP;
-    RETURN CASE WHEN passed NOT IN (0, steps) THEN used + step * passed END;
+    RETURN passed;
 END $$;
 
-REVOKE ALL ON FUNCTION tidemark.probe, tidemark.passes, tidemark.last_passing FROM PUBLIC;
+REVOKE ALL ON FUNCTION tidemark.probe, tidemark.passes, tidemark.steps_passing FROM PUBLIC;

@@ -26,9 +26,11 @@ import (
 	"github.com/tidemark-db/tidemark/internal/primary/resolver"
 	"github.com/tidemark-db/tidemark/internal/primary/ship"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/role/promote"
 	"github.com/tidemark-db/tidemark/internal/role/rejoin"
 	"github.com/tidemark-db/tidemark/internal/standby/session"
+	"github.com/tidemark-db/tidemark/internal/standby/statistics"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/transport"
@@ -51,6 +53,8 @@ type Agent struct {
 	time      *truetime.Clock
 	clocks    *gossip.Service
 	sessions  session.Monitor
+	inspector handoff.Inspector
+	analyzer  statistics.Keeper // belongs to the duty
 	receiver  *session.Receiver // set by Run
 	database  *probe.Server
 	standing  standing

@@ -161,7 +161,11 @@ func (d duty) takeSide(ctx context.Context, conn *pgx.Conn, side fleet.Side) err
 			if err := d.preserveHistory(ctx); err != nil && !d.role.AcceptUnarchived {
 				return err
 			}
-			return restore.Refill(ctx, d.config, d.server, conn, d.role, d.log)
+			if err := restore.Refill(ctx, d.config, d.server, conn, d.role, d.log); err != nil {
+				return err
+			}
+			promote.TryRestored(ctx, d.leaseEnv())
+			return nil
 		}
 		if err := rejoin.Retract(ctx, d.leaseEnv(), conn, d.role, refill); err != nil {
 			return err
@@ -274,6 +278,23 @@ func (d duty) startPrimary(ctx context.Context, group *errgroup.Group) {
 	d.finish(ctx, group, "the handoff", promote.Acknowledge)
 	d.finish(ctx, group, "logging changes to roles", promote.LogRoleChanges)
 	d.finish(ctx, group, "refreshing materialized views", promote.RefreshViews)
+	if d.role.Reign > 1 && d.role.Phase == fleet.Open {
+		d.finish(ctx, group, "completing the statistics", d.completeStatistics)
+	}
+}
+
+// completeStatistics begins once the node takes writes.
+func (d duty) completeStatistics(ctx context.Context, _ lease.Env, _ fleet.Role) error {
+	conn, err := database.Connect(ctx, d.server, "statistics")
+	if err != nil {
+		return err
+	}
+	err = waitUntil(ctx, conn, `SELECT writable FROM tidemark.state()`)
+	database.Close(conn)
+	if err != nil {
+		return err
+	}
+	return d.analyzer.Complete(ctx, d.server, d.log)
 }
 
 // resolve finishes the node's abandoned prepared transactions, until ctx ends.
@@ -324,6 +345,14 @@ func (d duty) startStandby(ctx context.Context, group *errgroup.Group) {
 			return err
 		})
 	})
+	if d.role.Phase == fleet.Open {
+		group.Go(func() error {
+			return supervise.Retry(ctx, d.log, "inspecting the server", func(ctx context.Context) error { return d.inspector.Run(ctx, d.server, d.role) })
+		})
+		group.Go(func() error {
+			return supervise.Retry(ctx, d.log, "keeping statistics", func(ctx context.Context) error { return d.analyzer.Keep(ctx, d.server, d.log) })
+		})
+	}
 	if d.role.CatchingUp {
 		group.Go(func() error {
 			return supervise.Retry(ctx, d.log, "ending the sessions that block the failover", func(ctx context.Context) error {

@@ -42,6 +42,7 @@ func (a *Agent) describe(ctx context.Context, status *wire.ProcessStatus) {
 	status.Shipping = probe.Shipping(a.feed.Progress())
 	applying := a.sessions.Progress()
 	status.Applying, status.Point = probe.Applying(applying), wire.NewMarker(applying.Point)
+	status.Findings = a.inspector.Findings()
 	status.MostSecured = int64(applying.MostSecured)
 	status.Chores = append(status.Chores, probe.Scanning(a.audits.Scans()))
 	if a.archiver.Enabled() {

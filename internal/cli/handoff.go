@@ -15,11 +15,9 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/store"
-	"github.com/tidemark-db/tidemark/internal/truetime"
 )
 
 // The ways in which a handoff that has begun can fall short.
@@ -37,8 +35,8 @@ func switchoverCommand(o *options) *cobra.Command {
 		Long: `Make the standby the primary, and lose nothing. Writes stop for about a second, and the old primary becomes the
 standby by itself.
 
-It is refused unless the standby is close behind and replication could run the other way. If it cannot finish within the
-deadline, it is aborted and the old primary opens again. If this command is stopped, a coordinator finishes the handoff.
+It is refused unless the standby is close behind, has its replicas, and could replicate the other way. If it cannot finish within
+the deadline, it is aborted and the old primary opens again. If this command is stopped, a coordinator finishes the handoff.
 
 If the standby is behind and is replaying schema changes, new ones are made to wait until it has caught up and writes have
 stopped. Other writes go on meanwhile. That hold ends with this command, however it ends.
@@ -67,7 +65,12 @@ It is refused while a server of the primary answers and takes writes without a l
 that has lost the library. Stop that server first.
 
 It first watches the leases in etcd. If the primary is alive, as when only the link is cut, it is refused unless you pass
---accept-loss. A dry run says whether that is needed.
+--accept-loss.
+
+A refusal gives all objections at once, each with its flag. A dry run exits with 4 if the real one would, except that it takes
+a primary that is alive for lost: it only lists what leaving that would lose. "tidemark status" has the same objections.
+
+It is refused while a node of the standby lacks its synchronous replica, unless you pass --accept-closed-nodes.
 
 It also checks that every node of the standby can reach the point, from its tables or from the archive. If one cannot, it offers
 the newest point that all can, and --accept-loss takes that. --point and --at choose an earlier point, as after a bad DELETE or
@@ -89,8 +92,8 @@ command waits for that for half of its deadline, and is then refused unless you 
 sync point covers the copy yet, it is refused at once, unless you pass that flag or --accept-loss.
 
 Sequences skip ahead, past the values that lost transactions drew. The command names those that have too little room for
-that. If a sequence's room is only a guess, it is refused unless you pass --accept-short-gaps. A node that finds such a sequence
-only as it opens stays closed until you run it again with that flag.`,
+that. If a sequence's room is only a guess, it is refused unless you pass --accept-short-gaps. A node that could not be asked,
+and finds such a sequence as it opens, stays closed until you run it again with that flag.`,
 		Example: "  tidemark failover --to west\n  tidemark failover --to west --at 2027-01-31T09:41:00Z --dry-run",
 	})
 }
@@ -107,6 +110,10 @@ type handoffResult struct {
 	Rebuild   *rebuildResult    `json:"rebuild,omitempty"` // with which a forced failover began
 	// Losses are the reasons for which a failover needs --accept-loss.
 	Losses []string `json:"losses,omitempty"`
+	// Objections are the reasons for which a dry run fails.
+	Objections handoff.Objections `json:"objections,omitempty"`
+	// CostMillis is the span of commits that, by a dry run, a failover from a lost primary loses.
+	CostMillis *int64 `json:"failover_cost_ms,omitempty"`
 	// Forecast is what the dry run of a failover expects of the catching up.
 	Forecast *handoff.Forecast `json:"forecast,omitempty"`
 	// Gaps are the sequences that, by a dry run, a failover would move by less than their whole gap.
@@ -119,261 +126,76 @@ type handoffResult struct {
 	Advice string       `json:"advice,omitempty"`
 }
 
+// handoffFlags is the command line of switchover and failover.
+type handoffFlags struct {
+	kind fleet.HandoffKind
+	consent
+	wish              handoff.Wish
+	deadline, holdFor time.Duration
+}
+
+// consentFlags each gain a handoff that would otherwise be refused; the time that this saves was not measured. Each is off because it
+// gives up what its help names. Pass one only after a refusal has named it, and if waiting or mending costs more.
+var consentFlags = []struct {
+	name string
+	only fleet.HandoffKind // empty if both commands have it
+	help string
+}{
+	// See journal/W3-handoffs-that-outrun-the-archive.md.
+	{handoff.FlagUnarchived, "", "go ahead although some published sync points could then never be restored"},
+	// See journal/F5b-consent-to-no-loss.md and journal/M6-a-late-yes.md.
+	{handoff.FlagLoss, fleet.Failover, "go ahead although more than what was in flight would be lost"},
+	// See journal/H2-rejoin-trusted-a-short-log.md.
+	{handoff.FlagDiscard, fleet.Failover, "restore a node from the archive even if it holds commits that no report can list"},
+	// See journal/sequences-skip-what-is-known-to-fit.md.
+	{handoff.FlagShortGaps, fleet.Failover, "go ahead although sequences whose room is not known could repeat lost values"},
+	// See journal/W4-damage-met-while-catching-up.md.
+	{handoff.FlagDamage, fleet.Failover, "go ahead although tables of the standby are in quarantine"},
+	// See journal/N43b-a-failover-promotes-outdated-indexes.md.
+	{handoff.FlagIndexes, fleet.Failover, "go ahead although the C library or ICU has changed under the standby's indexes, or rows lie in the wrong partitions"},
+	// See journal/D17g-a-failover-waits-for-another-database.md and journal/one-table-of-checks.md.
+	{handoff.FlagClosedNodes, fleet.Failover, "go ahead although a missing replica, fsync being off, or a prepared transaction of another database would keep a node closed"},
+	// It also accepts outdated indexes. See journal/N43-an-upgrade-under-the-standbys-indexes.md.
+	{handoff.FlagDifferences, fleet.Switchover, "go ahead although verify has found that schemas or roles differ"},
+}
+
 func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cobra.Command {
-	var c consent
-	c.addFlags(cmd)
-	to := cmd.Flags().String("to", "", "the `CLUSTER` that should be the primary afterwards")
-	deadline := cmd.Flags().Duration("deadline", time.Minute, "how long it may take")
-	var acceptDamage, acceptDifferences bool
-	var holdFor time.Duration
-	var wish handoff.Wish
+	f, flags := handoffFlags{kind: kind}, cmd.Flags()
+	f.addFlags(cmd)
+	flags.StringVar((*string)(&f.wish.To), "to", "", "the `CLUSTER` that should be the primary afterwards")
+	flags.DurationVar(&f.deadline, "deadline", time.Minute, "how long it may take")
+	for _, c := range consentFlags {
+		if c.only == "" || c.only == kind {
+			flags.BoolVar(f.wish.Field(c.name), strings.TrimPrefix(c.name, "--"), false, c.help)
+		}
+	}
 	var at string
-	// Each consent below gains a handoff that would otherwise be refused; the time that this saves was not measured. Each is off
-	// because it gives up what its help names. Pass one only after a refusal has named it, and if waiting or mending costs more.
-	// For this one see journal/W3-handoffs-that-outrun-the-archive.md.
-	cmd.Flags().BoolVar(&wish.AcceptUnarchived, "accept-unarchived", false, "go ahead although some published sync points could then never be restored")
 	if kind == fleet.Failover {
-		cmd.Flags().Uint64Var(&wish.Point, "point", 0, "promote sync point `N`, and give up the later ones")
-		cmd.Flags().StringVar(&at, "at", "", "promote the newest sync point at or before this `TIME`, such as 2027-01-31T23:59:59Z")
+		flags.Uint64Var(&f.wish.Point, "point", 0, "promote sync point `N`, and give up the later ones")
+		flags.StringVar(&at, "at", "", "promote the newest sync point at or before this `TIME`, such as 2027-01-31T23:59:59Z")
 		cmd.MarkFlagsMutuallyExclusive("point", "at")
-		// See journal/F5b-consent-to-no-loss.md and journal/M6-a-late-yes.md.
-		cmd.Flags().BoolVar(&wish.AcceptLoss, "accept-loss", false, "go ahead although more than what was in flight would be lost")
 		// See journal/X18c-a-claim-that-cannot-be-checked.md.
-		cmd.Flags().StringVar((*string)(&wish.Disbelieve), "disbelieve", "", "with --accept-loss: the `NODE` of the standby whose claim to know more than etcd is forged")
-		// See journal/H2-rejoin-trusted-a-short-log.md.
-		cmd.Flags().BoolVar(&wish.Discard, "discard-unreported", false, "restore a node from the archive even if it holds commits that no report can list")
-		// See journal/N60b-a-young-sequence-that-a-function-names.md.
-		cmd.Flags().BoolVar(&wish.AcceptShortGaps, "accept-short-gaps", false, "go ahead although sequences that only functions name could repeat lost values")
-		// See journal/W4-damage-met-while-catching-up.md.
-		cmd.Flags().BoolVar(&acceptDamage, "accept-damage", false, "go ahead although tables of the standby are in quarantine")
-		// See journal/N43b-a-failover-promotes-outdated-indexes.md.
-		cmd.Flags().BoolVar(&wish.AcceptOutdatedIndexes, "accept-outdated-indexes", false, "go ahead although the C library or ICU has changed under the standby's indexes, or rows lie in the wrong partitions")
-		// See journal/D17g-a-failover-waits-for-another-database.md.
-		cmd.Flags().BoolVar(&wish.AcceptClosedNodes, "accept-closed-nodes", false, "go ahead although a prepared transaction of another database would keep a node closed")
+		flags.StringVar((*string)(&f.wish.Disbelieve), "disbelieve", "", "with --accept-loss: the `NODE` of the standby whose claim to know more than etcd is forged")
 	} else {
-		cmd.Flags().DurationVar(&holdFor, "hold-migrations", 0, "how long schema changes may wait for the standby to catch up, or 0 (default: half the deadline)")
-		// It also accepts outdated indexes. See journal/N43-an-upgrade-under-the-standbys-indexes.md.
-		cmd.Flags().BoolVar(&acceptDifferences, "accept-schema-differences", false, "go ahead although verify has found that schemas or roles differ")
+		flags.DurationVar(&f.holdFor, "hold-migrations", 0, "how long schema changes may wait for the standby to catch up, or 0 (default: half the deadline)")
 	}
 	cmd.Args = cobra.NoArgs
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if *deadline <= 0 {
-			return problem.New(problem.BadConfig, "cannot keep a deadline of %v", *deadline).WithHint("Give a time such as 60s.")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if f.deadline <= 0 {
+			return problem.New(problem.BadConfig, "cannot keep a deadline of %v", f.deadline).WithHint("Give a time such as 60s.")
 		}
-		if !cmd.Flags().Changed("hold-migrations") {
-			holdFor = *deadline / 2
+		if !flags.Changed("hold-migrations") {
+			f.holdFor = f.deadline / 2
 		}
 		// An empty variable in a script must not turn a failover to an earlier point into one to the last.
-		if cmd.Flags().Changed("at") || cmd.Flags().Changed("point") && wish.Point == 0 {
-			var err error
-			if wish.At, err = parseTime(at); err != nil {
+		if flags.Changed("at") || flags.Changed("point") && f.wish.Point == 0 {
+			if f.wish.At, err = parseTime(at); err != nil {
 				return err
 			}
 		}
-		d, err := o.connect()
-		if err != nil {
-			return err
-		}
-		defer d.close()
-		if err := d.transport.RequireOperator("run a " + string(kind)); err != nil && !c.dryRun {
-			return err
-		}
-		clock := truetime.New(d.config, d.transport)
-		timeAsked := make(chan struct{})
-		go func() { clock.Ask(cmd.Context()); close(timeAsked) }()
-		planner, started := handoff.Planner{Config: d.config, Store: d.store, Transport: d.transport}, time.Now()
-		var plan handoff.Plan
-		if kind == fleet.Switchover {
-			plan, err = planner.Switchover(cmd.Context(), fleet.ClusterName(*to), *deadline/6, holdFor > 0 && !c.dryRun)
-		} else {
-			wish.To, wish.Patience = fleet.ClusterName(*to), *deadline/6
-			wish.Force, _ = cmd.Flags().GetBool("force")
-			plan, err = planner.Failover(cmd.Context(), wish)
-		}
-		if err != nil {
-			return err
-		}
-		requireArchived := func() error {
-			if wish.AcceptUnarchived || kind != fleet.Switchover && wish.Point == 0 && wish.At.IsZero() {
-				return nil
-			}
-			return planner.RequireArchived(cmd.Context(), plan, kind, *deadline/2)
-		}
-		if err := requireArchived(); err != nil {
-			return err
-		}
-		var damaged []string
-		if (!plan.Begun || plan.Target.Number != 0) && !plan.Needless && plan.Course == fleet.Across {
-			if damaged, err = planner.RequireWhole(cmd.Context(), plan, kind, acceptDamage); err != nil {
-				return err
-			}
-		}
-		if kind == fleet.Switchover && !plan.Begun && !plan.Needless && !acceptDifferences {
-			if err := requireSameSchemas(cmd.Context(), d, plan.Role); err != nil {
-				return err
-			}
-		}
-		var gaps handoff.Gaps
-		if kind == fleet.Failover {
-			gaps = planner.Gaps(cmd.Context(), plan)
-		}
-		if plan.Forecast != nil && !cmd.Flags().Changed("deadline") {
-			*deadline = max(*deadline, 3*plan.Forecast.Takes())
-		}
-		left := max(*deadline-time.Since(started), *deadline/2) // the time that a person takes to answer does not count
-		if c.dryRun {                                           // a real handoff does not wait for the sake of a figure
-			<-timeAsked
-		}
-		timeOfDay, agreed := clock.Now()
-		if !agreed {
-			timeOfDay = time.Now()
-		}
-		describePlan(o.commentary(), kind, plan, holdFor, timeOfDay)
-		if nodes := planner.UncoveredCopies(plan); len(nodes) > 0 {
-			fmt.Fprintf(o.commentary(), "The sync points that this publishes past the new copy of %s can never be restored. That needs --accept-unarchived or --accept-loss.\n",
-				handoff.NameNodes(nodes))
-		}
-		for _, table := range damaged {
-			fmt.Fprintf(o.commentary(), "%s is damaged, and will be promoted as it is.\n", table)
-		}
-		for _, accepted := range []string{plan.OutdatedIndexes, plan.Misplaced, plan.Blocked, plan.Ways.DescribePasswords()} {
-			if accepted != "" {
-				fmt.Fprintln(o.commentary(), accepted)
-			}
-		}
-		gaps.Describe(o.commentary())
-		if plan.Needless && !c.dryRun {
-			if err := planner.RequireServing(cmd.Context(), plan.Role); err != nil {
-				return err
-			}
-		}
-		if plan.Needless || c.dryRun {
-			now := handoffResult{Primary: plan.Role.Primary, Epoch: plan.Role.Epoch, Point: plan.Head.Number, SyncPoint: plan.Head, Kind: kind, DryRun: c.dryRun}
-			now.Losses, now.Forecast = plan.Losses, plan.Forecast
-			now.Gaps = gaps
-			now.Ways, now.Advice, now.Course = plan.Ways, plan.Advice, plan.Course
-			if plan.Target.Number != 0 {
-				now.Point, now.SyncPoint = plan.Target.Number, plan.Target
-			}
-			return o.print(now, func(w io.Writer) {
-				for _, loss := range plan.Losses {
-					fmt.Fprintf(w, "Needs --accept-loss: %s\n", loss)
-				}
-				fmt.Fprintln(w, "Nothing was changed.")
-			})
-		}
-		if err := plan.RequireConsent(wish); err != nil {
-			return err
-		}
-		if err := gaps.RequireConsent(wish); err != nil {
-			return err
-		}
-		requireBases := func() error {
-			if kind != fleet.Failover || wish.AcceptUnarchived {
-				return nil
-			}
-			if err := planner.RequireCovered(plan, wish); err != nil {
-				return err
-			}
-			return planner.RequireBases(cmd.Context(), plan, *deadline/2, func(nodes []fleet.NodeName) {
-				fmt.Fprintf(o.commentary(), "Waiting up to %v for a base snapshot of %s. To go ahead at once, pass --accept-unarchived.\n",
-					*deadline/2, handoff.NameNodes(nodes))
-			})
-		}
-		if err := requireBases(); err != nil {
-			return err
-		}
-		for _, loss := range plan.Losses {
-			fmt.Fprintf(o.commentary(), "Accepted: %s\n", loss)
-		}
-		past := plan.Epoch < plan.Role.Epoch
-		machine := &handoff.Machine{Epoch: plan.Epoch, By: d.transport.Who().Name, Pulse: plan.Pulse, Recheck: planner.Recheck(wish.Disbelieve)}
-		hold := handoff.NewHold(cmd.Context(), d.config.Cluster(plan.Role.Primary), holdFor+*deadline)
-		defer hold.Close()
-		if !plan.Begun || plan.Target.Number != 0 {
-			asked := time.Now()
-			if err := c.ask(cmd); err != nil {
-				return err
-			}
-			switch {
-			case c.yes:
-			case kind == fleet.Failover:
-				plan, err = planner.ConfirmFailover(cmd.Context(), plan, wish)
-			default:
-				plan, err = planner.ConfirmSwitchover(cmd.Context(), plan, *deadline/6, holdFor > 0)
-				if err == nil && !plan.Begun && !acceptDifferences {
-					err = requireSameSchemas(cmd.Context(), d, plan.Role)
-				}
-			}
-			if err != nil {
-				return err
-			}
-			if len(plan.Replaying) > 0 {
-				since := time.Now()
-				if plan, err = o.catchUp(cmd.Context(), planner, plan, hold, holdFor, *deadline/6); err != nil {
-					return err
-				}
-				left = max(left-time.Since(since), *deadline/2)
-			}
-			if time.Since(asked) > time.Second { // a node may have been copied again meanwhile
-				if err := requireArchived(); err != nil {
-					return err
-				}
-				if err := requireBases(); err != nil {
-					return err
-				}
-			}
-			if (!plan.Begun || plan.Target.Number != 0) && plan.Course == fleet.Across && time.Since(asked) > time.Second { // a scan may have ended meanwhile
-				if damaged, err = planner.RequireWhole(cmd.Context(), plan, kind, acceptDamage); err != nil {
-					return err
-				}
-			}
-			if !wish.AcceptLoss {
-				if err := planner.RequireStillLost(cmd.Context(), plan); err != nil {
-					return err
-				}
-			}
-			machine.Request = handoff.Request{Kind: kind, Deadline: left, Damaged: damaged, AcceptLoss: wish.AcceptLoss, Course: plan.Course, Target: plan.Target}
-			machine.Request.Discard = wish.Discard
-			machine.Request.AcceptUnarchived = wish.AcceptUnarchived
-			machine.Request.At = wish.Time()
-			machine.Request.Basis = plan.Basis(wish)
-		} else if kind == fleet.Failover && plan.Role.CatchingUp && plan.Epoch == plan.Role.Epoch {
-			machine.Request = handoff.Request{Kind: kind, Deadline: left, AcceptLoss: wish.AcceptLoss}
-		}
-		if wish.Force {
-			if err := o.fenceAllBut(cmd.Context(), d, plan.Role, wish.To); err != nil {
-				return err
-			}
-		}
-		if err := planner.GiveWord(cmd.Context(), wish, clock); err != nil {
-			return err
-		}
-		machine.Request.AcceptDamage = acceptDamage
-		machine.Request.AcceptShortGaps = wish.AcceptShortGaps
-		machine.Request.AcceptOutdatedIndexes = wish.AcceptOutdatedIndexes
-		machine.Request.AcceptDifferences = acceptDifferences
-		timeout := left + lease.Outlast(plan.Role.Lease)
-		if kind == fleet.Failover {
-			timeout += left / 2 // for the nodes to open, if catching up takes all of its time
-		}
-		if past {
-			old, err := d.store.Standing(cmd.Context(), plan.Epoch)
-			var consented bool
-			if err == nil {
-				consented, err = planner.ConsentAgain(cmd.Context(), old, machine.Request, machine.By)
-			}
-			if consented {
-				fmt.Fprintln(o.commentary(), "The consent is recorded. The nodes that waited for it go on opening.")
-			}
-			if err == nil && old.Handoff.Over() {
-				err = planner.RequireServing(cmd.Context(), plan.Role)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return o.driveHandoff(cmd.Context(), d, machine, hold, kind, wish, past, timeout)
+		f.wish.Force, _ = flags.GetBool("force")
+		f.wish.Patience, f.wish.Rehearsal = f.deadline/6, f.dryRun
+		return o.runHandoff(cmd, f)
 	}
 	return cmd
 }
@@ -432,13 +254,13 @@ func describePlan(w io.Writer, kind fleet.HandoffKind, plan handoff.Plan, holdFo
 			fmt.Fprintf(w, "%s is lost: none of its nodes renews its lease. If it is only cut off, it acknowledges writes for up to %v after its "+
 				"last renewal, and those are lost too.\n", role.Primary, role.Lease)
 		}
+		if cost, known := plan.Cost(); known {
+			fmt.Fprintf(w, "This loses about %v of commits: those between the secured watermark and the last renewal.\n", cost.Round(time.Millisecond))
+		}
 		fmt.Fprintf(w, "The last sync point so far is %d, with the commits up to %s (%v ago).\n",
 			plan.Head.Number, plan.Head.TrueU().Format(milliseconds), max(now.Sub(plan.Head.TrueU()), 0).Round(time.Millisecond))
 		if plan.Forecast != nil {
 			plan.Forecast.Describe(w, role.Standby, now.Add(plan.Head.ClockAhead())) // it counts in timestamps
-			if nodes := plan.Forecast.Unarchived; len(nodes) > 0 {
-				fmt.Fprintf(w, "The archive may lack a base snapshot of %s, and a primary takes none. Until that is stored, the failover needs --accept-unarchived.\n", handoff.NameNodes(nodes))
-			}
 		}
 	}
 }
@@ -494,6 +316,12 @@ func (o *options) driveHandoff(ctx context.Context, d *deployment, m *handoff.Ma
 	result.Fork, result.Course = h.Fork, h.Course
 	result.Rebuild = o.forced
 	warnOfPasswords(ctx, o.commentary(), d, h)
+	if h.Kind == fleet.Failover {
+		if untried := (handoff.Planner{Config: d.config}).Untried(ctx, v.Role); untried != "" {
+			fmt.Fprintf(o.commentary(), "The last schema changes came too late to be tried out, so these sequences can repeat lost values: %s. "+
+				"Move them on with setval, if that matters.\n", untried)
+		}
+	}
 	return o.print(result, func(w io.Writer) {
 		p := h.Point
 		if h.Course == fleet.Back {

@@ -15,7 +15,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark-db/tidemark/internal/audit/verify"
-	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
@@ -115,22 +114,6 @@ has been retired is always read from there.`,
 		cmd.MarkFlagsMutuallyExclusive("archive", other)
 	}
 	return cmd
-}
-
-// requireSameSchemas refuses a switchover to a standby whose schemas or roles are known to differ from the primary's.
-func requireSameSchemas(ctx context.Context, d *deployment, role fleet.Role) error {
-	found, err := d.fleet().LastingDifferences(ctx, role)
-	if err != nil || len(found) == 0 {
-		return err
-	}
-	if found[0].In == verify.InIndexes {
-		return problem.New(problem.Refused, "cannot switch over to %q: %s has changed under its indexes", role.Standby, found[0].Subject()).
-			WithDetail("%s Nothing was changed.", found[0].Detail).
-			WithHint("%s To go ahead anyway, pass --accept-schema-differences.", found[0].Hint())
-	}
-	return problem.New(problem.Refused, "cannot switch over to %q: %s differs between the clusters", role.Standby, found[0].Subject()).
-		WithDetail(`"tidemark verify --schemas" lists all that differs. Nothing was changed.`).
-		WithHint("%s To go ahead anyway, pass --accept-schema-differences.", found[0].Hint())
 }
 
 func unproven(r verify.Report) error {

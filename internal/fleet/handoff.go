@@ -36,8 +36,7 @@ type Handoff struct {
 	To    ClusterName `json:"to"`
 	// Deadline is how long a switchover may take, or how long the standby may catch up in a failover.
 	Deadline time.Duration `json:"deadline_ns,omitempty"`
-	// AcceptLoss is an operator's consent to a failover that promotes a point below the secured watermark.
-	AcceptLoss bool `json:"accept_loss,omitempty"`
+	Consent
 	// Secured is the secured watermark when a failover revoked the leases. It is noted when the catching up ends.
 	Secured Timestamp `json:"secured,omitempty"`
 	// Dropped are the nodes that a failover retired, because they were still being added.
@@ -47,22 +46,12 @@ type Handoff struct {
 	Target Marker `json:"target,omitzero"`
 	// At is the time that the operator named, if Target was chosen by one.
 	At Timestamp `json:"at,omitempty"`
-	// Discard is an operator's consent to the loss of commits that no report can list. See Role.Discard.
-	Discard bool `json:"discard,omitempty"`
-	// AcceptUnarchived is an operator's consent to sync points that can never be restored. See Role.AcceptUnarchived.
-	AcceptUnarchived bool `json:"accept_unarchived,omitempty"`
 	// Point is the sync point from whose rows the new reign started.
 	Point Marker `json:"point,omitzero"`
 	// Fork is the number of the record that the failover appended to the ledger, if it went back.
 	Fork uint64 `json:"fork,omitempty"`
 	// Damaged are the tables that were in quarantine, and that the operator of a failover accepted.
 	Damaged []string `json:"damaged,omitempty"`
-	// AcceptDamage is that operator's consent, which also covers damage that comes to light while the standby catches up.
-	AcceptDamage bool `json:"accept_damage,omitempty"`
-	// AcceptOutdatedIndexes is an operator's consent to nodes that open with indexes which another version of a collation has sorted.
-	AcceptOutdatedIndexes bool `json:"accept_outdated_indexes,omitempty"`
-	// AcceptShortGaps is an operator's consent to nodes that open with a sequence whose gap is cut short by a guess.
-	AcceptShortGaps bool `json:"accept_short_gaps,omitempty"`
 	// Reason says why a switchover was aborted.
 	Reason   string  `json:"reason,omitempty"`
 	Timeline []Entry `json:"timeline"`

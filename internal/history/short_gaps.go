@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history/headroom"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -18,49 +20,49 @@ type ShortGap struct {
 	Sequence string `json:"sequence"`
 	// Values is how many it would skip.
 	Values int64 `json:"values"`
-	// Guessed says that it may well have room for more, which nothing shows: see functionLimits.
-	Guessed bool `json:"guessed,omitempty"`
+	// Guessed says that it may well have room for more, which nothing shows. Doubt says why.
+	Guessed bool           `json:"guessed,omitempty"`
+	Doubt   headroom.Doubt `json:"doubt,omitempty"`
 }
 
 func (g ShortGap) String() string { return fmt.Sprintf("%s (%d values)", g.Sequence, g.Values) }
 
-// guessMatters is the gap below which a guess is not good enough. It is what a failover allows for one second.
-const guessMatters = 1_000_000
+// GapOfASecond is what a failover allows for each second that it loses. A guess that leaves less is not good enough.
+const GapOfASecond = 1_000_000
 
 // NeedsConsent reports whether a failover must not skip so few values unasked.
-func (g ShortGap) NeedsConsent() bool { return g.Guessed && g.Values < guessMatters }
+func (g ShortGap) NeedsConsent() bool { return g.Guessed && g.Values < GapOfASecond }
 
-// GuessAdvice says how to do away with a guess.
-const GuessAdvice = "Give each its true MAXVALUE, if that has at most nine digits, or make it OWNED BY a column of numbers that is as wide as its use."
+// Untried reports whether it skips nothing only because TrySequences has yet to come to it.
+func (g ShortGap) Untried() bool { return g.Doubt == headroom.Untried }
 
 // ShortGaps lists the sequences that would skip fewer values than gap, if the node were opened by a failover now. It changes nothing.
-//
-// With an error it also gives those that it has found so far. It begins with the sequences that functions name, so that a caller who
-// cannot wait for a node with very many learns of the guesses.
-func ShortGaps(ctx context.Context, q database.Querier, gap int64) ([]ShortGap, error) {
+func ShortGaps(ctx context.Context, q database.Querier, gap int64) (short []ShortGap, err error) {
 	contents, err := presentSequences(ctx, q)
 	if err != nil {
 		return nil, err
 	}
-	var named, others []int64
-	err = q.QueryRow(ctx, `WITH `+functionDraws+`
-		SELECT array_agg(id) FILTER (WHERE is_named), array_agg(id) FILTER (WHERE NOT is_named)
-		FROM (SELECT id, lower(relname) IN (SELECT name FROM named) FROM tidemark.tables JOIN pg_class c ON c.oid = relid WHERE kind = 'sequence') s (id, is_named)`).
-		Scan(&named, &others)
-	if err != nil {
-		return nil, err
-	}
-	var short []ShortGap
-	for ids := range slices.Chunk(append(named, others...), sequencesAtOnce) {
-		rows, _ := q.Query(ctx, sequenceGoals+` SELECT relid::regclass::text, gap::bigint, guessed FROM goals WHERE gap < $3 ORDER BY 2, 1`,
-			contents.goalArguments(ids, Move{Gap: gap, Gaps: 1})...)
-		found, err := pgx.CollectRows(rows, pgx.RowToStructByPos[ShortGap])
-		if err != nil {
-			return short, err
+	goals, err := contents.goals(ctx, q, Move{Gap: gap})
+	for _, g := range goals {
+		if err == nil && g.gap.Values < gap {
+			short = append(short, g.gap)
 		}
-		short = append(short, found...)
 	}
-	return short, nil
+	slices.SortStableFunc(short, func(a, b ShortGap) int { return cmp.Compare(a.Values, b.Values) })
+	return short, err
+}
+
+// TrySequences prepares the gaps of a failover: see headroom.Try.
+func TrySequences(ctx context.Context, conn *pgx.Conn) error {
+	contents, err := presentSequences(ctx, conn)
+	if err != nil {
+		return err
+	}
+	goals, err := contents.stands(ctx, conn, Move{Gap: 1})
+	if err != nil {
+		return err
+	}
+	return headroom.Try(ctx, conn, sequencesOf(goals))
 }
 
 // presentSequences gives contents with the ranges of the node's sequences. A standby has them in its newest batch, since it

@@ -101,6 +101,8 @@ type ProcessStatus struct {
 	LastErrorAgeMs int64  `protobuf:"varint,42,opt,name=last_error_age_ms,json=lastErrorAgeMs,proto3" json:"last_error_age_ms,omitempty"`
 	// The ids of the keys that it has for its node's secrets.
 	NodeKeys []string `protobuf:"bytes,150,rep,name=node_keys,json=nodeKeys,proto3" json:"node_keys,omitempty"`
+	// The JSON of what a standby's leader has lately found to stand in the way of a failover: handoff.Findings.
+	Findings []byte `protobuf:"bytes,110,opt,name=findings,proto3" json:"findings,omitempty"`
 	// A coordinator has these.
 	Publishing bool `protobuf:"varint,13,opt,name=publishing,proto3" json:"publishing,omitempty"`
 	// The last sync points that etcd has shown it, if they were asked for.
@@ -288,6 +290,13 @@ func (x *ProcessStatus) GetLastErrorAgeMs() int64 {
 func (x *ProcessStatus) GetNodeKeys() []string {
 	if x != nil {
 		return x.NodeKeys
+	}
+	return nil
+}
+
+func (x *ProcessStatus) GetFindings() []byte {
+	if x != nil {
+		return x.Findings
 	}
 	return nil
 }
@@ -565,7 +574,9 @@ type Database struct {
 	UnconfirmedWalBytes int64 `protobuf:"varint,51,opt,name=unconfirmed_wal_bytes,json=unconfirmedWalBytes,proto3" json:"unconfirmed_wal_bytes,omitempty"`
 	Pins                *Pins `protobuf:"bytes,60,opt,name=pins,proto3" json:"pins,omitempty"`
 	// On a primary, a few of the tables and sequences that should be replicated and are not.
-	Strays        []string `protobuf:"bytes,80,rep,name=strays,proto3" json:"strays,omitempty"`
+	Strays []string `protobuf:"bytes,80,rep,name=strays,proto3" json:"strays,omitempty"`
+	// It has stopped its writes for good, in the epoch of its lease.
+	Sealed        bool `protobuf:"varint,110,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -766,6 +777,13 @@ func (x *Database) GetStrays() []string {
 		return x.Strays
 	}
 	return nil
+}
+
+func (x *Database) GetSealed() bool {
+	if x != nil {
+		return x.Sealed
+	}
+	return false
 }
 
 // Pins is database.Pins: what the server remembers of etcd.
@@ -1060,9 +1078,11 @@ type Applying struct {
 	// The newest cut on this server's disk.
 	Spooled int64 `protobuf:"varint,31,opt,name=spooled,proto3" json:"spooled,omitempty"`
 	// About how long it would take to apply all of the spool.
-	CatchUpMs     int64 `protobuf:"varint,32,opt,name=catch_up_ms,json=catchUpMs,proto3" json:"catch_up_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CatchUpMs int64 `protobuf:"varint,32,opt,name=catch_up_ms,json=catchUpMs,proto3" json:"catch_up_ms,omitempty"`
+	// What has ended the last few batches, if the server refused them all and none has been sealed since.
+	RepeatedFailure string `protobuf:"bytes,110,opt,name=repeated_failure,json=repeatedFailure,proto3" json:"repeated_failure,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Applying) Reset() {
@@ -1228,6 +1248,13 @@ func (x *Applying) GetCatchUpMs() int64 {
 	return 0
 }
 
+func (x *Applying) GetRepeatedFailure() string {
+	if x != nil {
+		return x.RepeatedFailure
+	}
+	return ""
+}
+
 // Copy is seed.Progress.
 type Copy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1327,7 +1354,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/status.proto\x12\vtidemark.v1\x1a\x1binternal/wire/barrier.proto\"=\n" +
 	"\rStatusRequest\x12,\n" +
-	"\x12with_recent_points\x18\x01 \x01(\bR\x10withRecentPoints\"\xd9\t\n" +
+	"\x12with_recent_points\x18\x01 \x01(\bR\x10withRecentPoints\"\xf5\t\n" +
 	"\rProcessStatus\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\fR\x04role\x12#\n" +
@@ -1353,7 +1380,8 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\n" +
 	"last_error\x18) \x01(\tR\tlastError\x12)\n" +
 	"\x11last_error_age_ms\x18* \x01(\x03R\x0elastErrorAgeMs\x12\x1c\n" +
-	"\tnode_keys\x18\x96\x01 \x03(\tR\bnodeKeys\x12\x1e\n" +
+	"\tnode_keys\x18\x96\x01 \x03(\tR\bnodeKeys\x12\x1a\n" +
+	"\bfindings\x18n \x01(\fR\bfindings\x12\x1e\n" +
 	"\n" +
 	"publishing\x18\r \x01(\bR\n" +
 	"publishing\x128\n" +
@@ -1380,7 +1408,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\x05point\x18\x02 \x01(\x04R\x05point\x12.\n" +
 	"\afailure\x18\x03 \x01(\v2\x14.tidemark.v1.FailureR\afailure\x12\x1f\n" +
 	"\vawaits_base\x18\x04 \x01(\bR\n" +
-	"awaitsBase\"\x8b\a\n" +
+	"awaitsBase\"\xa3\a\n" +
 	"\bDatabase\x12.\n" +
 	"\afailure\x18\x01 \x01(\v2\x14.tidemark.v1.FailureR\afailure\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\tR\x06shards\x12\x18\n" +
@@ -1408,7 +1436,8 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\roldest_writer\x182 \x01(\v2\x11.tidemark.v1.HoldR\foldestWriter\x122\n" +
 	"\x15unconfirmed_wal_bytes\x183 \x01(\x03R\x13unconfirmedWalBytes\x12%\n" +
 	"\x04pins\x18< \x01(\v2\x11.tidemark.v1.PinsR\x04pins\x12\x16\n" +
-	"\x06strays\x18P \x03(\tR\x06strays\"\x9c\x02\n" +
+	"\x06strays\x18P \x03(\tR\x06strays\x12\x16\n" +
+	"\x06sealed\x18n \x01(\bR\x06sealed\"\x9c\x02\n" +
 	"\x04Pins\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12%\n" +
 	"\x0eidentity_since\x18\x02 \x01(\x04R\ridentitySince\x12#\n" +
@@ -1431,7 +1460,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\rdecoded_bytes\x18\x03 \x01(\x03R\fdecodedBytes\x12\x1d\n" +
 	"\n" +
 	"sent_bytes\x18\x04 \x01(\x03R\tsentBytes\x12.\n" +
-	"\afailure\x18( \x01(\v2\x14.tidemark.v1.FailureR\afailure\"\xb2\x05\n" +
+	"\afailure\x18( \x01(\v2\x14.tidemark.v1.FailureR\afailure\"\xdd\x05\n" +
 	"\bApplying\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12.\n" +
 	"\afailure\x18\x02 \x01(\v2\x14.tidemark.v1.FailureR\afailure\x12%\n" +
@@ -1454,7 +1483,8 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\bapply_ms\x18\x10 \x01(\x03R\aapplyMs\x12\x18\n" +
 	"\asecured\x18\x1e \x01(\x03R\asecured\x12\x18\n" +
 	"\aspooled\x18\x1f \x01(\x03R\aspooled\x12\x1e\n" +
-	"\vcatch_up_ms\x18  \x01(\x03R\tcatchUpMs\x1a:\n" +
+	"\vcatch_up_ms\x18  \x01(\x03R\tcatchUpMs\x12)\n" +
+	"\x10repeated_failure\x18n \x01(\tR\x0frepeatedFailure\x1a:\n" +
 	"\fChangesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc1\x01\n" +

@@ -47,6 +47,13 @@ func (r *Run) Handoff(ctx context.Context, command string, flags ...string) (ora
 }
 
 func (r *Run) handoffTo(ctx context.Context, to, command string, flags ...string) (oracle.Handoff, error) {
+	return r.handoffBy(ctx, func(ctx context.Context, try func(context.Context) error) error {
+		return trial.Until(ctx, trial.Patience, try)
+	}, to, command, flags...)
+}
+
+// handoffBy leaves it to insist how often the command is tried.
+func (r *Run) handoffBy(ctx context.Context, insist func(context.Context, func(context.Context) error) error, to, command string, flags ...string) (oracle.Handoff, error) {
 	handoff := oracle.Handoff{Planned: command == "switchover", Started: trial.Now()}
 	var told struct {
 		Primary      string
@@ -55,7 +62,7 @@ func (r *Run) handoffTo(ctx context.Context, to, command string, flags ...string
 		Course       string
 		Rebuild      *oracle.Rebuild // with which a forced failover began
 	}
-	if err := trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
+	if err := insist(ctx, func(ctx context.Context) error {
 		err := r.Tidemark(ctx, to, &told, append([]string{command, "--yes", "--to", to}, flags...)...)
 		if err != nil {
 			r.Logf("%v", err)

@@ -211,7 +211,7 @@ func unhealedFailover(ctx context.Context, r *Run) error {
 	var flags []string
 	if r.Points.Newest().Number <= r.Reign().Point {
 		var plan struct{ Course string }
-		err := r.Tidemark(ctx, r.Standby(), &plan, "failover", "--dry-run", "--to", r.Standby())
+		_, err := r.dryRun(ctx, &plan)
 		if err == nil && plan.Course == "back" {
 			flags = []string{"--accept-loss"}
 		}

@@ -199,7 +199,8 @@ func failoverWhileAdding(ctx context.Context, r *Run) error {
 		Forecast forecast
 	}
 	if err := trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
-		return r.Tidemark(ctx, r.Standby(), &plan, "failover", "--dry-run", "--to", r.Standby())
+		_, err := r.dryRun(ctx, &plan)
+		return err
 	}); err != nil {
 		return err
 	}

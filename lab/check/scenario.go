@@ -63,6 +63,7 @@ func Scenarios() []Scenario {
 		tamperScenarios(),
 		copyScenarios(),
 		handoffScenarios(),
+		readinessScenarios(),
 		roleScenarios(),
 		disasterScenarios(),
 		catchUpScenarios(),

@@ -11,6 +11,7 @@
 #include "catalog/pg_type_d.h"
 #include "executor/spi.h"
 #include "fmgr.h"
+#include "miscadmin.h"
 #include "utils/builtins.h"
 
 #include "gate/gate.h"
@@ -25,6 +26,12 @@ tm_probe(PG_FUNCTION_ARGS)
 	Datum		value = PG_GETARG_DATUM(2);
 	int			gate = tm_gate_enter(PG_GETARG_OID(0));
 	bool		found;
+	Oid			user;
+	int			security;
+
+	/* A policy that shows the owner no row would hide a limit, and have the whole table read in search of one. */
+	GetUserIdAndSecContext(&user, &security);
+	SetUserIdAndSecContext(user, security | SECURITY_NOFORCE_RLS);
 
 	SPI_connect();
 	found = SPI_execute_with_args(query, 1, &type, &value, NULL, true, 1) == SPI_OK_SELECT && SPI_processed > 0;

@@ -43,10 +43,11 @@ const (
 	Clocks     Area = "clocks"
 	Disks      Area = "disks"
 	Processes  Area = "processes"
+	Failover   Area = "failover"
 )
 
 func areas() []Area {
-	return []Area{Security, Etcd, Privileges, Extension, Settings, Tables, Clocks, Disks, Processes}
+	return []Area{Security, Etcd, Privileges, Extension, Settings, Tables, Clocks, Disks, Processes, Failover}
 }
 
 // Finding is one thing that is wrong, on every server that has it.
@@ -74,6 +75,7 @@ func Examine(ctx context.Context, cfg *config.Config, t *transport.Transport, ca
 	r.checkEtcd(cfg, s)
 	r.checkProcesses(cfg, s)
 	r.checkServers(cfg, s)
+	r.checkFailover(s)
 	order, levels := areas(), []Level{Failure, Warning, Note}
 	slices.SortStableFunc(r.Findings, func(a, b Finding) int {
 		return cmp.Or(cmp.Compare(slices.Index(order, a.Area), slices.Index(order, b.Area)), cmp.Compare(slices.Index(levels, a.Level), slices.Index(levels, b.Level)))

@@ -1,9 +1,7 @@
 package doctor
 
 import (
-	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -13,38 +11,28 @@ import (
 	"github.com/tidemark-db/tidemark/internal/history"
 )
 
-const (
-	// gapOfAMinute is what a sequence skips in a failover that loses a minute, if it has the room.
-	gapOfAMinute = 60_000_000
-	// gapsTimeout bounds the look at a node's sequences, which tries out the application's constraints.
-	gapsTimeout = 20 * time.Second
-)
+// gapsTimeout bounds the look at a node's sequences.
+const gapsTimeout = 20 * time.Second
 
-// gatherGaps asks only the primary, whose sequences are the furthest. It may leave the connection closed.
+// gatherGaps asks only the standby, whose agent has tried out the application's constraints. It may leave the connection closed.
 func (f *serverFacts) gatherGaps(ctx context.Context, conn *pgx.Conn) {
 	ctx, cancel := context.WithTimeout(ctx, gapsTimeout)
 	defer cancel()
 	state, err := database.ReadState(ctx, conn)
-	if err == nil && state.Side == fleet.Primary {
-		f.shortGaps, err = history.ShortGaps(ctx, conn, gapOfAMinute)
+	if err == nil && state.Side == fleet.Standby {
+		f.shortGaps, err = history.ShortGaps(ctx, conn, 60*history.GapOfASecond)
 	}
 	f.gapsErr = err
 }
 
-// checkGaps names the sequences that could repeat lost values after a failover sooner than others do.
+// checkGaps names the sequences that could repeat lost values after a failover sooner than others do. Those that need consent are left to
+// checkFailover.
 func (c serverCheck) checkGaps() {
-	slices.SortStableFunc(c.shortGaps, func(a, b history.ShortGap) int { return cmp.Compare(a.Values, b.Values) })
-	var guessed, narrow []string
+	var narrow []string
 	for _, gap := range c.shortGaps {
-		if gap.NeedsConsent() {
-			guessed = append(guessed, gap.String())
-		} else {
+		if !gap.NeedsConsent() {
 			narrow = append(narrow, gap.String())
 		}
-	}
-	if len(guessed) > 0 {
-		c.warn(Tables, "only functions name these sequences, so a failover must guess how many values they can skip, and needs --accept-short-gaps: "+some(guessed, 5),
-			history.GuessAdvice)
 	}
 	if len(narrow) > 0 {
 		c.report.add(Tables, Note, string(c.server.Name),
@@ -53,5 +41,21 @@ func (c serverCheck) checkGaps() {
 	}
 	if c.gapsErr != nil {
 		c.report.add(Tables, Note, string(c.server.Name), "the gaps that a failover leaves in sequences could not all be examined: "+c.gapsErr.Error(), "Run this again.")
+	}
+}
+
+// checkFailover gives the objections that "tidemark status" does. One with no flag says that something is down, or has yet to start, and the
+// other checks tell more of that.
+func (r *Report) checkFailover(s *facts) {
+	if s.fleet == nil || s.fleet.Head.Number == 0 {
+		r.Unchecked = append(r.Unchecked, Failover)
+		return
+	}
+	for _, o := range s.fleet.Objections() {
+		if o.Flag == "" {
+			r.add(Failover, Note, string(s.fleet.Role.Standby), o.Reason, o.Hint)
+		} else {
+			r.add(Failover, Warning, string(s.fleet.Role.Standby), "it needs "+o.Flag+". "+o.Reason, o.Hint)
+		}
 	}
 }

@@ -80,7 +80,7 @@ type serverFacts struct {
 	// writeStall and markStall are what the extension says of its workers. They are empty if all is well.
 	writeStall, markStall string
 	shortfalls            []database.Shortfall
-	// shortGaps are those of a primary's leader. gapsErr says why there may be more.
+	// shortGaps are those of a standby's leader. gapsErr says why there may be more.
 	shortGaps []history.ShortGap
 	gapsErr   error
 	// The server's clock is ahead of ours by skew, give or take doubt.

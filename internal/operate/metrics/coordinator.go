@@ -53,7 +53,8 @@ func (s scrape) deployment(r *status.Report) {
 	if r.Point != 0 {
 		s.gauge("tidemark_sync_point", "The number of the newest sync point.", float64(r.Point))
 		s.gauge("tidemark_sync_point_age_seconds", "How old its U is.", r.Age().Seconds())
-		s.gauge("tidemark_secured_age_seconds", "How old the secured watermark is: the work that a failover would lose now.", r.SecuredAge().Seconds())
+		s.gauge("tidemark_secured_age_seconds", "How old the secured watermark is: while the primary is alive, the work that a failover would lose.", r.SecuredAge().Seconds())
+		s.flag("tidemark_failover_ready", "Whether a failover would go ahead with no consent, if the primary were lost now.", r.FailoverReady)
 		s.gauge("tidemark_catch_up_seconds", "About how long a failover would spend applying the spools.", float64(r.CatchUpMillis)/1000)
 	}
 	named := 0

@@ -29,7 +29,7 @@ func Applying(p session.Progress) *wire.Applying {
 		Received: int64(p.Received), Applied: int64(p.Applied), SpoolBytes: p.SpoolBytes, SpoolFull: p.SpoolFull,
 		Secured: int64(p.Secured), Spooled: int64(p.Spooled), CatchUpMs: p.CatchUp.Milliseconds(),
 		BatchMs: millisSince(p.BatchBegan), LastBatchMs: p.LastBatchTook.Milliseconds(), Changes: p.Changes,
-		Sessions: p.Sessions, Batches: p.Batches, ApplyMs: p.ApplyTime.Milliseconds(),
+		Sessions: p.Sessions, Batches: p.Batches, ApplyMs: p.ApplyTime.Milliseconds(), RepeatedFailure: p.RepeatedFailure(),
 	}
 	if p.Stage == session.Copying {
 		a.Copy = &wire.Copy{Stage: p.Copy.Stage, Done: p.Copy.Done, Total: p.Copy.Total, Rows: p.Copy.Rows, Bytes: p.Copy.Bytes, Reason: p.Gap,

@@ -70,6 +70,7 @@ func Diagnose(s *Survey) *Report {
 	r.Verified, r.Archived = d.doneThrough(wire.ChoreVerify), d.doneThrough(wire.ChoreArchive)
 	d.findWarnings()
 	d.describeSecured()
+	d.describeFailover()
 	d.checkRetired()
 	d.completeHints()
 	r.Verdict, r.Summary = d.conclude()
@@ -160,7 +161,7 @@ func (d *diagnosis) findHoldups() {
 	if found {
 		r.HoldingBack = append(r.HoldingBack, common)
 	}
-	if d.Role.Phase != fleet.Open || d.awaitsRejoin() {
+	if d.Role.Phase != fleet.Open || d.awaitsRejoin() && !d.standbyFollows() {
 		return
 	}
 	for _, p := range d.pairs {
@@ -199,6 +200,15 @@ func (h Holdup) vagueness() int {
 
 func (d *diagnosis) awaitsRejoin() bool { return d.Role.AwaitsRejoin(d.Head) }
 
+// standbyFollows reports whether a rejoin has made every node of the old primary a standby. All that is missing then is the first sync
+// point, and what holds that back is found as for any other.
+func (d *diagnosis) standbyFollows() bool {
+	return len(d.pairs) > 0 && !slices.ContainsFunc(d.pairs, func(p pair) bool {
+		pins := p.standby.database().GetPins()
+		return fleet.Epoch(pins.GetReign()) != d.Role.Reign || pins.GetLedReign() != 0 || p.standby.Status.GetDutyFailure() != nil
+	})
+}
+
 func (d *diagnosis) commonHoldup() (Holdup, bool) {
 	publish := func(server, code, cause, hint string) (Holdup, bool) {
 		return Holdup{Server: server, Shards: []string{}, Stage: StagePublish, Code: code, Cause: cause, Hint: hint}, true
@@ -227,7 +237,7 @@ func (d *diagnosis) commonHoldup() (Holdup, bool) {
 		return publish("", "handoff", fmt.Sprintf("%s of %s has not opened since the failover", handoff.NameNodes(d.Unopened), d.Role.Primary),
 			fmt.Sprintf("Start its server and its agent, if they are down. Leave %s as it is until then, since it may be the only whole copy. "+
 				`If the node is gone for good, see "The failover is stuck" in docs/runbooks/region-loss.md.`, d.Role.Standby))
-	case d.awaitsRejoin():
+	case d.awaitsRejoin() && !d.standbyFollows():
 		return publish("", "awaiting_rejoin", fmt.Sprintf("%s has not rejoined since the failover", d.Role.Standby), `When it is back, run "tidemark rejoin".`)
 	case d.report.Coordinator == "":
 		return publish(d.Config.Cluster(d.Role.Standby).Coordinators[0].Name, "no_coordinator", fmt.Sprintf("no coordinator of %s is publishing", d.Role.Standby),
@@ -307,6 +317,8 @@ func (d *diagnosis) conclude() (Verdict, string) {
 		return HandingOver, fmt.Sprintf("epoch %d is %s", d.Role.Epoch, d.Role.Phase)
 	case len(fenced) > 0:
 		return Fenced, fmt.Sprintf("writes are refused on %s", count(fenced, "node"))
+	case d.awaitsRejoin() && d.standbyFollows():
+		return NoStandby, fmt.Sprintf("%s is rejoining, and its first sync point is held back by %s", d.Role.Standby, d.culprits())
 	case d.awaitsRejoin():
 		return NoStandby, fmt.Sprintf("%s has not rejoined since the failover", d.Role.Standby)
 	case len(r.HoldingBack) > 0 && !slices.ContainsFunc(r.HoldingBack, func(h Holdup) bool { return h.Code != codeCopying && h.Code != "starting" }):

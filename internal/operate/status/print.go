@@ -29,6 +29,7 @@ func (r *Report) Print(w io.Writer, all bool) {
 	} else {
 		fmt.Fprintf(w, "%s -> %s: %s, %s\n", r.Primary, r.Standby, strings.ToUpper(string(r.Verdict)), r.Summary)
 		r.printFacts(w)
+		r.printFailover(w, all)
 	}
 	limit := func(n int) int {
 		if all {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/standby/session"
 )
 
@@ -58,9 +59,15 @@ type Report struct {
 	Point     uint64       `json:"point"`
 	Marker    fleet.Marker `json:"marker,omitzero"`
 	// Secured is the secured watermark: every standby node holds all commits up to it durably, applied or not. A failover
-	// catches up to it, so SecuredAgeMillis is the work that a failover would now lose. Both are 0 while Point is.
+	// catches up to it. Both are 0 while Point is.
 	Secured          fleet.Timestamp `json:"secured"`
 	SecuredAgeMillis int64           `json:"secured_age_ms"`
+	// CostMillis is the span of commits that a failover would lose: from Secured to the primary's last renewal of a lease. Unlike
+	// SecuredAgeMillis it stops growing when the primary is lost. It is null if that renewal is not known.
+	CostMillis *int64 `json:"failover_cost_ms"`
+	// FailoverReady says that a failover would go ahead with no consent, if the primary were lost now. Otherwise Objections says why not.
+	FailoverReady bool               `json:"failover_ready"`
+	Objections    handoff.Objections `json:"objections"`
 	// CatchUpMillis is about how long a failover would spend applying what is in the spools.
 	CatchUpMillis int64 `json:"catch_up_ms"`
 	// stopped is a node that cannot pass some change, with the code for why. HoldingBack leaves it out when a region is lost.

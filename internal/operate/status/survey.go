@@ -74,6 +74,8 @@ type Survey struct {
 	Unwatched bool
 	// FinalRenewal is the primary's last, once a failover has revoked its leases. It is nil if it has not been read.
 	FinalRenewal *store.LastRenewal
+	// Records are what the checks of a failover need beyond the overview. It is nil if they could not be read.
+	Records *handoff.Records
 
 	Etcd         []store.MemberHealth
 	Agents       map[fleet.ServerName]Answer
@@ -124,10 +126,11 @@ func Take(ctx context.Context, from Sources, patience time.Duration) *Survey {
 		all.Wait()
 		close(heard)
 	}()
-	var watcher sync.WaitGroup
+	var watcher, reading sync.WaitGroup
 	var watched fleet.Epoch
 	s.readEtcd(ctx, from.Store, heard, func(role fleet.Role) {
 		watched = role.Reign
+		reading.Go(func() { s.readRecords(ctx, from.Store, role) })
 		watcher.Go(func() { s.watchLeases(watching, from.Store, role, patience) })
 	})
 	<-heard
@@ -141,6 +144,7 @@ func Take(ctx context.Context, from Sources, patience time.Duration) *Survey {
 		stopWatching()
 	}
 	watcher.Wait()
+	reading.Wait()
 	if watched != s.Role.Reign {
 		s.Pulse = nil // it is that of the primary before a handoff
 		s.FinalRenewal = nil

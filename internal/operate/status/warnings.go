@@ -49,7 +49,7 @@ func (d *diagnosis) findWarnings() {
 			}
 		}
 		if db := p.primary.database(); db != nil && db.Failure == nil && !db.Writable && !db.LacksReplica && d.Role.Phase == fleet.Open {
-			code, fact, hint := p.whyFenced()
+			code, fact, hint := p.whyFenced(d.Role.Epoch)
 			d.warn(code, string(p.primary.server), fact, hint)
 		}
 	}
@@ -166,6 +166,8 @@ func (d *diagnosis) checkRetired() {
 }
 
 // checkShards may see a shard twice in the instant of its move, since the nodes are not asked in one snapshot.
+//
+// A fleet may also have the same schema on each node, and route by node. Then no shard has just one owner, and nothing is wrong.
 func (d *diagnosis) checkShards() {
 	owners := map[string][]string{}
 	for _, p := range d.pairs {
@@ -174,6 +176,9 @@ func (d *diagnosis) checkShards() {
 				owners[shard] = append(owners[shard], string(p.name))
 			}
 		}
+	}
+	if !slices.ContainsFunc(slices.Collect(maps.Values(owners)), func(nodes []string) bool { return len(nodes) == 1 }) {
+		return
 	}
 	for _, shard := range slices.Sorted(maps.Keys(owners)) {
 		if nodes := owners[shard]; len(nodes) > 1 {

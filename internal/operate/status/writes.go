@@ -3,6 +3,8 @@ package status
 import (
 	"cmp"
 	"fmt"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
 )
 
 const codeWriteStall = "write_stall"
@@ -10,11 +12,14 @@ const codeWriteStall = "write_stall"
 const hintWriteStall = "Writes resume by themselves once that is mended. A statement that mends it needs SET tidemark.internal = on."
 
 // whyFenced says why the leader of a primary's node refuses writes outside a handoff.
-func (p pair) whyFenced() (code, fact, hint string) {
+func (p pair) whyFenced(epoch fleet.Epoch) (code, fact, hint string) {
 	const noLease = "the server has no lease, so it refuses writes"
 	db, agent := p.primary.database(), p.primary.Status
 	failure := cmp.Or(agent.GetDutyFailure(), agent.GetLeaseFailure())
 	switch {
+	case db.GetSealed() && fleet.Epoch(db.Epoch) == epoch:
+		return "half_retired", `the server has been sealed outside a handoff, as by a "tidemark retire" that was stopped`,
+			fmt.Sprintf(`Run "tidemark retire --node %s" again. The seal lasts as long as the epoch.`, p.name)
 	case db.GetWriteStall() != "":
 		return codeWriteStall, "the server refuses writes, because " + db.WriteStall, hintWriteStall
 	case db.GetBlocker() != nil:

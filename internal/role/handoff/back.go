@@ -42,9 +42,11 @@ func (p Planner) planUnfollowed(ctx context.Context, plan *Plan, wish Wish, unre
 			WithDetail("%s had not become the standby yet. Nothing was changed.", NameNodes(unready)).
 			WithHint(`"tidemark status" says what it waits for. Once it follows, a switchover loses nothing.`)
 	}
-	if err := p.requireWatched(ctx, *plan, wish); err != nil {
+	unwatched, err := p.isUnwatched(ctx, *plan)
+	if err != nil {
 		return err
 	}
+	plan.unwatched = unwatched
 	return p.planReturn(ctx, plan, wish)
 }
 

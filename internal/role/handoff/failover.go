@@ -3,7 +3,6 @@ package handoff
 import (
 	"context"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/database"
@@ -16,29 +15,21 @@ import (
 // inFlight is how long a renewal that was sent just before the primary was lost may take to reach etcd.
 const inFlight = 400 * time.Millisecond
 
-// Wish is what the operator of a failover asked for.
+// Wish is what the operator of a handoff asked for.
 type Wish struct {
 	// To is the cluster that should be the primary afterwards. It may be empty.
 	To fleet.ClusterName
 	// Point or At names an earlier sync point than the last.
 	Point uint64
 	At    time.Time
-	// AcceptLoss consents to the plan's Losses.
-	AcceptLoss bool
+	fleet.Consent
 	// Disbelieve is the operator's word that the records on this node of the standby are forged.
 	Disbelieve fleet.NodeName
 	// Force is the operator's word that the primary is down.
 	Force bool
-	// Discard consents to the loss of commits that no report can list.
-	Discard bool
-	// AcceptUnarchived consents to sync points that can never be restored.
-	AcceptUnarchived bool
-	// AcceptOutdatedIndexes consents to indexes that another version of a collation has sorted.
-	AcceptOutdatedIndexes bool
-	// AcceptClosedNodes consents to nodes that stay closed until an operator has ended a prepared transaction.
-	AcceptClosedNodes bool
-	// AcceptShortGaps consents to sequences whose gap is cut short by a guess.
-	AcceptShortGaps bool
+	// Rehearsal asks what would happen if the primary were lost now. What would be lost only by leaving one that is alive is then listed, and
+	// is no objection.
+	Rehearsal bool
 	// Patience is how long a server of the standby may take to come back, before the plan counts it as unheard.
 	Patience time.Duration
 }
@@ -72,27 +63,23 @@ func (w Wish) repeats(h fleet.Handoff) bool {
 	return w.namesPoint() && h.Target.Number != 0 && w.Met(h)
 }
 
-// Failover plans one, or refuses. It needs nothing from the primary's region.
+// Failover plans one, or says why there is none to plan. Examine then finds what stands in its way. It needs nothing from the
+// primary's region.
 func (p Planner) Failover(ctx context.Context, wish Wish) (Plan, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel() // which ends askForFences, if its answers are not needed
 	plan, err := p.planFailover(ctx, wish)
-	if err == nil {
-		err = plan.requireFences()
-	}
-	if err == nil && plan.Head.Number < plan.checked {
-		return plan, goneBack(plan.Head.Number, plan.checked)
-	}
-	if err == nil {
-		err = plan.requireOpenable(wish)
-	}
-	if err != nil || plan.dissent == nil {
+	if err != nil {
 		return plan, err
 	}
-	if !wish.AcceptLoss {
-		return plan, plan.dissent.refusal()
+	plan.Kind = fleet.Failover
+	plan.unfenced = plan.requireFences()
+	if plan.Head.Number < plan.checked {
+		return plan, goneBack(plan.Head.Number, plan.checked)
 	}
-	plan.Losses = append(plan.Losses, plan.dissent.loss())
+	if plan.dissent != nil && wish.AcceptLoss {
+		plan.Losses = append(plan.Losses, plan.dissent.loss())
+	}
 	return plan, nil
 }
 
@@ -166,7 +153,7 @@ func (p Planner) planFailover(ctx context.Context, wish Wish) (Plan, error) {
 	if err := refuseRepeat(plan, wish); err != nil {
 		return plan, err
 	}
-	if err := p.requireWatched(ctx, plan, wish); err != nil {
+	if plan.unwatched, err = p.isUnwatched(ctx, plan); err != nil {
 		return plan, err
 	}
 	if err := p.choosePoint(ctx, &plan, wish, role.Standby); err != nil || plan.Target.Number != 0 {
@@ -232,6 +219,7 @@ func (p Planner) feelPulse(ctx context.Context, plan *Plan) error {
 	}
 	plan.Losses = append(plan.Losses, fmt.Sprintf("%s is alive: it renews its leases in etcd, so its clients are still being told that their "+
 		"commits succeeded. All that it has committed and %s has not received would be lost.", role.Primary, role.Standby))
+	plan.ofLeaving = append(plan.ofLeaving, plan.Losses[len(plan.Losses)-1])
 	return nil
 }
 
@@ -262,18 +250,4 @@ func refuseRepeat(plan Plan, wish Wish) error {
 	return problem.New(problem.Refused, "cannot fail over again without --to: %q became the primary by a failover, and is well", role.Primary).
 		WithDetail("Nothing was changed.").
 		WithHint(`To go back and lose nothing, run "tidemark switchover --to %s". If you do mean another failover, pass --to %s.`, role.Standby, role.Standby)
-}
-
-// RequireConsent refuses a plan with losses that the operator has not accepted.
-func (plan Plan) RequireConsent(wish Wish) error {
-	if len(plan.Losses) == 0 || wish.AcceptLoss {
-		return nil
-	}
-	refusal := problem.New(problem.Refused, "cannot fail over without --accept-loss: it would lose more than what was in flight").
-		WithDetail("%s Nothing was changed.", strings.Join(plan.Losses, " "))
-	if plan.Pulse.Alive() && plan.Course == fleet.Across && !wish.namesPoint() {
-		return refusal.WithHint("If the link or a node can be mended, do that, and nothing is lost. If all is well, a switchover loses nothing either. " +
-			"If a node's disks are gone for good, or you cannot wait, pass --accept-loss.")
-	}
-	return refusal.WithHint("If that is the lesser evil, pass --accept-loss.")
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/standby/apply"
 	"github.com/tidemark-db/tidemark/internal/standby/session"
+	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -42,29 +43,20 @@ type Forecast struct {
 // Takes is TakesMillis as a duration.
 func (f Forecast) Takes() time.Duration { return time.Duration(f.TakesMillis) * time.Millisecond }
 
-// Forecast asks the standby's agents what their spools hold. It needs nothing from the primary's region.
-func (p Planner) Forecast(ctx context.Context, role fleet.Role) (Forecast, error) {
-	now, err := p.Store.Overview(ctx)
-	if err != nil {
-		return Forecast{}, err
-	}
-	standing, err := p.Store.Standing(ctx, role.Epoch)
-	if err != nil {
-		return Forecast{}, err
-	}
-	statuses := p.askAgents(ctx, p.Config.Cluster(role.Standby))
-	f := Forecast{Applied: now.Head.U, Secured: now.Secured, Latecomers: standing.Latecomers()}
-	for _, name := range role.Nodes {
+// foreseeFrom goes by what the standby's agents say of their spools. It needs nothing from the primary's region.
+func foreseeFrom(standby config.Cluster, now store.Overview, latecomers []fleet.NodeName, statuses map[fleet.ServerName]*wire.ProcessStatus) Forecast {
+	f := Forecast{Applied: now.Head.U, Secured: now.Secured, Latecomers: latecomers}
+	for _, name := range now.Role.Nodes {
 		if slices.Contains(f.Latecomers, name) {
 			continue // the failover does without it if need be
 		}
 		var spooled fleet.Timestamp
 		var takes int64
 		silent := false
-		for _, server := range p.Config.Cluster(role.Standby).Node(name).Servers {
+		for _, server := range standby.Node(name).Servers {
 			a := statuses[server.Name].GetApplying()
 			spooled, silent = max(spooled, fleet.Timestamp(a.GetReceived())), silent || a == nil
-			if a.GetReceived() > 0 && (takes == 0 || server.Name == now.Leader(role.Standby, name)) {
+			if a.GetReceived() > 0 && (takes == 0 || server.Name == now.Leader(standby.Name, name)) {
 				takes = a.GetCatchUpMs()
 			}
 		}
@@ -72,10 +64,10 @@ func (p Planner) Forecast(ctx context.Context, role fleet.Role) (Forecast, error
 		if reach := max(spooled, f.Applied); (!silent || spooled != 0) && (f.Reach == 0 || reach < f.Reach) {
 			f.Reach = reach
 		}
-		f.judge(name, statuses[now.Leader(role.Standby, name)], !silent && spooled < f.Secured)
+		f.judge(name, statuses[now.Leader(standby.Name, name)], !silent && spooled < f.Secured)
 	}
 	f.Reach = max(f.Reach, f.Applied)
-	return f, nil
+	return f
 }
 
 // judge notes what stands in one node's way. leader is nil if its agent did not answer.
@@ -89,6 +81,8 @@ func (f *Forecast) judge(node fleet.NodeName, leader *wire.ProcessStatus, lacksF
 		f.Delays = append(f.Delays, fmt.Sprintf("the agent of %s does not answer", node))
 	case apply.Stops(code):
 		f.Obstacles = append(f.Obstacles, fmt.Sprintf("%s: %s", node, a.Failure.Fact))
+	case a.GetRepeatedFailure() != "":
+		f.Obstacles = append(f.Obstacles, fmt.Sprintf("%s: %s", node, a.RepeatedFailure))
 	case a.GetStage() == string(session.Copying) && a.GetReceived() == 0:
 		f.Obstacles = append(f.Obstacles, fmt.Sprintf("%s is being copied", node))
 	case lacksFrames:
@@ -123,28 +117,44 @@ func (p Planner) askAgents(ctx context.Context, cluster config.Cluster) map[flee
 
 // foresee adds the forecast to the plan of a failover that will catch up, and the loss that it cannot avoid, if there is one.
 func (p Planner) foresee(ctx context.Context, plan *Plan) error {
-	f, err := p.Forecast(ctx, plan.Role)
+	now, err := p.Store.Overview(ctx)
+	if err != nil {
+		return err
+	}
+	standing, err := p.Store.Standing(ctx, plan.Role.Epoch)
+	if err != nil {
+		return err
+	}
+	standby := p.Config.Cluster(plan.Role.Standby)
+	plan.statuses = p.askAgents(ctx, standby)
+	f := foreseeFrom(standby, now, standing.Latecomers(), plan.statuses)
 	plan.Forecast = &f
-	if err == nil && p.Config.Archive.URL != "" {
+	plan.Losses = append(plan.Losses, f.losses(plan.Role)...)
+	if p.Config.Archive.URL != "" {
 		var silent []fleet.NodeName
 		silent, err = p.silentDebtors(ctx, *plan, baseDebts{}, false)
 		f.Unarchived = slices.Compact(slices.Sorted(slices.Values(append(f.Unarchived, silent...))))
 	}
-	if err == nil && len(f.Obstacles) > 0 && f.Applied < f.Secured {
-		plan.Losses = append(plan.Losses, fmt.Sprintf("%s cannot catch up to the secured watermark (%s). Up to %v of changes that it has received would be lost.",
-			plan.Role.Standby, f.Obstacles[0], f.Secured.Sub(f.Applied).Round(time.Millisecond)))
+	return err
+}
+
+// losses are those that catching up cannot avoid.
+func (f Forecast) losses(role fleet.Role) (losses []string) {
+	if len(f.Obstacles) > 0 && f.Applied < f.Secured {
+		losses = append(losses, fmt.Sprintf("%s cannot catch up to the secured watermark (%s). Up to %v of changes that it has received would be lost.",
+			role.Standby, f.Obstacles[0], f.Secured.Sub(f.Applied).Round(time.Millisecond)))
 	}
-	if err == nil && len(f.Latecomers) > 0 {
-		plan.Losses = append(plan.Losses, fmt.Sprintf("%s is still being added, and would be retired with all that it holds. It may have had a share in any "+
+	if len(f.Latecomers) > 0 {
+		losses = append(losses, fmt.Sprintf("%s is still being added, and would be retired with all that it holds. It may have had a share in any "+
 			"transaction since it joined, so the other nodes would give up the last %v of what they have received too.",
 			NameNodes(f.Latecomers), max(f.Reach.Sub(f.Secured), 0).Round(time.Millisecond)))
 	}
-	if why := f.shortOfLostWatermark(plan.Role); err == nil && why != "" {
-		plan.Losses = append(plan.Losses, fmt.Sprintf("The secured watermark was lost with etcd, and may have been up to %v above the newest sync point. "+
+	if why := f.shortOfLostWatermark(role); why != "" {
+		losses = append(losses, fmt.Sprintf("The secured watermark was lost with etcd, and may have been up to %v above the newest sync point. "+
 			"%s cannot be shown to reach that (%s), so this failover may leave secured changes behind.",
-			plan.Role.LostWatermark.Sub(f.Applied).Round(time.Millisecond), plan.Role.Standby, why))
+			role.LostWatermark.Sub(f.Applied).Round(time.Millisecond), role.Standby, why))
 	}
-	return err
+	return losses
 }
 
 // shortOfLostWatermark says why the standby may not reach a watermark that an etcd before the last rebuild may have shown, or is empty.

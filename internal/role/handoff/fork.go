@@ -18,11 +18,9 @@ func choose(s situation, m *store.Move) {
 	m.Role.CatchingUp = false
 	m.Role.Aim = fleet.Aim{}
 	h := &m.Handoff
-	h.Damaged, h.AcceptLoss, h.Course, h.Target = s.Request.Damaged, s.Request.AcceptLoss, s.Request.Course, s.Request.Target
+	h.Damaged, h.Course, h.Target = s.Request.Damaged, s.Request.Course, s.Request.Target
 	h.At = s.Request.At
 	m.AtHead = s.Request.Basis.Head
-	h.Discard = s.Request.Discard
-	h.AcceptUnarchived = s.Request.AcceptUnarchived
 	m.Rejoin = s.Request.Basis.Rejoin
 	if h.Course == fleet.Again {
 		h.To = s.Role.Primary
@@ -49,8 +47,9 @@ func setOrigin(s situation, m *store.Move) {
 		h.Fork, m.Appends = r.Base.Number, true
 	}
 	r.Course, h.Point = h.Course, r.Origin()
-	r.Discard = h.Discard
-	r.AcceptUnarchived = h.AcceptUnarchived
+	// Only the plan of a chosen point or course has shown the operator what these two give up.
+	planned := h.Target.Number != 0 || h.Course != fleet.Across
+	r.Discard, r.AcceptUnarchived = planned && h.Discard, planned && h.AcceptUnarchived
 	// After a handoff that got stuck, the old primary's disks are still judged by the ceilings of its own reign.
 	if h.Course == fleet.Across {
 		m.Forget = s.Role.Reign

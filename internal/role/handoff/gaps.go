@@ -10,13 +10,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
-	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/promote"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
@@ -35,32 +35,42 @@ type ShortGap struct {
 	history.ShortGap
 }
 
-// Gaps asks the nodes that a planned failover would open. A node that is slow or silent holds it up for checkTimeout at most.
+// gaps asks the nodes that a planned failover would open. A node that is slow or silent holds it up for twice checkTimeout at most.
 // Each node looks again as it opens, and reads the consent from the handoff's record.
-func (p Planner) Gaps(ctx context.Context, plan Plan) Gaps {
-	var gaps Gaps
-	if plan.Needless || plan.Begun && plan.Target.Number == 0 {
-		return gaps
-	}
-	cluster := p.Config.Cluster(plan.Role.Standby)
-	if plan.Course == fleet.Again {
-		cluster = p.Config.Cluster(plan.Role.Primary)
-	}
+func (p Planner) gaps(ctx context.Context, plan Plan) Gaps {
 	from := plan.Head
 	if plan.Target.Number != 0 {
 		from = plan.Target
 	}
 	whole := promote.SequenceGap(max(time.Since(from.TrueU()), plan.Role.Lease))
+	return p.askForGaps(plan.promoted(), plan.Role.Nodes, func(node config.Node) ([]history.ShortGap, bool) {
+		if slices.ContainsFunc(plan.Ways, func(w Way) bool { return w.Node == node.Name && w.silent }) {
+			return nil, false
+		}
+		// A standby's agent has run the trials already, unless it is away or the schema has just changed. Those that do not end in time
+		// stay untried, which is an objection.
+		if plan.Role.Phase != fleet.Revoked {
+			_ = withLeader(ctx, node, history.TrySequences)
+		}
+		return readShortGaps(ctx, node, whole)
+	})
+}
+
+// Untried lists the sequences that a failover has moved by no gap, because it met a constraint or a default only after its first fence.
+func (p Planner) Untried(ctx context.Context, role fleet.Role) string {
+	gaps := p.askForGaps(role.Primary, role.Nodes, func(node config.Node) ([]history.ShortGap, bool) { return readShortGaps(ctx, node, 1) })
+	return nameGaps(slices.DeleteFunc(gaps.Short, func(gap ShortGap) bool { return !gap.Untried() }))
+}
+
+func (p Planner) askForGaps(cluster fleet.ClusterName, nodes []fleet.NodeName, ask func(config.Node) (_ []history.ShortGap, complete bool)) (gaps Gaps) {
 	var mu sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(parallelChecks)
-	for _, node := range plan.Role.Nodes {
+	for _, node := range nodes {
 		group.Go(func() error {
-			var short []history.ShortGap
-			examined := false
-			if !slices.ContainsFunc(plan.Ways, func(w Way) bool { return w.Node == node && w.silent }) {
-				short, examined = readShortGaps(ctx, cluster.Node(node), whole)
-			}
+			servers := p.Config.Cluster(cluster).Node(node)
+			servers.Name = node // the configuration may not list it
+			short, examined := ask(servers)
 			mu.Lock()
 			defer mu.Unlock()
 			for _, gap := range short {
@@ -81,44 +91,37 @@ func (p Planner) Gaps(ctx context.Context, plan Plan) Gaps {
 }
 
 func readShortGaps(ctx context.Context, node config.Node, whole int64) (short []history.ShortGap, complete bool) {
+	err := withLeader(ctx, node, func(ctx context.Context, conn *pgx.Conn) (err error) {
+		short, err = history.ShortGaps(ctx, conn, whole)
+		return err
+	})
+	return short, err == nil
+}
+
+// withLeader gives some work on a node's leader checkTimeout at most.
+func withLeader(ctx context.Context, node config.Node, work func(context.Context, *pgx.Conn) error) error {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	conn, _, err := database.ConnectLeader(ctx, node, "handoff")
 	if err != nil {
-		return nil, false
+		return err
 	}
 	defer database.Close(conn)
-	// The query may hold a lock that apply needs, so it must not outlive a command that is stopped or cut off.
-	if _, err := conn.Exec(ctx, fmt.Sprintf(`SET statement_timeout = %d`, checkTimeout.Milliseconds())); err != nil {
-		return nil, false
+	// A query may hold a lock that apply needs, so it must not outlive a command that is stopped or cut off.
+	if _, err := conn.Exec(ctx, fmt.Sprintf(`SET statement_timeout = %d; SET client_connection_check_interval = 100`, checkTimeout.Milliseconds())); err != nil {
+		return err
 	}
-	short, err = history.ShortGaps(ctx, conn, whole)
-	return short, err == nil
+	return work(ctx, conn)
 }
 
 func (g Gaps) needingConsent() []ShortGap {
 	return slices.DeleteFunc(slices.Clone(g.Short), func(s ShortGap) bool { return !s.NeedsConsent() })
 }
 
-// RequireConsent refuses a failover that would cut a sequence's gap short on a mere guess, unless the operator has accepted that. A
-// gap that is short because the sequence has no more room needs no consent, since no other choice could be made.
-func (g Gaps) RequireConsent(wish Wish) error {
-	guessed := g.needingConsent()
-	if len(guessed) == 0 || wish.AcceptShortGaps {
-		return nil
-	}
-	return problem.New(problem.Refused, "cannot fail over without --accept-short-gaps: some sequences could give out values that lost transactions have had").
-		WithDetail("Only functions name them, and nothing shows how large their values may be. So they would skip only this many: %s. Nothing was changed.", nameGaps(guessed)).
-		WithHint("%s Then pass --accept-short-gaps.", promote.ChooseGaps)
-}
-
 // Describe names the short gaps, and what could not be examined.
 func (g Gaps) Describe(w io.Writer) {
 	if len(g.Short) > 0 {
 		fmt.Fprintf(w, "Some sequences cannot skip their whole gap, and repeat lost values if the lost transactions drew more than this: %s.\n", nameGaps(g.Short))
-	}
-	if guessed := g.needingConsent(); len(guessed) > 0 {
-		fmt.Fprintf(w, "The failover needs --accept-short-gaps, because the room of these is only a guess: %s.\n", nameGaps(guessed))
 	}
 	if len(g.Unexamined) > 0 {
 		fmt.Fprintf(w, "The sequences of %s could not all be examined. Once it has opened, \"tidemark doctor\" names those with a short gap.\n", NameNodes(g.Unexamined))

@@ -41,22 +41,9 @@ type Request struct {
 	Target fleet.Marker
 	// At is the time by which the operator chose Target, if they named one.
 	At fleet.Timestamp
-	// Discard lets the nodes give up commits that no report can list, if they must to reach Target.
-	Discard bool
-	// AcceptUnarchived lets the nodes undo sync points that they cannot keep for the archive.
-	AcceptUnarchived bool
 	// Basis is what Course and Target were chosen on.
 	Basis Basis
-	// AcceptLoss lets a failover promote a point below the secured watermark if the standby cannot catch up in time.
-	AcceptLoss bool
-	// AcceptDamage lets a failover promote tables that are known to be wrong.
-	AcceptDamage bool
-	// AcceptOutdatedIndexes lets nodes open with indexes that another version of a collation has sorted.
-	AcceptOutdatedIndexes bool
-	// AcceptDifferences is a switchover's consent, which includes that one. It counts for no failover that the command joins.
-	AcceptDifferences bool
-	// AcceptShortGaps lets nodes open with a sequence whose gap is cut short by a guess.
-	AcceptShortGaps bool
+	fleet.Consent
 }
 
 // Machine decides the moves of the handoff that ends one epoch. It does no I/O and reads no clock.
@@ -269,8 +256,8 @@ func allOpen(s situation) (bool, string) {
 
 func begin(s situation, m *store.Move, phase fleet.Phase) {
 	m.Handoff.Kind, m.Handoff.From, m.Handoff.To = s.Request.Kind, s.Role.Primary, s.Role.Standby
+	m.Handoff.Consent = s.Request.Consent
 	m.Handoff.AcceptOutdatedIndexes = s.Request.acceptsIndexes(m.Handoff)
-	m.Handoff.AcceptShortGaps = s.Request.AcceptShortGaps
 	m.Role.Phase = phase
 }
 
@@ -283,8 +270,7 @@ func revoke(s situation, m *store.Move) {
 	begin(s, m, fleet.Revoked)
 	m.Role.CatchingUp = true
 	m.Handoff.Damaged = s.Request.Damaged
-	m.Handoff.AcceptDamage = s.Request.AcceptDamage
-	m.Handoff.Deadline, m.Handoff.AcceptLoss = s.Request.Deadline, s.Request.AcceptLoss
+	m.Handoff.Deadline = s.Request.Deadline
 }
 
 func closeEpoch(_ situation, m *store.Move) { m.Role.Phase = fleet.Revoked }

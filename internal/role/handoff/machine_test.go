@@ -104,7 +104,7 @@ func TestTranscripts(t *testing.T) {
 				case "step":
 					if event.ScanArgs(t, "by", &name); machines[name] == nil {
 						event.MaybeScanArgs(t, "ask", &kind)
-						machines[name] = &Machine{Epoch: 1, By: name, Request: Request{Kind: fleet.HandoffKind(kind), Deadline: time.Minute, AcceptLoss: event.HasArg("accept-loss")}}
+						machines[name] = &Machine{Epoch: 1, By: name, Request: Request{Kind: fleet.HandoffKind(kind), Deadline: time.Minute, Consent: fleet.Consent{AcceptLoss: event.HasArg("accept-loss")}}}
 						machines[name].Request.AcceptDamage = event.HasArg("accept-damage")
 						machines[name].Request.AcceptOutdatedIndexes = event.HasArg("accept-indexes")
 					}

@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 const (
@@ -48,6 +50,7 @@ type Planner struct {
 
 // Plan is the handoff to drive.
 type Plan struct {
+	Kind fleet.HandoffKind
 	// Forecast is set for a failover that will catch up.
 	Forecast *Forecast
 	Role     fleet.Role
@@ -77,18 +80,40 @@ type Plan struct {
 	Advice string
 	// Losses has a sentence for each way in which it would lose more than what was in flight. Each needs the operator's consent.
 	Losses []string
-	// OutdatedIndexes says which nodes have indexes that another version of a collation has sorted, if any have.
-	OutdatedIndexes string
-	// Misplaced says which nodes may hold rows in the wrong partitions, if any may.
-	Misplaced string
-	// Blocked says which nodes a prepared transaction would keep closed, if it would any.
-	Blocked string
+
+	// These are for Examine.
+	ofLeaving       []string // the Losses that come of leaving a primary that is alive
+	inspected       []inspected
+	statuses        map[fleet.ServerName]*wire.ProcessStatus // of the standby's agents, if they have been asked
+	unfit, unfenced error
+	unwatched       bool
 
 	checked uint64   // see Basis.Checked
 	rejoin  int64    // see Basis.Rejoin
 	dissent *dissent // the node that is outvoted on whether etcd has gone back, if one is
 
 	fences <-chan error // see askForFences
+}
+
+// Unfit reports whether a switchover cannot be made at all.
+func (plan Plan) Unfit() bool { return plan.unfit != nil }
+
+// Cost is that of a failover that catches up, if the primary is lost.
+func (plan Plan) Cost() (cost time.Duration, known bool) {
+	if plan.Forecast == nil || plan.Pulse.Alive() {
+		return 0, false
+	}
+	return Cost(plan.Pulse.Last, plan.Forecast.Secured)
+}
+
+// Starts reports whether the command would begin a handoff, or choose the point of one. Otherwise it only follows.
+func (plan Plan) Starts() bool { return !plan.Needless && (!plan.Begun || plan.Target.Number != 0) }
+
+func (plan Plan) promoted() fleet.ClusterName {
+	if plan.Course == fleet.Again {
+		return plan.Role.Primary
+	}
+	return plan.Role.Standby
 }
 
 // look finds the handoff that a request would be a repeat of, if there is one. to and disbelieved may be empty.
@@ -127,25 +152,16 @@ func halfRemoved() error {
 		WithHint(`Run "tidemark remove" again. That gives the primary its writes back.`)
 }
 
-// RequireWhole refuses to promote a standby that is known to hold wrong rows. A failover may be the lesser evil, so it goes
-// ahead if the operator has accepted that. It gives the damaged tables.
-func (p Planner) RequireWhole(ctx context.Context, plan Plan, kind fleet.HandoffKind, accepted bool) (tables []string, err error) {
-	role := plan.Role
-	damaged, err := p.Store.Quarantine(ctx, role)
+// damaged names the tables of the standby that are known to hold wrong rows.
+func (p Planner) damaged(ctx context.Context, plan Plan) ([]string, error) {
+	if plan.Course != fleet.Across {
+		return nil, nil
+	}
+	damaged, err := p.Store.Quarantine(ctx, plan.Role)
 	if err == nil && plan.Target.Number != 0 {
 		damaged, err = p.addMetByApply(ctx, plan, damaged)
 	}
-	tables = nameDamaged(damaged)
-	if err != nil || len(tables) == 0 || kind == fleet.Failover && accepted {
-		return tables, err
-	}
-	refusal := problem.New(problem.Refused, "cannot promote %q: it holds rows that are known to be wrong", role.Standby).
-		WithDetail("Damaged: %s. Nothing was changed.", strings.Join(tables, ", "))
-	if kind == fleet.Switchover {
-		return tables, refusal.WithHint(`Run "tidemark repair" first.`)
-	}
-	return tables, refusal.WithHint(`If the primary can still be reached, run "tidemark repair" first. If not, pass --accept-damage: ` +
-		`applications will then see those rows, and "tidemark restore --shard" can give the right ones.`)
+	return nameDamaged(damaged), err
 }
 
 // nameDamaged bounds the list, which goes into the handoff's record. One that was too large for etcd would block the failover.
@@ -160,10 +176,11 @@ func nameDamaged(damaged []store.DamagedTable) (names []string) {
 	return names
 }
 
-// Switchover plans one, or refuses. It gives a standby that has just been disturbed up to patience to recover.
+// Switchover plans one, which Examine then judges. It gives a standby that has just been disturbed up to patience to recover.
 // If mayHold, a standby that is behind with schema changes is no reason to refuse yet: see Plan.Replaying.
 func (p Planner) Switchover(ctx context.Context, to fleet.ClusterName, patience time.Duration, mayHold bool) (Plan, error) {
 	plan, last, err := p.look(ctx, to, "")
+	plan.Kind = fleet.Switchover
 	switch {
 	case plan.dissent != nil:
 		return plan, plan.dissent.refusal() // that node could not open, and a switchover can wait
@@ -182,11 +199,12 @@ func (p Planner) Switchover(ctx context.Context, to fleet.ClusterName, patience 
 			return plan, err
 		}
 		if time.Now().After(giveUp) {
+			plan.unfit = refuse(plan, unfit)
 			if len(plan.Replaying) > 0 {
-				return plan, refuse(plan, unfit).WithDetail("It is replaying the schema changes of %s. Nothing was changed.", NameNodes(plan.Replaying)).
+				plan.unfit = refuse(plan, unfit).WithDetail("It is replaying the schema changes of %s. Nothing was changed.", NameNodes(plan.Replaying)).
 					WithHint("Without --dry-run, and unless --hold-migrations is 0, a switchover makes new ones wait so that it can catch up.")
 			}
-			return plan, refuse(plan, unfit)
+			return plan, nil
 		}
 		if err := supervise.Pause(ctx, lookEvery); err != nil {
 			return plan, err
@@ -348,6 +366,10 @@ func (p Planner) checkNode(ctx context.Context, role fleet.Role, cluster fleet.C
 	}
 	if cluster == role.Primary {
 		return state, checkAllReplicated(ctx, conn, server, p.Config.ExcludeSchemas)
+	}
+	var unsynced bool
+	if err := conn.QueryRow(ctx, unsyncedSQL).Scan(&unsynced); err != nil || unsynced {
+		return state, cmp.Or(err, fmt.Errorf("server %q has fsync off, so it would refuse writes", server.Name))
 	}
 	if err := checkDecodes(ctx, server); err != nil {
 		return state, err

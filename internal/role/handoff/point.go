@@ -3,7 +3,6 @@ package handoff
 import (
 	"context"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -91,8 +90,8 @@ func (p Planner) choosePoint(ctx context.Context, plan *Plan, wish Wish, cluster
 		plan.Losses = append(plan.Losses, fmt.Sprintf("Nothing shows that %s can reach sync point %d. It stays closed until it is back. If it comes back "+
 			"without that point, the others must go back further, and lose what they have taken meanwhile. Start it first if you can.", ways.explain(Unheard), point.Number))
 	}
-	if err := ways.requireDiscard(plan, wish, cluster); err != nil {
-		return err
+	if nodes := ways.unreported(); len(nodes) > 0 {
+		plan.Losses = append(plan.Losses, describeUnreported(nodes, cluster))
 	}
 	plan.Ways = ways
 	if err := s.inspect(ctx, plan); err != nil {
@@ -105,31 +104,24 @@ func (p Planner) choosePoint(ctx context.Context, plan *Plan, wish Wish, cluster
 	// A node that has to be refilled applies nothing, so the standby cannot catch up either.
 	if wish.namesPoint() || point.Number < s.head.Number || ways.needRefill() {
 		plan.Target = point
-		return p.countLoss(ctx, plan)
+		return p.countLoss(ctx, plan, wish)
 	}
 	return nil
 }
 
-// requireDiscard refuses to restore nodes whose tables may be the only record of acknowledged writes, unless the operator allows it.
-func (ws Ways) requireDiscard(plan *Plan, wish Wish, cluster fleet.ClusterName) error {
-	var nodes []fleet.NodeName
+// unreported lists the nodes that would be restored although their tables may be the only record of acknowledged writes.
+func (ws Ways) unreported() (nodes []fleet.NodeName) {
 	for _, w := range ws {
 		if w.own {
 			nodes = append(nodes, w.Node)
 		}
 	}
-	if len(nodes) == 0 {
-		return nil
-	}
-	loss := fmt.Sprintf("%s of %s would be restored from the archive. That destroys what it had committed as the primary after that point, "+
+	return nodes
+}
+
+func describeUnreported(nodes []fleet.NodeName, cluster fleet.ClusterName) string {
+	return fmt.Sprintf("%s of %s would be restored from the archive. That destroys what it had committed as the primary after that point, "+
 		"and no report will list it.", NameNodes(nodes), cluster)
-	plan.Losses = append(plan.Losses, loss)
-	if wish.Discard {
-		return nil
-	}
-	return problem.New(problem.Refused, "cannot fail over to %q: it holds commits that no rejoin has listed", cluster).
-		WithDetail("%s Nothing was changed.", strings.Join(plan.Losses, " ")).
-		WithHint(`"tidemark status" says whether it can still rejoin. If not, save what you need with pg_dump, and pass --discard-unreported.`)
 }
 
 func (ws Ways) needRefill() bool {
@@ -142,12 +134,17 @@ func (ws Ways) needRefill() bool {
 }
 
 // countLoss says what a chosen point gives up of the commits that had crossed the link.
-func (p Planner) countLoss(ctx context.Context, plan *Plan) error {
+func (p Planner) countLoss(ctx context.Context, plan *Plan, wish Wish) error {
 	now, err := p.Store.Standing(ctx, plan.Role.Epoch)
-	if err == nil {
-		plan.Losses = append(plan.Losses, lossesAt(plan.Target, plan.Course, now)...)
+	if err != nil {
+		return err
 	}
-	return err
+	losses := lossesAt(plan.Target, plan.Course, now)
+	plan.Losses = append(plan.Losses, losses...)
+	if wish.namesPoint() && plan.Pulse.Alive() && plan.Course == fleet.Across {
+		plan.ofLeaving = append(plan.ofLeaving, losses...)
+	}
+	return nil
 }
 
 // lossesAt is for a failover that promotes a point without catching up. foresee has the same for one that does catch up.

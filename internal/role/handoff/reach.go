@@ -126,11 +126,6 @@ type scouted struct {
 	role   fleet.Role
 	leader fleet.ServerName
 	conn   *pgx.Conn
-
-	// These are what inspect has found.
-	outdated  []database.OutdatedCollation
-	misplaced string
-	blockedBy string
 }
 
 // newScout is for the nodes that the ledger's head covers. The caller must close it.

@@ -40,7 +40,7 @@ func TestNoFailoverBeginsInAnEtcdThatWasRestoredSinceItsPlan(t *testing.T) {
 	o.awaitPoint("east")
 	pgtest.Must(t, o.Kill(ctx, "server:east", "agent:all", "coordinator:all"))
 
-	wish := handoff.Wish{To: "west", AcceptLoss: true, Force: true}
+	wish := handoff.Wish{To: "west", Consent: fleet.Consent{AcceptLoss: true}, Force: true}
 	var plan handoff.Plan
 	pgtest.Eventually(t, "a failover is planned", func() bool {
 		plan, err = handoff.Planner{Config: cfg, Store: o.store, Transport: network}.Failover(ctx, wish)
@@ -49,7 +49,7 @@ func TestNoFailoverBeginsInAnEtcdThatWasRestoredSinceItsPlan(t *testing.T) {
 		}
 		return err == nil
 	})
-	request := handoff.Request{Kind: fleet.Failover, Deadline: time.Minute, AcceptLoss: true, Basis: plan.Basis(wish)}
+	request := handoff.Request{Kind: fleet.Failover, Deadline: time.Minute, Consent: fleet.Consent{AcceptLoss: true}, Basis: plan.Basis(wish)}
 
 	restored := false
 	refuses := func(when string) {
@@ -96,7 +96,7 @@ func TestAFailoverIsNotFinishedAgainInARestoredEtcd(t *testing.T) {
 	pgtest.Must(t, o.Kill(ctx, "server:east", "agent:east"))
 	driving, stop := context.WithCancel(ctx)
 	defer stop()
-	request := handoff.Request{Kind: fleet.Failover, Deadline: time.Minute, AcceptLoss: true}
+	request := handoff.Request{Kind: fleet.Failover, Deadline: time.Minute, Consent: fleet.Consent{AcceptLoss: true}}
 	_, _ = handoff.Drive(driving, o.store, nil, &handoff.Machine{Epoch: 1, Request: request}, func(v handoff.View, _ string) {
 		if v.Handoff.Step() == fleet.CatchingUp {
 			stop()

@@ -55,16 +55,16 @@ func TestAFailoverNamesShortGapsAndTakesNoGuessUnasked(t *testing.T) {
 			return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(string(out), word) })
 		})
 	}
-	says("doctor", "needs --accept-short-gaps: public.receipts (2000 values)", "beyond that: public.tills_id_seq (2047 values)")
+	says("doctor", "needs --accept-short-gaps", "public.receipts (14 values)", "beyond that: public.tills_id_seq (2047 values)")
 	says("failover --to west --accept-loss", "public.tills_id_seq (2047 values) on n0",
-		"cannot fail over without --accept-short-gaps", "only this many: public.receipts (2000 values) on n0.")
+		"cannot fail over without --accept-short-gaps", "only this many: public.receipts (14 values) on n0.")
 
 	// The plan cannot ask a server that is down, so the node must find the guess itself, and stay closed.
 	ctx := t.Context()
 	pgtest.Must(t, o.Kill(ctx, "east", "server:west-n0"))
 	says("failover --yes --to west --deadline 1s --accept-loss --accept-unarchived", "(unfinished)")
 	pgtest.Must(t, o.Start(ctx, "server:west-n0"))
-	says("failover --yes --to west --deadline 1s --accept-loss", "cannot open server", "public.receipts (2000 values)")
+	says("failover --yes --to west --deadline 1s --accept-loss", "cannot open server", "public.receipts (14 values)")
 
 	// This is the way forward that the refusal names.
 	pgtest.Must(t, trial.Exec(ctx, o.Leaders("west")[0].AdminConninfo, "SET tidemark.internal = on", "SELECT setval('public.receipts', 500000)"))

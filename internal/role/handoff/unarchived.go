@@ -20,40 +20,34 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// RequireArchived refuses a switchover, or a failover to an earlier point, after which some published sync points might never be
-// restored. It waits up to patience for that to pass. There are two reasons:
+// awaitArchived says why some published sync points might never be restored after a switchover, or a failover to an earlier point. It
+// waits up to patience for that to pass. There are two reasons:
 //
 //   - A node's newest sync points need a base snapshot, and a primary takes none.
 //   - A failover to an earlier point undoes the later ones, and the archive is failing.
-func (p Planner) RequireArchived(ctx context.Context, plan Plan, kind fleet.HandoffKind, patience time.Duration) error {
+func (p Planner) awaitArchived(ctx context.Context, plan Plan, patience time.Duration) (why string, err error) {
 	goesBack := plan.Course == fleet.Across && plan.Target.Number != 0 && plan.Target.Number < plan.Head.Number
-	if p.Config.Archive.URL == "" || !goesBack && (kind != fleet.Switchover || plan.Begun || plan.Needless) {
-		return nil
+	if !goesBack && plan.Kind != fleet.Switchover {
+		return "", nil
 	}
 	for giveUp := time.Now().Add(patience); ; {
-		why := p.archivingObstacle(ctx, plan, goesBack)
-		if why == "" {
-			return context.Cause(ctx)
-		}
-		if time.Now().After(giveUp) {
-			return problem.New(problem.Refused, "cannot hand over to %q yet: some published sync points could then never be restored", plan.Role.Standby).
-				WithDetail("%s. Nothing was changed.", why).
-				WithHint(`Run this again once "tidemark status" shows that they are archived. If you cannot wait, pass --accept-unarchived.`)
+		if why := p.archivingObstacle(ctx, plan, goesBack); why == "" || time.Now().After(giveUp) {
+			return why, context.Cause(ctx)
 		}
 		if err := supervise.Pause(ctx, lookEvery); err != nil {
-			return err
+			return "", err
 		}
 	}
 }
 
-// RequireBases refuses a failover that would end a base snapshot which published sync points need. It waits up to patience for the
-// snapshot, and calls waiting first.
+// awaitBases lists the nodes on which a failover would end a base snapshot that published sync points need. It waits up to patience for
+// the snapshots, and calls waiting first.
 //
-// Unlike RequireArchived it needs a sign that a snapshot is owed, so an archive or a node that is merely away holds up no failover.
+// Unlike awaitArchived it needs a sign that a snapshot is owed, so an archive or a node that is merely away holds up no failover.
 // For a node whose server is silent, etcd and the archive give that sign.
-func (p Planner) RequireBases(ctx context.Context, plan Plan, patience time.Duration, waiting func([]fleet.NodeName)) error {
-	if p.Config.Archive.URL == "" || plan.Begun || plan.Needless || plan.Course != fleet.Across {
-		return nil
+func (p Planner) awaitBases(ctx context.Context, plan Plan, patience time.Duration, waiting func([]fleet.NodeName)) ([]fleet.NodeName, error) {
+	if plan.Begun || plan.Course != fleet.Across {
+		return nil, nil
 	}
 	started := time.Now()
 	owes := baseDebts{}
@@ -62,31 +56,25 @@ func (p Planner) RequireBases(ctx context.Context, plan Plan, patience time.Dura
 		doneAsking := time.Since(started) > answerPatience
 		silentDebtors, err := p.silentDebtors(ctx, plan, owes, doneAsking)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		nodes := append(owes.debtors(plan.Role), silentDebtors...)
-		if len(nodes) == 0 && (!owes.awaitsAnswer(plan) || doneAsking) {
-			return context.Cause(ctx)
-		}
-		if len(nodes) > 0 && time.Since(started) > patience {
-			return problem.New(problem.Refused, "cannot fail over to %q yet: some published sync points could then never be restored", plan.Role.Standby).
-				WithDetail("The archive is not known to have a base snapshot for the newest sync points of %s, and a primary takes none. "+
-					"The failover has not begun.", NameNodes(nodes)).
-				WithHint(`If you cannot wait until "tidemark status" shows that they are archived, pass --accept-unarchived. The new primary loses no rows by that.`)
+		if len(nodes) == 0 && (!owes.awaitsAnswer(plan) || doneAsking || patience == 0) || len(nodes) > 0 && time.Since(started) > patience {
+			return nodes, context.Cause(ctx)
 		}
 		if len(nodes) > 0 && !told {
 			told = true
 			waiting(nodes)
 		}
 		if err := supervise.Pause(ctx, lookEvery); err != nil {
-			return err
+			return nil, err
 		}
 	}
 }
 
-// UncoveredCopies lists the nodes whose copy no sync point covers yet, if the failover is to catch up past it. The sync points that it
+// uncoveredCopies lists the nodes whose copy no sync point covers yet, if the failover is to catch up past it. The sync points that it
 // publishes on the way then need a base snapshot, and the node is promoted before it can take one.
-func (p Planner) UncoveredCopies(plan Plan) []fleet.NodeName {
+func (p Planner) uncoveredCopies(plan Plan) []fleet.NodeName {
 	if p.Config.Archive.URL == "" || plan.Forecast == nil {
 		return nil
 	}
@@ -94,19 +82,6 @@ func (p Planner) UncoveredCopies(plan Plan) []fleet.NodeName {
 		// A node that is being added has no Way.
 		return slices.ContainsFunc(plan.Ways, func(way Way) bool { return way.Node == node && way.Source != FromSpool })
 	})
-}
-
-// RequireCovered refuses a failover that has UncoveredCopies, unless the operator consents. It does not wait, since no snapshot can begin
-// while sync points are held back. AcceptLoss is consent too, because it lets the failover give up the same commits altogether.
-func (p Planner) RequireCovered(plan Plan, wish Wish) error {
-	nodes := p.UncoveredCopies(plan)
-	if len(nodes) == 0 || wish.AcceptUnarchived || wish.AcceptLoss {
-		return nil
-	}
-	return problem.New(problem.Refused, "cannot fail over to %q yet: it would publish sync points that could never be restored", plan.Role.Standby).
-		WithDetail("No sync point covers the copy of %s yet, so the archive has no base snapshot of it, and a primary takes none. "+
-			"The failover has not begun.", NameNodes(nodes)).
-		WithHint(`Pass --accept-unarchived. The new primary loses no rows by that. Or first mend what "tidemark status" says holds the sync points back.`)
 }
 
 // answerPatience is how long a failover asks again a server that has answered for its plan, and has fallen silent since.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/lease"
-	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/truetime"
 )
@@ -17,23 +16,18 @@ func UnwatchedHint(role fleet.Role) string {
 		`run "tidemark failover --to ` + string(role.Standby) + ` --force".`
 }
 
-// requireWatched refuses to take a primary's silence for its loss, if it may have been given another etcd. See lease.KeepVigil.
-func (p Planner) requireWatched(ctx context.Context, plan Plan, wish Wish) error {
-	if wish.Force || plan.Pulse.Alive() {
-		return nil
+// isUnwatched reports whether a primary's silence does not show its loss, because it may have been given another etcd. See lease.KeepVigil.
+func (p Planner) isUnwatched(ctx context.Context, plan Plan) (bool, error) {
+	if plan.Pulse.Alive() {
+		return false, nil
 	}
 	notes, err := p.Store.Vigil(ctx)
 	if err != nil || lease.Watched(plan.Role, notes, time.Now()) {
-		return err
+		return false, err
 	}
 	// This machine's clock may be wrong.
-	if now, agreed := truetime.New(p.Config, p.Transport).Ask(ctx); agreed && lease.Watched(plan.Role, notes, now) {
-		return nil
-	}
-	return problem.New(problem.Refused, "cannot fail over without --force: %q may be taking writes beside another etcd", plan.Role.Primary).
-		WithDetail("It has not renewed a lease here since a long span in which this etcd had no quorum, or no process of Tidemark reached it. "+
-			"It may have been rebuilt without %s meanwhile. Nothing was changed.", plan.Role.Standby).
-		WithHint("%s", UnwatchedHint(plan.Role))
+	now, agreed := truetime.New(p.Config, p.Transport).Ask(ctx)
+	return !agreed || !lease.Watched(plan.Role, notes, now), nil
 }
 
 // GiveWord stores an operator's word that the primary is down, if they have given it. The new primary's first leases rest on that.

@@ -1,7 +1,6 @@
 package handoff
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
-	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
@@ -43,59 +41,29 @@ func (x xidState) checkCanPass(primary xidState) error {
 // preparedGrace is how long a failover's plan gives a transaction of another database to end by itself, as one in flight does.
 const preparedGrace = 500 * time.Millisecond
 
-// findBlockingPrepared notes the transaction of another database that would keep a node from raising its ids, and so from opening.
-func (s *scout) findBlockingPrepared(ctx context.Context, n *scouted, course fleet.Course) error {
-	name, err := history.PreparedElsewhere(ctx, n.conn)
-	if err != nil || name == "" {
-		return err
-	}
-	if course != fleet.Back && s.hasRaisedXids(ctx, n) {
-		return nil
+// findBlockingPrepared names the transaction of another database that would keep a node from raising its ids above those in the rows at
+// u, and so from opening.
+func findBlockingPrepared(ctx context.Context, conn *pgx.Conn, u fleet.Timestamp, course fleet.Course) (string, error) {
+	name, err := history.PreparedElsewhere(ctx, conn)
+	if err != nil || name == "" || course != fleet.Back && hasRaisedXids(ctx, conn, u) {
+		return "", err
 	}
 	if err := supervise.Pause(ctx, preparedGrace); err != nil {
-		return err
+		return "", err
 	}
-	later, err := history.PreparedElsewhere(ctx, n.conn)
-	if later == name {
-		n.blockedBy = name
+	if later, err := history.PreparedElsewhere(ctx, conn); later != name {
+		return "", err
 	}
-	return err
+	return name, nil
 }
 
-// hasRaisedXids reports whether a node's ids are known to be above all that the head's rows can hold. That cannot be known of a node that
-// lacks the head, and a refill needs a raise too.
-func (s *scout) hasRaisedXids(ctx context.Context, n *scouted) bool {
-	contents, err := history.ContentsAt(ctx, n.conn, s.head.U)
+// hasRaisedXids reports whether a node's ids are known to be above all that the rows at u can hold. That cannot be known of a node that
+// lacks those, and a refill needs a raise too.
+func hasRaisedXids(ctx context.Context, conn *pgx.Conn, u fleet.Timestamp) bool {
+	contents, err := history.ContentsAt(ctx, conn, u)
 	if err != nil {
 		return false
 	}
-	xids, err := readXids(ctx, n.conn)
+	xids, err := readXids(ctx, conn)
 	return err == nil && xids.current >= contents.UnusedXidEpoch()
-}
-
-// describeBlocked names the nodes that findBlockingPrepared has found, and the transaction of the first. It is empty if there are none.
-func (s *scout) describeBlocked() string {
-	var nodes []fleet.NodeName
-	var first string
-	for _, n := range s.nodes {
-		if n.blockedBy != "" {
-			nodes = append(nodes, n.node.Name)
-			first = cmp.Or(first, n.blockedBy)
-		}
-	}
-	if len(nodes) == 0 {
-		return ""
-	}
-	return fmt.Sprintf("%s cannot open while a transaction is prepared in another database, since its transaction ids must be raised. %s holds %s.",
-		NameNodes(nodes), nodes[0], first)
-}
-
-func (plan Plan) requireRaisableXids(wish Wish) error {
-	if plan.Blocked == "" || wish.AcceptClosedNodes {
-		return nil
-	}
-	return problem.New(problem.Refused, "cannot fail over: a prepared transaction would keep a node closed").
-		WithDetail("%s Nothing was changed.", plan.Blocked).
-		WithHint("Commit or roll back what pg_prepared_xacts lists there for other databases, and run this again. " +
-			"To open the other nodes first, pass --accept-closed-nodes.")
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/history/headroom"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
@@ -18,8 +19,12 @@ func TestASequenceThatOnlyAFunctionNamesGetsTheGapThatFitsOrAsksForConsent(t *te
 		return history.ShortGap{Sequence: "public.s", Values: (largest - seen) / 16}
 	}
 	wide := fits(1<<31 - 1)
-	guess := fits(1<<15 - 1)
-	guess.Guessed = true
+	doubted := func(largest int64, doubt headroom.Doubt) history.ShortGap {
+		gap := fits(largest)
+		gap.Guessed, gap.Doubt = true, doubt
+		return gap
+	}
+	guess := doubted(99, headroom.Hidden) // the values gain no digit
 	plpgsql := func(result, body string) string {
 		return `CREATE FUNCTION f() RETURNS ` + result + ` LANGUAGE plpgsql AS $$` + body + `$$;`
 	}
@@ -51,14 +56,14 @@ func TestASequenceThatOnlyAFunctionNamesGetsTheGapThatFitsOrAsksForConsent(t *te
 		// The value goes where it cannot be followed.
 		variable: guess,
 		returns(`nextval('s') % 97 || '-' || currval('s')`):                                                   guess,
-		receipt + `CREATE TABLE t (receipt varchar(6))`:                                                       guess,
+		receipt + `CREATE TABLE t (receipt varchar(6))`:                                                       doubted(9999, headroom.Hidden),
 		receipt + `CREATE TABLE t (receipt text DEFAULT left(f(), 8))`:                                        guess,
 		receipt + `CREATE FUNCTION g() RETURNS text LANGUAGE sql AS 'SELECT left(f(), 8)'`:                    guess,
 		receipt + `CREATE DOMAIN d AS varchar(8); CREATE TABLE t (id d DEFAULT f())`:                          guess,
 		returns(`abs/**/(nextval('s'))`):                                                                      guess,
 		returns(`setval('s', nextval('s') + 9)`):                                                              guess,
 		trigger(`(id bigint, code text)`, draw+`NEW.code := lpad(NEW.id::text, 6, '0');`):                     guess,
-		trigger(`(id text, land text)`, `NEW.id := NEW.land || nextval('s');`):                                guess,
+		trigger(`(id text, land text)`, `NEW.id := NEW.land || nextval('s');`):                                doubted(seen, headroom.Failed),
 		trigger(`(id bigint CHECK (id < 99999))`, draw):                                                       guess,
 		trigger(`(id bigint) PARTITION BY RANGE (id)`, draw):                                                  guess,
 		trigger(`(id bigint, code text GENERATED ALWAYS AS (lpad(id::text, 6, '0')) STORED)`, draw):           guess,
@@ -73,6 +78,7 @@ func TestASequenceThatOnlyAFunctionNamesGetsTheGapThatFitsOrAsksForConsent(t *te
 		n.run("CREATE SEQUENCE s; SELECT setval('s', 15); " + tables)
 		contents := n.sawOnly(1, seen)
 		n.run(`SET search_path = pg_catalog`) // as in an agent's session
+		pgtest.Must(t, history.TrySequences(t.Context(), n.conn))
 		foreseen, err := history.ShortGaps(t.Context(), n.conn, gap)
 		pgtest.Must(t, err)
 		if !slices.Equal(foreseen, []history.ShortGap{want}) {

@@ -54,6 +54,15 @@ func (n sequenceNode) sawOnly(low, high int64) history.Contents {
 	return history.Contents{Sequences: map[change.TableID]history.Range{change.TableID(n.ask(`SELECT tidemark.track('s')`)): {Span: span}}}
 }
 
+// failOver moves the sequences as a failover does, after the trials that an agent runs ahead of it.
+func (n sequenceNode) failOver(contents history.Contents, gap int64) {
+	n.Helper()
+	n.run(`SET search_path = pg_catalog`) // as in an agent's session
+	pgtest.Must(n.T, history.TrySequences(n.Context(), n.conn))
+	pgtest.Must(n.T, contents.MoveSequences(n.Context(), n.conn, n.term, history.Move{Gap: gap, Gaps: 1}))
+	n.run(`RESET search_path`)
+}
+
 func (n sequenceNode) dropAll() {
 	n.run(`DELETE FROM tidemark.tables; DROP SCHEMA public CASCADE; CREATE SCHEMA public`)
 }
@@ -191,15 +200,12 @@ func TestTheGapLeavesRoomInWhatIsMadeOfASequencesValues(t *testing.T) {
 		`CREATE TABLE t (id bigint DEFAULT nextval('s')) PARTITION BY LIST ((id / 1000)); CREATE TABLE a PARTITION OF t FOR VALUES IN (0, 1);
 		CREATE TABLE b PARTITION OF t FOR VALUES IN (2)`: sixteenthOf(2999),
 
-		trigger: sixteenthOf(1<<15 - 1),
+		trigger: sixteenthOf(99), // a guess, under which the values gain no digit
 		`CREATE FUNCTION number() RETURNS smallint RETURN nextval('s')`:        sixteenthOf(1<<15 - 1),
 		trigger + `CREATE TABLE t (id bigint); ALTER SEQUENCE s OWNED BY t.id`: whole,
 	} {
 		n.run("CREATE SEQUENCE s; " + tables)
-		contents := n.sawOnly(1, seen)
-		n.run(`SET search_path = pg_catalog`) // as in an agent's session
-		pgtest.Must(t, contents.MoveSequences(t.Context(), n.conn, n.term, history.Move{Gap: gap, Gaps: 1}))
-		n.run(`RESET search_path`)
+		n.failOver(n.sawOnly(1, seen), gap)
 		if next := n.ask(`SELECT nextval('s')`); next != want {
 			t.Errorf("%s: the next value is %d, not %d", tables, next, want)
 		}
@@ -261,10 +267,7 @@ func TestTheGapStopsShortOfWhatACheckRefuses(t *testing.T) {
 		function(`RETURN current_user = 'app' AND id < 1e5;`) + `ALTER TABLE t OWNER TO app;`: short,
 	} {
 		n.run("CREATE SEQUENCE s; " + tables)
-		contents := n.sawOnly(1, seen)
-		n.run(`SET search_path = pg_catalog`) // as in an agent's session
-		pgtest.Must(t, contents.MoveSequences(t.Context(), n.conn, n.term, history.Move{Gap: gap, Gaps: 1}))
-		n.run(`RESET search_path`)
+		n.failOver(n.sawOnly(1, seen), gap)
 		if next := n.ask(`SELECT nextval('s')`); next != want {
 			t.Errorf("%s: the next value is %d, not %d", tables, next, want)
 		}

@@ -3,16 +3,43 @@ package promote
 import (
 	"context"
 	"slices"
+	"time"
 
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
+// WhyGuessed says what a guess is.
+const WhyGuessed = "Their values pass through code that could not be tried out, so nothing shows how large they may be."
+
+// GuessAdvice says how to do away with a guess.
+const GuessAdvice = "To end the guess for good, give each its true MAXVALUE, if that has at most nine digits. Or, if only functions name it, make it " +
+	"OWNED BY a column of numbers that is as wide as its use."
+
 // ChooseGaps says how an operator gives a sequence a longer gap than a failover would.
 const ChooseGaps = "If the lost transactions can have drawn more, move each far enough with setval, on the node's leader and with tidemark.internal on. " +
 	"A failover moves no sequence back."
+
+// restoredTrialsTake bounds TryRestored.
+const restoredTrialsTake = 5 * time.Second
+
+// TryRestored is the last part of a refill. The tables are new, so what was found out about the sequences of the old ones is of no use.
+// The node does not wait long for this, and opens whatever comes of it.
+func TryRestored(ctx context.Context, env lease.Env) {
+	ctx, cancel := context.WithTimeout(ctx, restoredTrialsTake)
+	defer cancel()
+	conn, err := database.Connect(ctx, env.Server, "inspect")
+	if err == nil {
+		defer database.Close(conn)
+		err = history.TrySequences(ctx, conn)
+	}
+	if err != nil {
+		env.Log.Warn("could not try out all of the restored sequences", "error", err)
+	}
+}
 
 // shortGaps are the sequences that an opening has moved by less than their whole gap.
 type shortGaps []history.ShortGap
@@ -24,8 +51,11 @@ func (s shortGaps) first() []history.ShortGap { return s[:min(len(s), 10)] }
 
 // requireConsent keeps the node closed if a guess has cut a gap short, unless the handoff's operator has accepted that. The plan has
 // asked already, but this server may have been silent or slow then, or may have applied a schema change since.
+//
+// A sequence whose trial came only with such a change has skipped nothing, which cannot harm a row. Nobody could have been asked about it
+// before the primary was fenced, so it is named and keeps no node closed.
 func (s shortGaps) requireConsent(ctx context.Context, env lease.Env, role fleet.Role) error {
-	guessed := slices.DeleteFunc(slices.Clone(s), func(gap history.ShortGap) bool { return !gap.NeedsConsent() })
+	guessed := slices.DeleteFunc(slices.Clone(s), func(gap history.ShortGap) bool { return !gap.NeedsConsent() || gap.Untried() })
 	if len(guessed) > 0 {
 		began, err := env.Store.Standing(ctx, role.Reign-1)
 		if err != nil {
@@ -43,6 +73,6 @@ func (s shortGaps) requireConsent(ctx context.Context, env lease.Env, role fleet
 
 func (s shortGaps) refusal(server fleet.ServerName, role fleet.Role) error {
 	refusal := problem.New(problem.Refused, "cannot open server %q: some sequences could give out values that lost transactions have had", server).
-		WithDetail("Only functions name them, and nothing shows how large their values may be. So they skip only this many: %v.", s.first())
+		WithDetail("%s So they skip only this many: %v.", WhyGuessed, s.first())
 	return refusal.WithHint(`It keeps trying. %s Then run "tidemark failover --to %s --accept-short-gaps".`, ChooseGaps, role.Primary)
 }

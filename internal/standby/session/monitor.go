@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
@@ -56,12 +57,27 @@ type Progress struct {
 	MostSecured fleet.Timestamp
 	// failure is that of the last batch that failed for good, until the next seal.
 	failure failure
+	// refusals counts the batches since the last seal that the server has ended with an error, and refusal is the last one.
+	refusals int
+	refusal  error
 	// failedSalvages counts the attempts since the last copy.
 	failedSalvages int
 
 	Sessions, Batches int64
 	Changes           map[string]int64 // by schema
 	ApplyTime         time.Duration
+}
+
+// refusalsToRepeat is more than a deadlock or a cancelled statement explains.
+const refusalsToRepeat = 3
+
+// RepeatedFailure says why the node does not get past a batch, whatever the kind of the error. It is empty if nothing shows that. It leaves
+// out the error's detail, which may quote a row.
+func (p Progress) RepeatedFailure() string {
+	if p.refusals < refusalsToRepeat {
+		return ""
+	}
+	return p.refusal.Error()
 }
 
 // Monitor lets others watch an agent's sessions. The zero Monitor is ready.
@@ -116,6 +132,8 @@ func (m *Monitor) obstacle() string {
 	switch p := m.progress; {
 	case stopsApply(p.Err):
 		return p.Err.Error()
+	case p.RepeatedFailure() != "":
+		return p.RepeatedFailure()
 	case p.Stage == Settling || p.Stage == Connecting:
 		return ""
 	case p.Stage == FindingCoordinator:
@@ -188,7 +206,7 @@ func (m *Monitor) enter(stage Stage) {
 func (m *Monitor) sealed(batch apply.Sealed, weight int64) {
 	m.update(func(p *Progress) {
 		p.Applied, p.Err, p.Gap = batch.U, nil, ""
-		p.failure = failure{}
+		p.failure, p.refusals = failure{}, 0
 		p.LastBatch, p.LastBatchTook, p.BatchBegan = batch.Changes, time.Since(p.BatchBegan), time.Time{}
 		if weight >= backlogBytes {
 			rate := float64(weight) / p.LastBatchTook.Seconds()
@@ -210,6 +228,9 @@ func (m *Monitor) ended(err error) {
 		p.Sessions++
 		if p.Stage == Copying && !errors.Is(err, context.Canceled) {
 			p.CopyErr = err
+		}
+		if e := database.ServerError(err); !p.BatchBegan.IsZero() && e.SeverityUnlocalized == "ERROR" && e.Code != database.StaleTerm {
+			p.refusals, p.refusal = p.refusals+1, e
 		}
 		p.Stage, p.BatchBegan = Starting, time.Time{}
 		// A divergence is what an operator must hear of, whatever else goes wrong while it lasts.

@@ -1,20 +1,83 @@
-package history
+package headroom
 
-// A sequence that only functions name has no column that says how large its values may be. Too long a gap can make every later
-// insert fail, or make lpad give one number again and again. Too short a gap gives out lost values a second time. So the function is
-// tried out where that is safe and tells all. Anywhere else the limit is a guess, to which a failover needs the operator's consent.
+import (
+	"context"
+	"fmt"
+	"strings"
 
-// functionDraws ends with the table "draws". It has a row for each sequence that a function names, and each type that the result must fit.
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/database"
+)
+
+// A sequence that only functions name has no column that says how large its values may be. A function is tried out where that is safe
+// and tells all. Any other hides what it does with the value.
+
+// draw is a function's use of a sequence.
+type draw struct {
+	Name, Schema string // of the sequence, in lower case; the schema is empty if the function does not give it
+	// Wraps says that the function uses the value only modulo a small number, as generators of ids from the time do.
+	Wraps bool
+	Owner uint32
+	// Certain says that the result is known to be stored in one of Types.
+	Certain    bool
+	Expression string
+	Types      []string
+}
+
+// followFunctions adds the uses of the sequences that no column of numbers shows.
+func followFunctions(ctx context.Context, q database.Querier, all []*uses) error {
+	rows, _ := q.Query(ctx, functionDraws)
+	draws, err := pgx.CollectRows(rows, pgx.RowToStructByPos[draw])
+	if err != nil {
+		return err
+	}
+	byName := map[string][]draw{}
+	for _, d := range draws {
+		byName[d.Name] = append(byName[d.Name], d)
+	}
+	for _, u := range all {
+		for _, d := range byName[strings.ToLower(u.Relname)] {
+			if !u.fillsNumbers && (d.Schema == "" || d.Schema == strings.ToLower(u.Schema)) {
+				u.addDraw(d)
+			}
+		}
+	}
+	return nil
+}
+
+// addDraw asks whether the result fits its type and, if that type is certain, still shows every digit of the value.
+func (u *uses) addDraw(d draw) {
+	switch {
+	case len(d.Types) > 0:
+		t := trial{owner: d.Owner, speculative: !d.Certain}
+		for _, name := range d.Types {
+			query := fmt.Sprintf(`SELECT FROM (SELECT (SELECT %s)) t (made), cast(made::%s AS text) kept WHERE length(kept) >= length(rtrim(made::text))`,
+				d.Expression, name)
+			if d.Certain {
+				query += ` AND strpos(kept, $1::bigint::text) > 0`
+			}
+			t.queries = append(t.queries, query)
+		}
+		u.ask(t)
+	case d.Wraps && !u.declared(): // those values repeat in any case
+		u.limitMagnitude(max(1<<15-1, 2*min(magnitude(u.Used), 1<<61)))
+	case d.Certain && !d.Wraps:
+		u.hidden = true
+	}
+}
+
+// functionDraws gives a row for each sequence that a function names, and each type that the result must fit.
 //
 // A function is tried out only if it is one expression of nextval, constants and a few of PostgreSQL's functions for text, which it
 // returns, or assigns to a column as a trigger. The value must go no further: no other function calls it, a default is nothing but the
 // call, and the column has no CHECK, no partitions and no generated column that depend on it. If no column is known to take the result,
 // the application may store it in any column of that kind, and those types are not certain.
 //
-// The uncertain types of text share one row, with the shortest first, since only the first that takes the next value matters. The
+// The uncertain types of text share one row, since only the shortest that takes the next value matters. The
 // trial runs as the function's owner, so it leaves out types that another role could have made. A row with no type cannot be tried out.
 const functionDraws = `
-	bodies AS NOT MATERIALIZED (
+	WITH bodies AS NOT MATERIALIZED (
 		SELECT oid, proname, proowner, pronargs, prorettype, coalesce(pg_get_function_sqlbody(oid), prosrc) AS body
 		FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'tidemark'::regnamespace
 	), named AS MATERIALIZED (
@@ -65,30 +128,8 @@ const functionDraws = `
 	), uses AS (
 		SELECT DISTINCT name, schema, wraps, proowner AS owner, expression, type, modifier, coalesce(certain, true) AS certain
 		FROM named LEFT JOIN simple USING (function) LEFT JOIN targets USING (function)
-	), draws AS MATERIALIZED (
-		SELECT name, schema, wraps, owner, certain, expression, array_agg(format_type(type, modifier) ORDER BY nullif(modifier, -1))
-		       FILTER (WHERE type = ANY ('{int2,int4,int8,numeric,float4,float8,text,varchar,bpchar}'::regtype[])) AS type_names
-		FROM uses GROUP BY name, schema, wraps, owner, certain, expression,
-		                   CASE WHEN certain OR type <> ALL ('{text,varchar,bpchar}'::regtype[]) THEN ARRAY[type::int, modifier] END
-	)`
-
-// functionLimits is the part of columnLimits for a sequence that functions name. A value passes if the result fits the type and, if
-// that type is certain, still shows every digit of the value.
-//
-// The guess is that the sequence fills a smallint, or has as many values left as it has given out. No guess is made of a sequence whose
-// owner has given it a bound below that of an integer. Nor does a limit count as a guess if the function uses the value only modulo a small
-// number, as generators of ids from the time do: those values repeat in any case.
-const functionLimits = `
-	SELECT CASE WHEN is_guess THEN greatest(32767, 2 * abs(used), tried) ELSE tried END, is_guess AND NOT wraps
-	FROM (
-		SELECT wraps, certain, query IS NOT NULL AS works, sign(step) * tidemark.last_passing(owner, query, used, step, ` + stepsThatMatter + `) AS tried
-		FROM draws LEFT JOIN LATERAL (
-			SELECT query FROM unnest(type_names) type_name, format(
-				'SELECT FROM (SELECT (SELECT %s)) t (made), cast(made::%s AS text) kept WHERE length(kept) >= length(rtrim(made::text)) AND %s',
-				expression, type_name, CASE WHEN certain THEN 'strpos(kept, $1::bigint::text) > 0' ELSE 'true' END) query
-			WHERE tidemark.passes(owner, query, used + step) LIMIT 1
-		) narrowest ON true
-		WHERE name = (SELECT lower(relname) FROM pg_class WHERE oid = relid)
-		  AND coalesce(schema = (SELECT lower(nspname) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = relid), true)
-	) trials, LATERAL (SELECT CASE WHEN works THEN NOT certain AND tried IS NOT NULL ELSE certain END) verdict (is_guess)
-	WHERE NOT is_guess OR sign(step) * used + own_room >= 2147483647`
+	)
+	SELECT name, coalesce(schema, ''), wraps, coalesce(owner, 0), certain, coalesce(expression, ''), array_agg(format_type(type, modifier) ORDER BY type, modifier)
+	       FILTER (WHERE type = ANY ('{int2,int4,int8,numeric,float4,float8,text,varchar,bpchar}'::regtype[]))
+	FROM uses GROUP BY name, schema, wraps, owner, certain, expression,
+	                   CASE WHEN certain OR type <> ALL ('{text,varchar,bpchar}'::regtype[]) THEN ARRAY[type::int, modifier] END`

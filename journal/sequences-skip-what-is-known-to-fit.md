@@ -1,0 +1,49 @@
+# A sequence skips only what is known to fit, and the trials run ahead of time
+
+2027-01-08
+
+**The problem.** Four bugs came of one query, which worked out a failover's gaps as each node opened, while nobody could write.
+
+| Bug | What happened |
+|---|---|
+| V4 | A domain's default, a late-bound name or forced row security hid an `lpad`. The failover exited 0, and invoices shared numbers. |
+| V2 | The gap passed the last sub-partition, or a child's `CHECK`. Every insert failed. |
+| V3 | A trial read a foreign partition in the lost region. The node never opened. |
+| V9 | A trial that wanted one row read whole tables under row security. The node opened late. |
+
+The query listed shapes that limit a sequence, and took everything else for "no limit", a failed trial too. It had been extended four times.
+
+**What is safe when nothing is known.** No gap at all. The lost primary would have given out just those values next, so they fit, and none is in the data. Only the values of lost
+transactions can repeat. A gap buys that lesser promise at the risk of the greater one, so it needs evidence.
+
+**The options.**
+
+| Option | Why not |
+|---|---|
+| Add the four shapes | The fifth is as easy to find. |
+| Store each sequence's limit in the background | It is stale after any schema change, and the last ones are applied only after the fence. Every `bigserial` that came in a backlog would be unknown. |
+| Try out at the opening, with a time limit | A connection to a frozen host cannot be cancelled in PostgreSQL 15, and the limit is paid in the gap in writes. |
+| Keep a node closed for a trial that came after the fence | A migration in the last second would turn a failover into an outage, for a consent that nobody could have given. |
+
+**The choice** (`internal/history/headroom`). The catalogs are read at the opening, as before, and yield limits and *trials*. The values are followed from column to column, so that a check on a generated
+column of a partition is no case of its own. A trial's outcome is stored under a hash of its queries, so it cannot go stale: another schema asks another question. The standby's agent answers the open
+ones every few seconds, and a plan does before it revokes anything. A trial that fails leaves no gap, and needs consent. One that came too late leaves no gap, and is named.
+
+A refill makes new tables, so it ends with the trials, for 5 s at most. That is after the fence, as is the rest of the refill, which builds indexes and so runs the application's code anyway.
+
+**Wrong guesses.** The old guess for a function's sequence, room up to 32,767, was itself unsafe: `lpad(n, 3)` makes duplicates of 2,062. The guess now ends before the values gain a digit. And a `CHECK`
+that gives NULL for a row of NULLs has passed in PostgreSQL's eyes, but has shown nothing: a strict function that always failed was taken for "no limit" that way.
+
+**The cost.** On one server, with a `CHECK` on every tenth of its `bigserial` tables, on a busy machine:
+
+| Sequences | The first trials | A later look in the background | The opening's move |
+|---|---|---|---|
+| 100 | 42 ms | 38 ms | 11 to 19 ms |
+| 10,000 | 2.5 s | 1.7 s | 0.9 to 1.2 s |
+
+The agent rests fifty times as long as a look took, from 2 s to a minute, and holds one more connection.
+
+**What is left.** A limit that holds only for rows that the sample lacks, a hole among the passing values that the search steps over, a trigger that stores the value in another table, and whatever a client does with it.
+A failover now asks for `--accept-short-gaps` in cases where it used to go ahead blindly. `status` says so beforehand.
+
+**Tests.** `TestASequenceSkipsOnlyWhatIsKnownToFitWhereverItsValuesGo`, `TestAnOpeningRunsNoTrialAndTrustsNoOutcomeOfAnotherSchema`, and the scenario `objections`.
