@@ -30,10 +30,11 @@ func TestACopyMayBeAsFarAheadAsThePrimarysRenewalsAndNoFurther(t *testing.T) {
 		}
 		return session.Err() == nil
 	}
-	if !attends(time.Hour) && !attends(time.Hour) {
+	attends(time.Hour) // the first session may end, while the round looks
+	if !attends(time.Hour) {
 		t.Error("a copy from the primary's present is turned away for good")
 	}
-	if attends(2*time.Hour) || attends(2*time.Hour) {
+	if first, second := attends(2*time.Hour), attends(2*time.Hour); first || second {
 		t.Error("a time that the primary has never reached is believed")
 	}
 }
