@@ -75,7 +75,7 @@ etcd:
     listen_client: 0.0.0.0:2379     # optional; by default, client
     listen_peer: 0.0.0.0:2380       # optional; by default, peer
     http: 0.0.0.0:9402              # optional; serves etcd's own /metrics and /health
-    wait_for_all: false             # optional; true if it cannot reach the agents and coordinators. It then starts only when all others answer
+    wait_for_all: false             # optional; true if its disk may lose synced writes. It then starts only when all others answer
   - {name: etcd-west, site: west, client: "etcd.west.example:2379", peer: "etcd.west.example:2380"}
   - {name: etcd-witness, site: north, client: "etcd.north.example:2379", peer: "etcd.north.example:2380"}
 

@@ -16,6 +16,9 @@ It overlooks their clients: what was committed has been confirmed to somebody.
 
 **The rule** is in `internal/witness/gate.go`. A receipt is the applied term and the committed index. The applied index would miss the very write that is being confirmed.
 
+At first the member only asked. But the witness site has never had to reach an agent, so behind an existing firewall the gate would have been missing, and nobody would have known. Clients now also send their receipt with every request,
+and call a starting member several times a second. Asking is kept, since only that tells the member that it has heard everybody, and so spares most starts the wait.
+
 **What the model found.** `model/members.pml` was written first, and failed with the gate as it was designed. A member also forgets its votes. If it had voted for the silent peer, in a term that no client had seen yet, it then committed
 under the earlier leader, and the peer came back and overwrote those entries. So a member that starts without a peer's answer moves to a term that nobody has used: the time in milliseconds. With that, Spin finds no loss in 587,000 states with two old disks,
 and that no honest quorum is ever stopped. Five mutants each lose a write.
@@ -23,7 +26,7 @@ and that no honest quorum is ever stopped. Five mutants each lose a write.
 **A trap that was met on paper.** A restored etcd may start while its clients are silent, and a rebuild then keeps its members. A client could hold a receipt of a higher term than the restored log ever reaches, and stop a healthy member months later.
 So a receipt names the identity of etcd's records, and that of a later identity voids it.
 
-**What it costs.** Each reply has a trailer of about 100 bytes, a local read of one key, and one HMAC. Each agent and coordinator writes one sector for each new receipt, and syncs it once a second, with nothing waiting. None of that was measured apart.
+**What it costs.** Each request and each reply carries about 100 bytes more. A reply also takes a local read of one key, and one HMAC. Each agent and coordinator writes one sector for each new receipt, and syncs it once a second, with nothing waiting. None of that was measured apart.
 A start waits 1.5 s if any agent or coordinator is silent. A restored etcd now stops writes until `rebuild`, where it used to renew leases.
 
 **What no rule can do.** If the knowing peer and every holder of a later receipt are silent, the members that start see exactly what they would after a power cut in which a region stays down. A watch carries no receipt, so a process that has only

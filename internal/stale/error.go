@@ -2,11 +2,11 @@ package stale
 
 import "github.com/tidemark-db/tidemark/internal/problem"
 
-// Code is the code for an etcd that has gone back, and RebuildHint goes with it.
-const (
-	Code        problem.Code = "stale_etcd"
-	RebuildHint              = `If this lasts, etcd has lost its data or was restored from an old snapshot. Run "tidemark rebuild".`
-)
+// Code is the code for an etcd that has gone back.
+const Code problem.Code = "stale_etcd"
+
+// RebuildHint goes with Code.
+const RebuildHint = `If this lasts, etcd has lost its data or was restored from an old snapshot. Run "tidemark rebuild".`
 
 // Refuse gives the error for a fact that shows etcd to be stale.
 func Refuse(fact string) *problem.Error {

@@ -70,14 +70,17 @@ func (r *receipts) take(receipt *wire.Receipt) {
 	}
 }
 
-// collectReceipt takes the receipt from a reply before the caller can act on that reply.
-func (s *Store) collectReceipt(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, call grpc.UnaryInvoker, options ...grpc.CallOption) error {
+// exchangeReceipts sends the latest receipt with a request, for a member that is starting and cannot reach this process. It takes the one
+// from the reply before the caller can act on that reply.
+func (s *Store) exchangeReceipts(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, call grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	if latest := s.receipts.get(); latest != nil {
+		key, value := latest.Pair()
+		ctx = metadata.AppendToOutgoingContext(ctx, key, value)
+	}
 	var trailer metadata.MD
 	err := call(ctx, method, request, reply, conn, append(options, grpc.Trailer(&trailer))...)
-	for _, text := range trailer.Get(wire.ReceiptTrailer) {
-		if receipt := new(wire.Receipt); proto.Unmarshal([]byte(text), receipt) == nil && s.bound.keepsTo(receipt.Cluster) {
-			s.receipts.take(receipt)
-		}
+	if receipt := wire.ReceiptIn(trailer); receipt != nil && s.bound.keepsTo(receipt.Cluster) {
+		s.receipts.take(receipt)
 	}
 	return err
 }

@@ -18,11 +18,11 @@ import (
 // refuses all writes, so no lease is renewed. "tidemark witness" compacts by itself. Another etcd does not by default, and would be full
 // in about a day. So the coordinators compact an etcd that is filling up, and leave alone one that is looked after.
 
-// Full is the code for an etcd that has reached its quota, and RoomHint says how to make room.
-const (
-	Full     problem.Code = "etcd_full"
-	RoomHint              = `Turn on etcd's automatic compaction. See "If etcd is full" in docs/runbooks/lost-etcd.md.`
-)
+// Full is the code for an etcd that has reached its quota.
+const Full problem.Code = "etcd_full"
+
+// RoomHint says how to make room.
+const RoomHint = `Turn on etcd's automatic compaction. See "If etcd is full" in docs/runbooks/lost-etcd.md.`
 
 // defaultQuota is etcd's, for a version that does not report its own.
 const defaultQuota = 2 << 30

@@ -79,7 +79,7 @@ func Open(cfg *config.Config, site fleet.ClusterName, t *transport.Transport) (*
 			DialOptions: []grpc.DialOption{
 				grpc.WithTransportCredentials(security), // these options come last, and so replace the client's own
 				transport.Reconnect(), grpc.WithStaticStreamWindowSize(transport.SmallWindow), grpc.WithStaticConnWindowSize(transport.SmallWindow),
-				t.FollowEtcdMember(m), grpc.WithChainUnaryInterceptor(s.collectReceipt, s.bound.intercept), grpc.WithStatsHandler(connected),
+				t.FollowEtcdMember(m), grpc.WithChainUnaryInterceptor(s.exchangeReceipts, s.bound.intercept), grpc.WithStatsHandler(connected),
 			},
 		})
 		if err != nil {

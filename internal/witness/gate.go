@@ -34,14 +34,28 @@ type gate struct {
 	transport *transport.Transport
 	log       *slog.Logger
 
+	mu     sync.Mutex
 	latest *wire.Receipt // nil until a client has shown one
-	holder string
+
 	// shut is the member's answer to its clients while the gate holds it back.
 	shut atomic.Pointer[error]
 }
 
 // seen is the position that the clients have proved to be committed.
-func (g *gate) seen() position { return position{g.latest.GetTerm(), g.latest.GetIndex()} }
+func (g *gate) seen() position {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return position{g.latest.GetTerm(), g.latest.GetIndex()}
+}
+
+// hear takes a client's receipt, if this member's etcd gave it.
+func (g *gate) hear(own founding, receipt *wire.Receipt) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if own.gave(receipt) && receipt.After(g.latest) {
+		g.latest = receipt
+	}
+}
 
 // survey is peers.survey with a question to the clients beside it. earlier is what those had seen before the peers were asked.
 func (g *gate) survey(ctx context.Context, others *peers, own founding) (answers map[string]answer, earlier position) {
@@ -54,7 +68,7 @@ func (g *gate) survey(ctx context.Context, others *peers, own founding) (answers
 
 // opens reports whether the member may run etcd, if its log stands to those of its peers as l says. whole says that all of them answered.
 func (g *gate) opens(l lag, whole bool, earlier position) bool {
-	if l.reaches(g.seen()) {
+	if l.reaches(l.seen) {
 		g.shut.Store(nil)
 		return true
 	}
@@ -65,13 +79,14 @@ func (g *gate) opens(l lag, whole bool, earlier position) bool {
 			refusal = store.ErrWentBack
 		}
 		if before := g.shut.Swap(&refusal); before == nil || *before != refusal {
-			g.log.Warn(status.Convert(refusal).Message(), "client", g.holder, "term", g.seen().term, "index", g.seen().index)
+			g.log.Warn(status.Convert(refusal).Message(), "term", earlier.term, "index", earlier.index)
 		}
 	}
 	return false
 }
 
-// ask hears every agent and coordinator that answers in time. They may be starting too, as after a loss of power.
+// ask hears every agent and coordinator that answers in time. They may be starting too, as after a loss of power. One that cannot be
+// reached from here is heard meanwhile all the same, since it sends its receipt with each request to etcd.
 func (g *gate) ask(ctx context.Context, f founding) {
 	if f.Token == "" {
 		return
@@ -81,7 +96,6 @@ func (g *gate) ask(ctx context.Context, f founding) {
 	if fresh, err := g.config.Reload(); err == nil { // a node may have been added
 		g.config = fresh
 	}
-	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for _, client := range identity.Processes(g.config) {
 		if client.Role == identity.Etcd || client.Address == "" {
@@ -94,11 +108,7 @@ func (g *gate) ask(ctx context.Context, f founding) {
 			}
 			defer conn.Close()
 			receipt, _ := wire.NewReceiptsClient(conn).Latest(ctx, &wire.LatestReceiptRequest{}, grpc.WaitForReady(true))
-			mu.Lock()
-			defer mu.Unlock()
-			if f.gave(receipt) && receipt.After(g.latest) {
-				g.latest, g.holder = receipt, client.Name
-			}
+			g.hear(f, receipt)
 		})
 	}
 	calls.Wait()

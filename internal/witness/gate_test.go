@@ -125,6 +125,22 @@ func TestARestoredEtcdAnswersNothingUntilItHasItsDiskBack(t *testing.T) {
 	r.expect(0, "second")
 }
 
+// The member is given another address for the client, as if a firewall let only the client's own calls through.
+func TestAClientThatCannotBeReachedIsHeardAllTheSame(t *testing.T) {
+	t.Parallel()
+	r := newSolo(t)
+	c := withClient(r)
+	snapshot := filepath.Join(t.TempDir(), "snapshot")
+	r.exchangeDisk(snapshot)
+	r.put(0, "second")
+	c.read()
+	c.store.WatchRole(t.Context()) // as every agent and coordinator does
+	r.stops[0]()
+	r.cfg.Clusters[0].Coordinators[0].Address = fmt.Sprint("127.0.0.1:", pgtest.FreePort(t))
+	r.startFrom(snapshot)
+	c.awaitAnswer(0, store.ErrWentBack)
+}
+
 // The client is away while the restored etcd starts. A rebuild then keeps the members, and gives them a new identity.
 func TestReceiptsFromBeforeARebuildHoldNobodyBack(t *testing.T) {
 	t.Parallel()

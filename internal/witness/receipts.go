@@ -11,7 +11,6 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/store"
@@ -49,10 +48,6 @@ func (m *process) giveReceipts(etcd *etcdserver.EtcdServer) grpc.ServerOption {
 		receipt := &wire.Receipt{Cluster: uint64(etcd.Cluster().ID()), Since: uint64(identity.Since), Term: etcd.Term()}
 		receipt.Index = etcd.CommittedIndex()
 		receipt.Code = own.code(receipt)
-		text, err := proto.Marshal(receipt)
-		if err != nil {
-			return nil, err
-		}
-		return reply, grpc.SetTrailer(ctx, metadata.Pairs(wire.ReceiptTrailer, string(text)))
+		return reply, grpc.SetTrailer(ctx, metadata.Pairs(receipt.Pair()))
 	})
 }

@@ -26,6 +26,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/identity"
@@ -119,7 +120,11 @@ type process struct {
 
 func (m *process) run(ctx context.Context, group *errgroup.Group) error {
 	// Members that start together must answer each other before any of them can run etcd.
-	lobby := grpc.NewServer(append(slices.Clone(m.options), grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error { return m.turnAway() }))...)
+	lobby := grpc.NewServer(append(slices.Clone(m.options), grpc.UnknownServiceHandler(func(_ any, call grpc.ServerStream) error {
+		header, _ := metadata.FromIncomingContext(call.Context())
+		m.gate.hear(m.pulses.read().Founding, wire.ReceiptIn(header))
+		return m.turnAway()
+	}))...)
 	wire.RegisterWitnessServer(lobby, m.service)
 	defer lobby.Stop()
 	lobbyClosed := make(chan struct{})

@@ -145,11 +145,8 @@ func TestThePrimaryAloneCanTellThatEtcdHasGoneBack(t *testing.T) {
 	network, err := transport.New(cfg, "")
 	pgtest.Must(t, err)
 	pgtest.Eventually(t, "the primary's agent has heard of the sync point", func() bool {
-		for _, agent := range coordinator.AskOverheard(ctx, network, nil, cfg.Cluster("east").Servers()) {
-			point := agent.Overheard
-			return int64(point.Number) > lost
-		}
-		return false
+		agents := coordinator.AskOverheard(ctx, network, nil, cfg.Cluster("east").Servers())
+		return len(agents) > 0 && int64(agents[0].Overheard.Number) > lost
 	})
 
 	pgtest.Must(t, lab.Kill(ctx, "agent:west", "agent:east", "coordinator:all"))
@@ -182,14 +179,15 @@ func TestAPrimaryThatWasSilentIsAskedAgainWhetherEtcdHasGoneBack(t *testing.T) {
 	// The agent answers from its memory, and writes each sync point to its file before it takes in the next.
 	var heard uint64
 	pgtest.Eventually(t, "the primary's agent has stored the sync point", func() bool {
-		for _, agent := range coordinator.AskOverheard(ctx, network, nil, cfg.Cluster("east").Servers()) {
-			point := agent.Overheard
-			if heard == 0 && int64(point.Number) > lost {
-				heard = point.Number
-			}
-			return heard != 0 && point.Number > heard
+		agents := coordinator.AskOverheard(ctx, network, nil, cfg.Cluster("east").Servers())
+		if len(agents) == 0 {
+			return false
 		}
-		return false
+		point := agents[0].Overheard
+		if heard == 0 && int64(point.Number) > lost {
+			heard = point.Number
+		}
+		return heard != 0 && point.Number > heard
 	})
 
 	pgtest.Must(t, lab.Kill(ctx, "agent:west", "agent:east", "coordinator:all"))
