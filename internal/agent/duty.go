@@ -118,6 +118,10 @@ func (d duty) awaitPromotion(ctx context.Context, conn *pgx.Conn) error {
 	if err := conn.QueryRow(ctx, `SELECT pg_is_in_recovery()`).Scan(&replica); err != nil || !replica {
 		return err
 	}
+	formats, err := database.ReadFormats(ctx, conn)
+	if err = cmp.Or(err, formats.CheckKnown(d.server)); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go supervise.Retry(ctx, d.log, "completing the slot's copy", func(ctx context.Context) error {

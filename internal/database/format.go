@@ -1,6 +1,7 @@
 package database
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -35,18 +36,35 @@ func ReadFormats(ctx context.Context, q Querier) (f Formats, err error) {
 	return f, err
 }
 
+// RequireFormats is ReadFormats and Check.
+func RequireFormats(ctx context.Context, q Querier, server config.Server) error {
+	f, err := ReadFormats(ctx, q)
+	return cmp.Or(err, f.Check(server))
+}
+
 // Check fails if the library or the catalog is of another release. That one of them is absent is for others to say.
 func (f Formats) Check(server config.Server) error {
-	what := fmt.Sprintf("server %q", server.Name)
-	switch {
-	case f.Library > release.Format:
-		return problem.Newer(what).WithDetail("Its library has format %d, and this release has %d.", f.Library, release.Format)
-	case f.Catalog != "" && f.Catalog != ExtensionVersion && f.Catalog != FormerExtensionVersion:
-		return problem.Newer(what).WithDetail("Its extension has version %s, and this release has %s.", f.Catalog, ExtensionVersion)
+	if err := f.CheckKnown(server); err != nil {
+		return err
+	}
+	switch older := problem.Older(nameServer(server)); {
 	case f.Library != 0 && f.Library < release.Format:
-		return problem.Older(what).WithDetail("It still has that release's library loaded. Install the new extension, and restart PostgreSQL.")
+		return older.WithDetail("It still has that release's library loaded. Install the new extension, and restart PostgreSQL.")
 	case f.Catalog == FormerExtensionVersion:
-		return problem.Older(what).WithDetail("Its extension has version %s, and this release has %s.", f.Catalog, ExtensionVersion)
+		return older.WithDetail("Its extension has version %s, and this release has %s.", f.Catalog, ExtensionVersion)
 	}
 	return nil
 }
+
+// CheckKnown fails only if one of them is of a later release. It is for a replica, which may not have replayed its leader's update yet.
+func (f Formats) CheckKnown(server config.Server) error {
+	switch {
+	case f.Library > release.Format:
+		return problem.Newer(nameServer(server)).WithDetail("Its library has format %d, and this release has %d.", f.Library, release.Format)
+	case f.Catalog != "" && f.Catalog != ExtensionVersion && f.Catalog != FormerExtensionVersion:
+		return problem.Newer(nameServer(server)).WithDetail("Its extension has version %s, and this release has %s.", f.Catalog, ExtensionVersion)
+	}
+	return nil
+}
+
+func nameServer(server config.Server) string { return fmt.Sprintf("server %q", server.Name) }

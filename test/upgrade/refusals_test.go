@@ -121,8 +121,8 @@ func TestTheStandbyIsPromotedBetweenTheHalves(t *testing.T) {
 
 func TestAnAgentStopsAtWhatALaterReleaseHasStored(t *testing.T) {
 	t.Parallel()
-	s := &site{T: t, lab: labtest.Start(t, rig.Options{Nodes: 1}), present: pgtest.BinDir()}
-	pgtest.Must(t, s.lab.Kill(t.Context(), "agent:west-n0-a"))
+	s := &site{T: t, lab: labtest.Start(t, rig.Options{Nodes: 1, Replicas: 1}), present: pgtest.BinDir()}
+	pgtest.Must(t, s.lab.Kill(t.Context(), "agent:west-n0"))
 	agent := func() *exec.Cmd { return s.tidemark(s.present, "agent", "--server", "west-n0-a") }
 
 	folder := filepath.Join(s.lab.Dir, "state", "west-n0-a")
@@ -142,4 +142,9 @@ func TestAnAgentStopsAtWhatALaterReleaseHasStored(t *testing.T) {
 		`UPDATE pg_extension SET extversion = '3.0' WHERE extname = 'tidemark'`))
 	s.refuses(agent(), "Its extension has version 3.0")
 	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), "Its extension has version 3.0")
+	pgtest.Eventually(t, "the replica has that version", func() bool {
+		version, _ := trial.Ask[string](t.Context(), s.lab.ConninfoFrom("", "west-n0-b"), `SELECT extversion FROM pg_extension WHERE extname = 'tidemark'`)
+		return version == "3.0"
+	})
+	s.refuses(s.tidemark(s.present, "agent", "--server", "west-n0-b"), "Its extension has version 3.0")
 }

@@ -45,6 +45,9 @@ func LoadTarget(path string) (config.Cluster, error) {
 
 // inspect refuses a target unless it is empty or holds this very restore. It changes nothing.
 func (n *node) inspect(ctx context.Context, shard string) error {
+	if err := database.RequireFormats(ctx, n.conn, n.server); err != nil {
+		return err
+	}
 	var created, loaded bool
 	var table *string
 	if err := n.conn.QueryRow(ctx, `
