@@ -44,9 +44,10 @@ They were written before any of this, so only their own strictness can be used.
 | A key in the configuration | Every command and process, before it opens anything | One with an old copy of the file |
 | A member `Epoch` in the role record, which Go's JSON takes for `epoch` | Every command that uses etcd. Processes never hear of a role. | An agent still opens its spool |
 | A folder `0` in the spool | That agent | |
+| A folder where a member of etcd makes its first file | That member. Without it, one with an old configuration started and rewrote its files. | A coordinator, which only notes the markers that it overhears |
 | Protocol 2 | Calls between old and new processes | Calls to etcd, which carry no version |
 
-The folder is made only in an upgraded deployment, since scripts list the spool's files. The archive's header stays at 1: its container has not
+The folders are made only in an upgraded deployment, since scripts list the spool's files. The archive's header stays at 1: its container has not
 changed, and auditors' programs read it.
 
 ## What it costs

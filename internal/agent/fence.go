@@ -34,6 +34,10 @@ func (a *Agent) keepFence(ctx context.Context, role fleet.Role) error {
 				if conn, err = database.Connect(ctx, a.server, "fence"); err != nil {
 					return nil // the duty reports a server that is down
 				}
+				if database.RequireFormats(ctx, conn, a.server) != nil {
+					database.Close(conn)
+					return nil // and one of another release
+				}
 			}
 			if fresh, err := cfg.Reload(); err == nil {
 				cfg = fresh

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -17,6 +16,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidemark-db/tidemark/internal/durable"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -93,16 +93,16 @@ func (s *Store) KeepReceipt(ctx context.Context, server *grpc.Server, dir string
 		log.Warn("could not store etcd's receipt, so after a restart this process cannot hold back a member of etcd that has an old disk", "error", err)
 	}
 	path := filepath.Join(dir, "etcd-receipt")
-	file, sector, err := openReceipt(path)
-	if err != nil {
+	text, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		warn(err)
 		return nil
 	}
+	sector := make([]byte, receiptFileBytes)
+	copy(sector, text)
 	stored, known := parseReceipt(sector)
 	if !known {
-		file.Close()
-		return problem.New(problem.Corrupt, "cannot read %s: it is of a version that this release does not know", path).
-			WithHint("Run the release that wrote it, or remove the file.")
+		return problem.Newer(path)
 	}
 	s.receipts.mu.Lock()
 	if now := s.receipts.latest; now == nil || now.Cluster == stored.GetCluster() && stored.After(now) {
@@ -110,18 +110,29 @@ func (s *Store) KeepReceipt(ctx context.Context, server *grpc.Server, dir string
 	}
 	s.receipts.mu.Unlock()
 	go func() {
-		defer file.Close()
-		if err := s.receipts.keep(ctx, file); err != nil {
+		if err := s.receipts.keep(ctx, path); err != nil {
 			warn(err)
 		}
 	}()
 	return nil
 }
 
-func (r *receipts) keep(ctx context.Context, file *os.File) (err error) {
+// keep makes the file only when it has a receipt to store, so a process that was started before its deployment's upgrade leaves none.
+func (r *receipts) keep(ctx context.Context, path string) error {
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-r.changed:
+	}
+	file, err := openReceipt(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = file.WriteAt(formatReceipt(r.get()), 0)
 	ticks := time.NewTicker(syncReceiptEvery)
 	defer ticks.Stop()
-	for unsynced := false; err == nil; {
+	for unsynced := true; err == nil; {
 		select {
 		case <-ctx.Done():
 			return nil
@@ -137,26 +148,19 @@ func (r *receipts) keep(ctx context.Context, file *os.File) (err error) {
 	return err
 }
 
-func openReceipt(path string) (file *os.File, sector []byte, err error) {
+func openReceipt(path string) (*os.File, error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	folder, err := os.Open(filepath.Dir(path))
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	defer folder.Close()
-	if file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
-		return nil, nil, err
-	}
-	sector = make([]byte, receiptFileBytes)
-	if _, err = file.ReadAt(sector, 0); errors.Is(err, io.EOF) { // it is new
-		err = folder.Sync()
-	}
-	if err != nil {
+	if err := durable.SyncFolder(filepath.Dir(path)); err != nil {
 		file.Close()
+		return nil, err
 	}
-	return file, sector, err
+	return file, nil
 }
 
 func formatReceipt(receipt *wire.Receipt) []byte {

@@ -2,12 +2,17 @@ package store
 
 import (
 	"context"
+	"slices"
+	"sync"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/release"
+	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // upgradeKey holds the epoch that an upgrade has drained, until the upgrade has begun the next.
@@ -49,6 +54,26 @@ func (s *Store) Upgrading(ctx context.Context) (u Upgrading, err error) {
 	_, err = decodeReply(reply, 2, &drained)
 	u.Drained = drained != 0 && drained == u.Role.Epoch
 	return u, err
+}
+
+// FormerMembers names the members that "tidemark witness" of the former release runs. It passes over those that do not answer.
+func (s *Store) FormerMembers(ctx context.Context) []string {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	names := make([]string, len(s.members))
+	var all sync.WaitGroup
+	for i, m := range s.members {
+		all.Go(func() {
+			// Such a member tells the time, unlike an etcd of your own, and has no Uptime yet.
+			_, noTime := wire.NewClockClient(m.client.ActiveConnection()).Read(ctx, &wire.WallClockRequest{})
+			_, noUptime := wire.NewWitnessClient(m.client.ActiveConnection()).Uptime(ctx, &wire.UptimeRequest{})
+			if noTime == nil && status.Code(noUptime) == codes.Unimplemented {
+				names[i] = m.Name
+			}
+		})
+	}
+	all.Wait()
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }
 
 // RaiseFormat writes a role record of format 1 in this release's, if it is still the same. From then on the former release's

@@ -49,6 +49,16 @@ func loadPulses(dir string) (*pulses, error) {
 	return p, nil
 }
 
+// barFormerMembers stops a member of format 1 before it starts etcd, even if it has an old copy of the configuration. Its first write
+// is to a file of this name.
+func (p *pulses) barFormerMembers() {
+	barrier := p.path + ".new"
+	if found, err := os.Stat(barrier); err != nil || !found.IsDir() {
+		_ = os.Remove(barrier)
+		_ = os.Mkdir(barrier, 0o700) // an empty disk has nothing to protect
+	}
+}
+
 // read gives all but what was heard.
 func (p *pulses) read() counts {
 	p.mu.Lock()

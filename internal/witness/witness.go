@@ -71,6 +71,9 @@ func live(ctx context.Context, cfg *config.Config, member config.EtcdMember, rep
 		return err
 	}
 	defer disk.close()
+	if cfg.Format != 0 {
+		disk.barFormerMembers()
+	}
 	others, err := dialPeers(cfg, member.Name, t, log)
 	if err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/lab/pgserver"
 	"github.com/tidemark-db/tidemark/lab/process"
 	"github.com/tidemark-db/tidemark/lab/topology"
 )
@@ -54,7 +55,7 @@ func (l *Lab) Upgrade(ctx context.Context, o Options) error {
 		{"starting the agents and the coordinators", func() error {
 			return errors.Join(l.startKeeper(ctx), l.start(ctx, l.local(topology.Agent, topology.Coordinator)), l.describe(ctx))
 		}},
-		{"waiting for writes and a sync point", func() error { return l.awaitUpgraded(ctx) }},
+		{"waiting for writes and a sync point", func() error { return errors.Join(l.awaitUpgraded(ctx), l.awaitFences(ctx)) }},
 	} {
 		o.say(step.name)
 		if err := step.do(); err != nil {
@@ -90,25 +91,23 @@ func (l *Lab) drainForUpgrade(ctx context.Context, o Options, programs string) e
 
 // installExtension replaces each file as a package does. A server that is running keeps the library that it has loaded.
 func (l *Lab) installExtension() error {
-	var installed string
-	err := filepath.WalkDir(filepath.Join(l.setup.ServersDir, "install"), func(path string, _ os.DirEntry, err error) error {
-		if filepath.Base(path) == "tidemark.control" {
-			installed = filepath.Dir(path)
-		}
+	installed, err := l.install()
+	if err != nil {
 		return err
-	})
-	if err != nil || installed == "" {
-		return errors.Join(errors.New("cannot find the lab's copy of the extension"), err)
 	}
 	files, err := os.ReadDir(l.program("extension"))
 	for _, file := range files {
 		content, failed := os.ReadFile(filepath.Join(l.program("extension"), file.Name()))
 		if failed == nil {
-			failed = replaceFile(filepath.Join(installed, file.Name()), content)
+			failed = replaceFile(filepath.Join(installed.ExtensionDir, file.Name()), content)
 		}
 		err = errors.Join(err, failed)
 	}
 	return err
+}
+
+func (l *Lab) install() (*pgserver.Install, error) {
+	return pgserver.NewInstall(l.program("extension"), filepath.Join(l.setup.ServersDir, "install"))
 }
 
 // runUpgrade runs "tidemark upgrade", and passes its steps on.
@@ -141,6 +140,17 @@ func (l *Lab) adoptRelease() error {
 			}
 		}
 	}
+	// A lab of format 1 had the library's settings in its data folders.
+	installed, err := l.install()
+	if err != nil {
+		return err
+	}
+	include, err := installLibrary(installed, l.setup.ServersDir)
+	if err != nil {
+		return err
+	}
+	rest := slices.DeleteFunc(l.setup.Settings, func(line string) bool { return line == include || slices.Contains(installed.Settings, line) })
+	l.setup.Settings = append([]string{include}, rest...)
 	return writeJSON(l.path("setup.json"), l.setup)
 }
 

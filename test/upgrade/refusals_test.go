@@ -52,6 +52,13 @@ func TestAnUpgradeThatCannotDrainLeavesTheFormerReleaseAtWork(t *testing.T) {
 	s := startFormer(t)
 	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), "lacks version 2.0 of the extension")
 	s.installOnly()
+	admin := s.lab.Leaders("east")[0].AdminConninfo
+	pgtest.Must(t, trial.Exec(t.Context(), admin, `ALTER SYSTEM SET fsync = off`, `SELECT pg_reload_conf()`))
+	pgtest.Eventually(t, "it refuses a primary that would take no writes", func() bool {
+		out, _ := s.tidemark(s.present, "upgrade", "--dry-run").CombinedOutput()
+		return strings.Contains(string(out), "fsync is off")
+	})
+	pgtest.Must(t, trial.Exec(t.Context(), admin, `ALTER SYSTEM RESET fsync`, `SELECT pg_reload_conf()`))
 
 	// This release's programs, started too early.
 	pgtest.Must(t, s.lab.Kill(t.Context(), "agent:east-n0-a", "coordinator:east-c0"))

@@ -163,6 +163,15 @@ func TestTheFormerProgramsStopAfterAnUpgrade(t *testing.T) {
 		t.Fatalf("the deployment went from epoch %d to %d, or takes no writes", epoch, now)
 	}
 
+	// The other members would vouch for this one's disk.
+	pgtest.Must(t, s.lab.Kill(t.Context(), "etcd:witness"))
+	member := filepath.Join(s.lab.Dir, "state", "witness")
+	untouched := s.fingerprint(member)
+	s.refuses(s.command(s.former, "tidemark", "-c", stale, "witness", "--name", "witness"), "is a directory")
+	if after := s.fingerprint(member); after != untouched {
+		t.Errorf("the member's folder was\n%s\nand is\n%s", untouched, after)
+	}
+
 	pgtest.Must(t, s.lab.Kill(t.Context(), "agent:all", "coordinator:all", "etcd:all"))
 	state := filepath.Join(s.lab.Dir, "state")
 	before := s.fingerprint(state)

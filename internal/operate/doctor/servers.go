@@ -116,7 +116,9 @@ func (c serverCheck) checkExtension() {
 	} else if _, loaded := c.Settings["tidemark.database"]; !loaded {
 		c.fail(Extension, "the library is not loaded", c.extend("shared_preload_libraries", "restart"))
 	}
-	if len(c.missing) > 0 {
+	if other := problem.From(c.formats.Check(c.server)); other != nil {
+		c.fail(Extension, other.Error()+". "+other.Detail, other.Hint)
+	} else if len(c.missing) > 0 {
 		c.fail(Extension, "the extension is from another build: it lacks "+strings.Join(c.missing, ", "),
 			"Run the programs of the build that created it. See docs/runbooks/upgrade.md.")
 	}

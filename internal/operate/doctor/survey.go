@@ -75,6 +75,7 @@ type serverFacts struct {
 	scope *scope
 	// missing names some of what this build needs and the server's extension lacks.
 	missing []string
+	formats database.Formats
 	// unloadable is why an installed library would keep the server from starting.
 	unloadable string
 	// writeStall and markStall are what the extension says of its workers. They are empty if all is well.
@@ -193,6 +194,9 @@ func (f *serverFacts) gather(ctx context.Context, cfg *config.Config, server con
 	}
 	if f.Superuser && f.Created {
 		if f.missing, err = database.MissingObjects(ctx, conn); err != nil {
+			return err
+		}
+		if f.formats, err = database.ReadFormats(ctx, conn); err != nil {
 			return err
 		}
 	}

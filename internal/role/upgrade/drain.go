@@ -137,6 +137,12 @@ func (d *Drain) requireReady(ctx context.Context, server config.Server) error {
 	if err := requireOurs(ctx, conn, d.Config, server); err != nil {
 		return err
 	}
+	leads := conn.PgConn().ParameterStatus("in_hot_standby") != "on"
+	if leads && server.Cluster == d.now.Role.Primary {
+		if err := d.requireSafeguards(ctx, conn, server); err != nil {
+			return err
+		}
+	}
 	var installed bool
 	if err := conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_extension_update_paths('tidemark') WHERE source = $1 AND target = $2 AND path IS NOT NULL)`,
 		database.FormerExtensionVersion, database.ExtensionVersion).Scan(&installed); err != nil {
@@ -146,12 +152,22 @@ func (d *Drain) requireReady(ctx context.Context, server config.Server) error {
 	case !installed:
 		return problem.New(problem.Refused, "cannot upgrade yet: the machine of server %q lacks version %s of the extension", server.Name, database.ExtensionVersion).
 			WithDetail("Nothing was changed.").WithHint("Install this release's package on every server, and restart nothing.")
-	case f.Catalog != database.FormerExtensionVersion, f.Library != 1 && conn.PgConn().ParameterStatus("in_hot_standby") != "on":
+	case f.Catalog != database.FormerExtensionVersion, f.Library != 1 && leads:
 		return problem.New(problem.Refused, "cannot drain the deployment: server %q does not run the former release", server.Name).
 			WithDetail("Its library has format %d, and its extension has version %q. Nothing was changed.", f.Library, f.Catalog).
 			WithHint("If it was restarted too early, restart it once more with the former package, and then install this one again.")
 	}
 	return nil
+}
+
+// requireSafeguards asks for those that cannot be waived. Without some of them, this release would never open the server again.
+func (d *Drain) requireSafeguards(ctx context.Context, conn *pgx.Conn, server config.Server) error {
+	found, err := database.Shortfalls(ctx, conn, d.Config.Cluster(server.Cluster).Node(server.Node))
+	if i := slices.IndexFunc(found, func(s database.Shortfall) bool { return s.Waiver == "" }); i >= 0 {
+		return problem.New(problem.Refused, "cannot upgrade server %q yet: %s", server.Name, found[i].Fact).
+			WithDetail("Nothing was changed.").WithHint("%s", found[i].Fix)
+	}
+	return err
 }
 
 // Run drains the primary and raises the format. If it fails before that, it opens the primary again under the former release.

@@ -68,6 +68,10 @@ func (u *Upgrade) Finish(ctx context.Context, now store.Upgrading) (updated []fl
 		u.Say("opening the primary in a new epoch")
 		failures = append(failures, u.Store.Reopen(ctx, now))
 	}
+	// After the opening, since a member that is silent takes time, and an old one is no reason to keep writes stopped.
+	for _, name := range u.Store.FormerMembers(ctx) {
+		failures = append(failures, fmt.Errorf("etcd member %q %w", name, ErrAwaitsRestart))
+	}
 	return updated, errors.Join(failures...)
 }
 
@@ -99,7 +103,7 @@ func (u *Upgrade) update(ctx context.Context, server config.Server, role fleet.R
 	return o
 }
 
-// ErrAwaitsRestart is the cause for a server that still has the former release's library loaded.
+// ErrAwaitsRestart is the cause for a server that still has the former release's library loaded, or a member of etcd that still runs its program.
 var ErrAwaitsRestart = errors.New("has not been restarted")
 
 func (u *Upgrade) updateLeader(ctx context.Context, conn *pgx.Conn, server config.Server, role fleet.Role) error {
