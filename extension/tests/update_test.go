@@ -3,11 +3,13 @@ package extension_test
 import (
 	"compress/gzip"
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -95,5 +97,19 @@ func TestAnUpdatedCatalogEqualsAFreshOne(t *testing.T) {
 	}
 	if t.Failed() {
 		t.Log("write the step in extension/update/by_hand.sql")
+	}
+}
+
+func TestASchemaChangeOfALaterReleaseIsNotApplied(t *testing.T) {
+	s := pgtest.Start(t)
+	s.Exec(`SELECT tidemark.enrol('test', 'west', 'n0', 'standby', 1, 'shard_*', '{}')`)
+	conn := s.Connect(pgserver.Superuser)
+	_, err := conn.Exec(t.Context(), `SET tidemark.internal = on; SELECT tidemark.take_term()`)
+	pgtest.Must(t, err)
+	for format, known := range map[string]bool{"2": true, "3": false, `"2a"`: false} {
+		_, err := conn.Exec(t.Context(), `SELECT tidemark.apply_schema_change(apply_term, NULL, 0, $1) FROM tidemark.node`, []byte(`{"skipped":true,"format":`+format+`}`))
+		if known && err != nil || !known && !strings.Contains(fmt.Sprint(err), "format is unknown") {
+			t.Errorf("format %s gave %v", format, err)
+		}
 	}
 }

@@ -132,6 +132,11 @@ func (a *Archive) readHolds(ctx context.Context) (holds []Hold, gone string, err
 		if json.Unmarshal(text, &h) != nil || h.fileName() != name {
 			return nil, "", damaged(key, "It is not a hold. Nothing expires while it is there.")
 		}
+		// StoreHold would write its copy without the members that it does not know.
+		strict := json.NewDecoder(bytes.NewReader(text))
+		if strict.DisallowUnknownFields(); strict.Decode(new(Hold)) != nil {
+			return nil, "", problem.Newer("the archive's object " + key)
+		}
 		h.Missing = missing
 		a.seenHolds.Store(name, true)
 		holds = append(holds, h)

@@ -54,6 +54,13 @@ func TestTheFilesOfEveryFormatAreRead(t *testing.T) {
 		}
 		tidemark("archive", "check", "--from", "1", "--through", fmt.Sprint(last.Number), "--hold", "golden")
 
+		holds, _ := filepath.Glob(file("archive/lab/holds/*"))
+		hold, err := os.ReadFile(holds[0])
+		pgtest.Must(t, err)
+		pgtest.Must(t, os.WriteFile(holds[0], append([]byte(`{"later":1,`), hold[1:]...), 0o600))
+		s.refuses(s.command(s.present, "tidemark", "-c", file("tidemark.yaml"), "archive", "list"), "its format is unknown")
+		pgtest.Must(t, os.WriteFile(holds[0], hold, 0o600))
+
 		for line := range strings.Lines(read("rows.txt")) {
 			point, want, _ := strings.Cut(strings.TrimSpace(line), " ")
 			target := pgtest.Start(t).Conninfo(pgserver.Superuser)

@@ -824,6 +824,7 @@ log_records(TmChange *change, List *records, List **filled)
 	for_each_from(cell, records, 1)
 		appendStringInfo(&json, "%s{%s}%s", foreach_current_index(cell) == 1 ? ",\"then\":[" : ",",
 						 ((StringInfo) lfirst(cell))->data, lnext(records, cell) ? "" : "]");
+	appendStringInfo(&json, ",\"format\":%d", TM_FORMAT);
 	put_local_roles(&json, change);
 	put_member(&json, "database", get_database_name(MyDatabaseId));
 	appendStringInfo(&json, ",\"locks\":%d", change->dropped_objects + list_length(change->touched) + list_length(change->emptied));

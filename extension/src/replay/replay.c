@@ -533,6 +533,20 @@ bind_definition(JsonbValue *value, int64 u)
 		tm_clear_table(relid);
 }
 
+/* A later release may have put something into a member that we would pass over.  Format 1 did not name itself. */
+static void
+require_known_format(JsonbContainer *change)
+{
+	JsonbValue *format = member(change, "format");
+
+	if (format != NULL && (format->type != jbvNumeric ||
+						   DatumGetFloat8(DirectFunctionCall1(numeric_float8, NumericGetDatum(format->val.numeric))) > TM_FORMAT))
+		ereport(ERROR,
+				(errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+				 errmsg("cannot apply a schema change whose format is unknown to this release"),
+				 errhint("Install the release that wrote it, or a later one.")));
+}
+
 /*
  * A statement on a type, such as renaming a label, changes how stored values
  * read without locking their tables.  Catalogs ignore a reader's snapshot, so
@@ -575,6 +589,7 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	json = pnstrdup(VARDATA_ANY(bytes), VARSIZE_ANY_EXHDR(bytes));
 	change = DatumGetJsonbP(DirectFunctionCall1(jsonb_in, CStringGetDatum(pg_any_to_server(json, strlen(json), PG_UTF8))));
 
+	require_known_format(&change->root);
 	exclude_readers(&change->root);
 	replayed_batch = u;
 	is_replacement = member(&change->root, "replaces") != NULL;
