@@ -87,7 +87,7 @@ func TestStatusTheConsoleAndAnAlertNameALaggingShard(t *testing.T) {
 		if strings.Contains(get(console+"state.json"), "lock_wait") {
 			page = d.render(console)
 		}
-		return strings.Contains(page, `class="who bad">shard_0005 on n1<`)
+		return strings.Contains(page, `class="who bad">shard_0005 on node n1<`)
 	})
 	for pattern, want := range map[string]int{
 		`data-shard=`: 9, `data-shard="shard_0005" class="culprit"`: 1, `data-shard="[^"]*" class="culprit"`: 1, `class="held">apply<`: 1,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -19,13 +20,16 @@ const (
 // ages keeps the highest age in each step. Age peaks just before a marker arrives, so it is measured then: a sample on a
 // timer would flatter it.
 type ages struct {
+	// blind is set while etcd does not answer. Sync points may go on without our hearing of them, so their age is not known.
+	blind atomic.Bool
+
 	mu     sync.Mutex
-	millis []int64
+	millis []*int64
 }
 
 type series struct {
-	StepMillis int64   `json:"step_ms"`
-	Millis     []int64 `json:"ms"` // oldest first
+	StepMillis int64    `json:"step_ms"`
+	Millis     []*int64 `json:"ms"` // oldest first, and null where it is not known
 }
 
 func (a *ages) follow(ctx context.Context, heads <-chan fleet.Marker) {
@@ -47,9 +51,13 @@ func (a *ages) follow(ctx context.Context, heads <-chan fleet.Marker) {
 }
 
 func (a *ages) add(age time.Duration) {
+	var known *int64
+	if !a.blind.Load() {
+		known = new(age.Milliseconds())
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.millis = append(a.millis[max(0, len(a.millis)+1-keptSteps):], age.Milliseconds())
+	a.millis = append(a.millis[max(0, len(a.millis)+1-keptSteps):], known)
 }
 
 func (a *ages) series() series {

@@ -39,15 +39,21 @@ type Console struct {
 
 // state is all that the page shows.
 type state struct {
-	Report      *status.Report `json:"report"`
-	LeaseMillis int64          `json:"lease_ms"`
-	LateMillis  int64          `json:"late_ms"`
+	Report *status.Report `json:"report"`
+	// Culprits says who is at fault, for each of the report's holdups.
+	Culprits []string `json:"culprits"`
+	// StaleMillis is how long ago the report was finished.
+	StaleMillis int64 `json:"stale_ms"`
+	finished    time.Time
+	LeaseMillis int64 `json:"lease_ms"`
+	LateMillis  int64 `json:"late_ms"`
 	// Rates has the row changes a second that each node applied, in the order of its shards.
 	Rates       map[fleet.NodeName][]int64 `json:"rates"`
 	RatesAreOld bool                       `json:"rates_are_old"`
-	Points      []point                    `json:"points"`
-	Handoffs    []fleet.Handoff            `json:"handoffs"`
-	Ages        series                     `json:"ages"`
+	// Points and Handoffs are null until etcd has answered, and are kept while it does not.
+	Points   []point         `json:"points"`
+	Handoffs []fleet.Handoff `json:"handoffs"`
+	Ages     series          `json:"ages"`
 }
 
 // point is a marker with what the console has checked of it.
@@ -70,6 +76,11 @@ func (c *Console) Run(ctx context.Context) error {
 		redactSurvey(survey)
 		next := c.state() // the ledger and the handoffs stay on the page while etcd is away
 		next.Report = status.Diagnose(survey)
+		next.Culprits = nil
+		for _, holdup := range next.Report.HoldingBack {
+			next.Culprits = append(next.Culprits, holdup.Who())
+		}
+		c.ages.blind.Store(survey.EtcdErr != nil)
 		next.LeaseMillis, next.LateMillis = survey.Role.Lease.Milliseconds(), status.LateAfter(survey.Role).Milliseconds()
 		// A stall stops every node. The map then keeps the last rates, which show where the load is.
 		if next.RatesAreOld = survey.At.Sub(survey.Head.Time) > lookEvery/2; !next.RatesAreOld {
@@ -81,6 +92,7 @@ func (c *Console) Run(ctx context.Context) error {
 		}
 		c.mu.Lock()
 		defer c.mu.Unlock()
+		next.finished = time.Now()
 		c.newest = next
 		return nil
 	})
@@ -96,10 +108,10 @@ func (c *Console) readRecords(ctx context.Context, head fleet.Marker, into *stat
 	ctx, cancel := context.WithTimeout(ctx, status.Patience)
 	defer cancel()
 	if markers, err := c.from.Store.Markers(ctx, head.Number-min(head.Number, shownPoints), shownPoints+1); err == nil {
-		into.Points = chain(markers)
+		into.Points = append([]point{}, chain(markers)...)
 	}
 	if handoffs, err := c.from.Store.Handoffs(ctx, shownHandoffs); err == nil {
-		into.Handoffs = redactHandoffs(handoffs)
+		into.Handoffs = append([]fleet.Handoff{}, redactHandoffs(handoffs)...)
 	}
 }
 
@@ -142,7 +154,7 @@ func (c *Console) Handler(localOnly bool) http.Handler {
 	mux.Handle("GET /", http.FileServerFS(files))
 	mux.HandleFunc("GET /state.json", func(w http.ResponseWriter, _ *http.Request) {
 		s := c.state()
-		s.Ages = c.ages.series()
+		s.Ages, s.StaleMillis = c.ages.series(), time.Since(s.finished).Milliseconds()
 		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(s)
 	})

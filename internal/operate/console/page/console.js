@@ -1,6 +1,6 @@
 // Asks the console for its state once a second, and draws it.
 import { drawChart } from "./chart.js";
-import { byId, el, facts, number, show, span, utc } from "./dom.js";
+import { byId, el, facts, number, show, span, unknown, utc } from "./dom.js";
 import { drawHandoffs, drawPoints } from "./records.js";
 import { drawFocus, drawMap } from "./shards.js";
 
@@ -14,10 +14,27 @@ function drawVerdict(verdict, summary) {
   document.title = `${verdict} · Tidemark`;
 }
 
+// A server that does not answer may still take writes. etcd may show that its lease is being renewed, or that it is not.
+const takesWrites = (node) => node.writable ?? node.renewing ?? null;
+
+function leases(nodes, length) {
+  const held = nodes.filter((node) => node.writable).map((node) => node.lease_ms), shortest = Math.min(length, ...held);
+  if (nodes.some((node) => takesWrites(node) === null)) return [unknown()];
+  if (nodes.some((node) => node.writable === null && node.renewing)) return ["renewed in etcd"];
+  if (!held.length) return [nodes.some((node) => node.writable === null) ? "none is renewed" : "none is held"];
+  return [el("span", { class: "gauge" }, el("i", { style: { width: `${(100 * shortest) / length}%` } })), `${span(shortest)} of ${span(length)}, at least`];
+}
+
+function failover({ point, failover_ready, failover_cost_ms, objections }) {
+  return [
+    ["Would lose", point && failover_cost_ms !== null ? `the commits of up to ${span(failover_cost_ms)}` : unknown()],
+    ["Failover", failover_ready ? el("span", { class: "good" }, "ready") : el("span", { class: "warn" }, `not ready: ${(objections ?? []).map((o) => o.code).join(", ")}`)],
+  ];
+}
+
 function drawRoles({ report, lease_ms, late_ms }) {
   if (!report.epoch) return show("roles", el("p", { class: "faint" }, "No role record is known."));
-  const writable = report.nodes.filter((node) => node.writable ?? node.renewing);
-  const shortest = Math.min(lease_ms, ...writable.map((node) => node.lease_ms));
+  const counts = (answer) => report.nodes.filter((node) => takesWrites(node) === answer).length;
   const outOf = (n, all, rest) => el("span", { class: n < all ? "bad" : "" }, `${n} of ${all} ${rest}`);
   const cluster = (name, side) => el("div", { class: `cluster ${side}` }, el("b", {}, name), el("span", {}, side));
   show("roles",
@@ -27,36 +44,50 @@ function drawRoles({ report, lease_ms, late_ms }) {
       cluster(report.standby, "standby")),
     facts([
       ["Epoch", el("b", {}, String(report.epoch)), `, ${report.phase}`, report.hearsay && el("span", { class: "warn" }, ", as last heard")],
-      ["Lease", ...(report.nodes.some((node) => node.writable === null && node.renewing) ? ["renewed in etcd"] : writable.length ? [el("span", { class: "gauge" }, el("i", { style: { width: `${(100 * shortest) / lease_ms}%` } })), `${span(shortest)} of ${span(lease_ms)}, at least`] : ["none is held"])],
-      ["Writable", outOf(writable.length, report.nodes.length, "nodes")],
-      ["etcd", outOf(report.etcd_answering, report.etcd_members, "members")],
-      ["Sync point", report.point ? number(report.point) : "none yet", report.coordinator && `, by ${report.coordinator}`],
-      ["Secured", report.point ? el("span", { class: report.secured_age_ms > late_ms ? "bad" : "" }, `up to ${span(report.secured_age_ms)} ago`) : "nothing yet",
+      ["Lease", ...leases(report.nodes, lease_ms)],
+      ["Writable", counts(null) === report.nodes.length ? unknown() : outOf(counts(true), report.nodes.length, "nodes"),
+        counts(null) > 0 && counts(null) < report.nodes.length && el("span", { class: "warn" }, `, and ${counts(null)} not known`)],
+      ["etcd", outOf(report.etcd_answering, report.etcd_members, "members answer")],
+      ["Sync point", report.point ? number(report.point) : report.hearsay ? unknown() : "none yet", report.coordinator && `, by ${report.coordinator}`],
+      ["Secured", report.point ? el("span", { class: report.secured_age_ms > late_ms ? "bad" : "" }, `up to ${span(report.secured_age_ms)} ago`) : report.hearsay ? unknown() : "nothing yet",
         report.catch_up_ms >= 1000 && `, about ${span(report.catch_up_ms)} to apply`],
+      ...failover(report),
     ]));
 }
 
+// One look at a fleet that does not answer takes several seconds.
+const oldAfterMs = 30_000;
+
 let state;
+
+// Old figures must not pass for present ones.
+function drawStale(why) {
+  state = undefined;
+  document.body.classList.add("stale");
+  drawVerdict("no answer", `${why}, so what is shown is old`);
+}
 
 function draw() {
   if (!state?.report) return;
+  if (state.stale_ms > oldAfterMs) return drawStale(`the console has not finished a look at the fleet for ${span(state.stale_ms)}`);
   show("deployment", state.report.deployment);
   show("clock", `${utc(state.report.at)} UTC`);
-  drawVerdict(state.report.verdict, state.report.summary);
   for (const part of [drawRoles, drawChart, drawMap, drawFocus, drawPoints, drawHandoffs]) part(state);
+  drawVerdict(state.report.verdict, state.report.summary);
+  document.body.classList.remove("stale");
 }
 
 async function poll() {
-  setTimeout(poll, 1000);
   try {
-    state = await (await fetch("state.json", { signal: AbortSignal.timeout(5000) })).json();
+    const reply = await fetch("state.json", { signal: AbortSignal.timeout(5000) });
+    // A proxy in front of the console may answer in its place, as when a login has expired.
+    state = reply.ok ? await reply.json() : undefined;
+    if (state?.report) draw();
+    else if (byId("clock").hasChildNodes() || state?.report !== null) drawStale(reply.ok ? "the console has no report" : `the console's address answers with status ${reply.status}`);
   } catch {
-    // Old figures must not pass for present ones.
-    document.body.classList.add("stale");
-    return drawVerdict("no answer", "the console's process does not answer, so what is shown is old");
+    drawStale("the console's process does not answer");
   }
-  document.body.classList.remove("stale");
-  draw();
+  setTimeout(poll, 1000);
 }
 
 addEventListener("hashchange", draw);

@@ -16,13 +16,23 @@ export const el = (tag, attributes = {}, ...children) => fill(document.createEle
 
 export const svg = (tag, attributes = {}, ...children) => fill(document.createElementNS(byId("chart").namespaceURI, tag), attributes, children);
 
-// show leaves a part alone while the reader is selecting text in it, as when copying a hint.
-export function show(id, ...children) {
-  const part = byId(id), selection = getSelection();
-  if (!selection.isCollapsed && part.contains(selection.anchorNode)) return;
-  part.replaceChildren();
-  fill(part, {}, children);
+// Makes one element's children like another's, and keeps each node that need not change.
+function patch(shown, wanted) {
+  const old = [...shown.childNodes], next = [...wanted.childNodes];
+  old.slice(next.length).forEach((node) => node.remove());
+  next.forEach((node, i) => {
+    const kept = old[i];
+    if (!kept) return shown.append(node);
+    if (!kept.cloneNode().isEqualNode(node.cloneNode())) return kept.replaceWith(node);
+    kept.onclick = node.onclick;
+    patch(kept, node);
+  });
 }
+
+// A reader may be selecting text, as when copying a hint. The selection lasts for as long as that text stays true.
+export const show = (id, ...children) => patch(byId(id), fill(document.createDocumentFragment(), {}, children));
+
+export const unknown = () => el("span", { class: "warn" }, "not known");
 
 export const facts = (pairs) => el("dl", {}, pairs.filter(Boolean).flatMap(([name, ...value]) => [el("dt", {}, name), el("dd", {}, ...value)]));
 

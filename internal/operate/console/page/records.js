@@ -1,12 +1,15 @@
 // What etcd has on record: the ledger and the handoffs.
-import { el, facts, number, show, span, utc } from "./dom.js";
+import { el, facts, number, show, span, unknown, utc } from "./dom.js";
 
 const mono = (text) => el("span", { class: "mono" }, text);
+
+const noEtcd = "Not known, since etcd does not answer.", oldRecords = "etcd does not answer, so there may be newer ones.";
 
 // The proof stays on the page while the ledger moves on.
 function prove(p) {
   show("proof", facts([
-    ["Sync point", el("b", {}, number(p.number)), `, epoch ${p.epoch}, over ${p.nodes} nodes, with the commits up to ${utc(Number(p.u) / 1000, 0, 23)} UTC`],
+    ["Sync point", el("b", {}, number(p.number)), `, epoch ${p.epoch}, over ${p.nodes} nodes, `,
+      p.back_to ? `with the rows of sync point ${number(p.back_to)}: a failover undid the commits after that` : `with the commits up to ${utc(Number(p.u) / 1000, 0, 23)} UTC`],
     ["Checksum", mono(p.checksum)],
     ["Hash", mono(p.hash)],
     ["Previous", mono(p.previous)],
@@ -16,10 +19,11 @@ function prove(p) {
 }
 
 export function drawPoints({ points, report }) {
-  const through = (what, point) => [what, el("b", {}, point ? number(point) : "none yet")];
+  const silent = !report.epoch || report.nodes.some((node) => node.activity === "unknown");
+  const through = (what, point) => [what, el("b", {}, point ? number(point) : silent ? unknown() : "none yet")];
   show("proofs", through("stored rows scanned at", report.verified_point), through("archived to", report.archived_point));
-  if (!points?.length) return show("points", el("p", { class: "faint" }, "None has been published yet."));
-  show("points", el("table", {},
+  if (!points?.length) return show("points", el("p", { class: "faint" }, points && !report.hearsay ? "None has been published yet." : noEtcd));
+  show("points", report.hearsay && el("p", { class: "warn" }, oldRecords), el("table", {},
     el("tr", {}, ["Point", "Epoch", "Published (UTC)", "U", "D", "Checksum", "Hash", "Chain"].map((name) => el("th", {}, name))),
     points.map((p) => el("tr", {},
       el("td", {}, el("button", { onclick: () => prove(p), title: "Show the proof" }, number(p.number))),
@@ -45,5 +49,6 @@ function drawHandoff(h, now) {
 }
 
 export function drawHandoffs({ handoffs, report }) {
-  show("handoffs", handoffs?.length ? handoffs.toReversed().map((h) => drawHandoff(h, report.at)) : el("p", { class: "faint" }, "There has been none."));
+  if (!handoffs?.length) return show("handoffs", el("p", { class: "faint" }, handoffs && !report.hearsay ? "There has been none." : noEtcd));
+  show("handoffs", report.hearsay && el("p", { class: "warn" }, oldRecords), handoffs.toReversed().map((h) => drawHandoff(h, report.at)));
 }

@@ -1,12 +1,23 @@
 // The map of all shards, and the panel that explains the chosen node. With none chosen, that is the first laggard.
-import { byId, counted, el, facts, number, show, size, span } from "./dom.js";
+import { byId, counted, el, facts, number, show, size, span, unknown } from "./dom.js";
 
 const tiles = new Map(); // by node; kept between updates, so that hover and focus stay
 let layout = "";
 
 function chosen(report) {
-  const name = decodeURIComponent(location.hash.slice(1));
+  const name = new URLSearchParams(`name=${location.hash.slice(1).replaceAll("+", "%2B").replaceAll("&", "%26")}`).get("name"); // which takes a stray % too
   return report.nodes.find((node) => node.name === name || node.shards.includes(name));
+}
+
+// What is not one node's fault, such as a lost region, holds back every node.
+const holdupOf = (report, node) => report.holding_back.find((h) => h.node === node.name) ?? report.holding_back.find((h) => !h.node);
+
+const isSilent = (node) => node.activity === "unknown";
+
+// A node's own lag is what its standby's agent says, which means nothing while the whole fleet is held.
+function lagOf(report, node) {
+  if (report.point && holdupOf(report, node)) return span(report.age_ms);
+  return report.point && !isSilent(node) ? span(node.lag_ms) : "not known";
 }
 
 function layOut(nodes) {
@@ -30,60 +41,70 @@ export function drawMap({ report, rates, rates_are_old }) {
   const all = Object.values(rates).flat(), busiest = all.reduce((a, b) => Math.max(a, b), 0), picked = chosen(report);
   for (const node of report.nodes) {
     const { button, lag, cells } = tiles.get(node.name);
-    const holdup = report.holding_back.find((h) => h.node === node.name);
+    const holdup = holdupOf(report, node);
     button.classList.toggle("late", Boolean(holdup));
     button.classList.toggle("chosen", node === picked);
-    lag.textContent = span(node.lag_ms);
+    lag.textContent = lagOf(report, node);
     node.shards.forEach((shard, i) => {
       const rate = rates[node.name]?.[i] ?? 0;
       cells[i].className = !holdup ? "" : holdup.pinpointed && holdup.shards.includes(shard) ? "culprit" : "slow";
       cells[i].style.setProperty("--heat", `${Math.round(100 * Math.sqrt(rate / Math.max(busiest, 1)))}%`);
-      cells[i].title = `${shard}: ${number(rate)} changes/s`;
+      cells[i].title = rates[node.name] && !rates_are_old ? `${shard}: ${number(rate)} changes/s` : shard;
     });
   }
   const shards = report.nodes.reduce((n, node) => n + node.shards.length, 0);
-  show("shard-count", `${number(shards)} on ${counted(report.nodes.length, "node")}, applying ${number(all.reduce((a, b) => a + b, 0))} changes/s${rates_are_old ? " when last seen moving" : ""}`);
+  const unlisted = report.nodes.some((node) => !node.shards.length && node.writable === null && isSilent(node));
+  show("shard-count", `${unlisted ? "at least " : ""}${number(shards)} on ${counted(report.nodes.length, "node")}`,
+    all.length > 0 && `, applying ${number(all.reduce((a, b) => a + b, 0))} changes/s${rates_are_old ? " when last seen moving" : ""}`);
   show("ramp-range", busiest ? `up to ${number(busiest)} changes/s` : "changes/s");
 }
 
-function explain(holdup) {
+function explain(holdup, who) {
   const stages = ["mark", "ship", "link", holdup.stage === "copy" ? "copy" : "apply", "publish"];
-  const who = holdup.pinpointed ? `${holdup.shards.slice(0, 3).join(", ")} on ${holdup.node}` : holdup.node ? `Node ${holdup.node}` : holdup.server || "A handoff";
   return [
-    el("p", { class: "who bad" }, who),
+    el("p", { class: "who bad" }, holdup.pinpointed ? who : who[0].toUpperCase() + who.slice(1)),
     el("ol", { class: "path", "aria-label": `held at ${holdup.stage}` }, stages.map((stage) => el("li", { class: stage === holdup.stage ? "held" : "" }, stage))),
     el("p", {}, holdup.node ? `${holdup.server}: ${holdup.cause}.` : `${holdup.cause}.`),
     el("p", { class: "hint" }, holdup.hint),
   ];
 }
 
-function describe(node) {
-  const lease = node.writable === null ? "unknown" : node.writable ? `${span(node.lease_ms)} left` : el("b", { class: "bad" }, "fenced");
+function describe(report, node) {
+  const lease = node.writable === null ? (node.renewing ? "renewed in etcd" : unknown()) : node.writable ? `${span(node.lease_ms)} left` : el("b", { class: "bad" }, "fenced");
   return facts([
     ["Leaders", `${node.primary} → ${node.standby}`],
     ["Lease", lease],
-    ["Standby", node.copy ? `copying ${node.copy.stage}, ${number(node.copy.done)} of ${number(node.copy.total)}` : node.activity],
-    ["Lag", span(node.lag_ms)],
-    ["WAL held", size(node.retained_wal_bytes)],
-    ["Spool", size(node.spool_bytes)],
+    ["Standby", node.copy ? `copying ${node.copy.stage}, ${number(node.copy.done)} of ${number(node.copy.total)}` : isSilent(node) ? unknown() : node.activity],
+    ["Lag", lagOf(report, node)],
+    ["WAL held", node.writable === null ? unknown() : size(node.retained_wal_bytes)],
+    ["Spool", isSilent(node) ? unknown() : size(node.spool_bytes)],
   ]);
 }
 
-export function drawFocus({ report }) {
+// That nothing is named as holding a node back is good news only if sync points are fresh.
+function unhindered(report, late_ms, node, picked) {
+  if (!report.point || report.age_ms > late_ms || report.phase !== "open") {
+    return [el("p", { class: "who warn" }, picked && report.holding_back.length ? "Waiting for other nodes" : "No fresh sync point"), el("p", {}, `${report.summary}.`)];
+  }
+  return [
+    el("p", { class: "who good" }, picked ? "Keeping up" : "Nothing"),
+    node && el("p", { class: "faint" }, picked ? counted(node.shards.length, "shard") : `The slowest node just now is ${node.name}.`),
+  ];
+}
+
+export function drawFocus({ report, culprits, late_ms }) {
   const picked = chosen(report);
-  const holdup = picked ? report.holding_back.find((h) => h.node === picked.name) : report.holding_back[0];
+  const holdup = picked ? holdupOf(report, picked) : report.holding_back[0];
   const slowest = report.nodes.reduce((a, b) => (b.lag_ms > a.lag_ms ? b : a), report.nodes[0]);
   const node = picked ?? (holdup ? report.nodes.find((n) => n.name === holdup.node) : slowest);
   const others = report.holding_back.filter((h) => h !== holdup && h.node);
   show("focus-title", picked ? `Node ${picked.name}` : "Holding back", picked && el("a", { class: "aside", href: "#" }, "back"));
   show("focus",
-    holdup ? explain(holdup) : node && [
-      el("p", { class: "who good" }, picked ? "Keeping up" : "Nothing"),
-      el("p", { class: "faint" }, picked ? counted(node.shards.length, "shard") : `The slowest node just now is ${node.name}.`),
-    ],
-    node && describe(node),
+    holdup ? explain(holdup, culprits[report.holding_back.indexOf(holdup)]) : unhindered(report, late_ms, node, picked),
+    node && describe(report, node),
     others.length > 0 && el("p", { class: "warning" }, "Also late: ", others.flatMap((h) => [el("a", { href: `#${h.node}` }, h.node), " "])),
     report.warnings.slice(0, 4).map((w) => el("div", { class: "warning" },
       el("p", {}, el("b", { class: "warn" }, "Warning: "), `${w.fact}: ${w.subjects.slice(0, 4).join(", ")}${w.subjects.length > 4 ? ` and ${w.subjects.length - 4} more` : ""}`),
-      el("p", { class: "hint" }, w.hint))));
+      el("p", { class: "hint" }, w.hint))),
+    report.warnings.length > 4 && el("p", { class: "warning" }, `"tidemark status" lists ${counted(report.warnings.length - 4, "more warning")}.`));
 }
