@@ -28,6 +28,7 @@ func connectNarrowly(ctx context.Context, server config.Server, purpose string) 
 	}
 	// Only a superuser may set these, and a narrow role handles no rows.
 	delete(settings.RuntimeParams, "tidemark.internal")
+	delete(settings.RuntimeParams, "temp_file_limit")
 	for name := range quietSettings {
 		delete(settings.RuntimeParams, name)
 	}
