@@ -102,7 +102,9 @@ func (b *browser) agrees(r *status.Report) {
 }
 
 func blames(region string) func(*status.Report) bool {
-	return func(r *status.Report) bool { return len(r.HoldingBack) > 0 && string(r.HoldingBack[0].Region) == region }
+	return func(r *status.Report) bool {
+		return len(r.HoldingBack) > 0 && string(r.HoldingBack[0].Region) == region
+	}
 }
 
 func TestTheConsoleAgreesWithTheStatusWhenThePrimaryIsLost(t *testing.T) {
