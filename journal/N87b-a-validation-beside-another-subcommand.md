@@ -8,4 +8,4 @@ The same can happen if one statement changes a column's type and also joins a pa
 **The cause.** `VALIDATE CONSTRAINT` is taken on the primary's word only if its statement takes no stronger lock. The checks that a change of type makes anew are so taken only if the statement cannot merge checks.
 
 **The fix, on 2027-01-08.** Replay marks the check as valid and takes the subcommand out, whatever else the statement does. A check that the statement itself adds is added as valid. After a change of type,
-only a check that is merged with a new one of the same name is still validated, and `INHERIT` runs as a statement of its own afterwards.
+`INHERIT`, and a new check that a child has already, run as a statement of their own afterwards. Only a child's check that is merged with a new column's own, by name, is still validated.

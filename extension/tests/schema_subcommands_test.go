@@ -28,6 +28,7 @@ func TestSchemaNoCheckIsValidatedBesideAnotherSubcommand(t *testing.T) {
 		`ALTER TABLE t DROP CONSTRAINT c, ADD CONSTRAINT c CHECK (j <= issued()) NOT VALID, VALIDATE CONSTRAINT c`,
 		`ALTER TABLE t ALTER i TYPE int, ADD k int, ADD CHECK (j > 0)`,
 		`ALTER TABLE joiner ALTER j TYPE int, ALTER i TYPE bigint, INHERIT elder`,
+		`ALTER TABLE heirs ADD CONSTRAINT own CHECK (j <= issued()); ALTER TABLE t ALTER j TYPE bigint, ADD CONSTRAINT own CHECK (j <= issued())`,
 	} {
 		w.replicates(sql)
 	}

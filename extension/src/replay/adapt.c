@@ -209,9 +209,9 @@ drops_constraint(AlterTableStmt *alter, const char *name)
 	return false;
 }
 
-/* The check of this name that the statement adds, alone or with a column.  NULL if there is none. */
+/* The check of this name that the statement adds, with a column or else alone.  NULL if there is none. */
 static Constraint *
-added_check(AlterTableStmt *alter, const char *name)
+added_check(AlterTableStmt *alter, const char *name, bool or_alone)
 {
 	ListCell   *cell;
 	ListCell   *clause;
@@ -220,7 +220,7 @@ added_check(AlterTableStmt *alter, const char *name)
 	{
 		AlterTableCmd *command = lfirst(cell);
 
-		if (command->subtype != AT_AddConstraint && command->subtype != AT_AddColumn)
+		if (command->subtype != AT_AddColumn && !(or_alone && command->subtype == AT_AddConstraint))
 			continue;
 		foreach(clause, command->subtype == AT_AddColumn ? ((ColumnDef *) command->def)->constraints : list_make1(command->def))
 		{
@@ -255,7 +255,7 @@ trust_validated_checks(AlterTableStmt *alter, Oid relid)
 
 		if (command->subtype != AT_ValidateConstraint)
 			continue;
-		added = added_check(alter, command->name);
+		added = added_check(alter, command->name, true);
 		present = SearchSysCacheCopy1(CONSTROID, ObjectIdGetDatum(get_relation_constraint_oid(relid, command->name, true)));
 		if (added != NULL)
 			added->initially_valid = added->skip_validation = true;
@@ -370,7 +370,7 @@ suspend_checks_of(AlterTableStmt *alter, Oid relid, List *suspended)
 		if (check->contype != CONSTRAINT_CHECK || !check->convalidated || isnull)
 			continue;
 		expression = stringToNode(TextDatumGetCString(stored));
-		if (!contain_mutable_functions(expression) || drops_check(alter, check, expression) || added_check(alter, NameStr(check->conname)) != NULL)
+		if (!contain_mutable_functions(expression) || drops_check(alter, check, expression) || added_check(alter, NameStr(check->conname), false) != NULL)
 			continue;
 		entry = palloc(sizeof(SuspendedCheck));
 		*entry = (SuspendedCheck) {relid, NameStr(check->conname)};
@@ -390,7 +390,7 @@ suspend_checks_of(AlterTableStmt *alter, Oid relid, List *suspended)
  * valid.  So the ones that are not immutable are marked NOT VALID until
  * tm_resume_checks.  One that the statement drops is left alone, since a new check
  * that really is NOT VALID could take its name.  So is one that it merges with a
- * new check, which PostgreSQL refuses for one that is NOT VALID.
+ * new column's check, which cannot be postponed.
  */
 List *
 tm_suspend_checks(Node *tree)
@@ -406,25 +406,40 @@ tm_suspend_checks(Node *tree)
 	return suspended;
 }
 
-/* INHERIT merges checks too.  This takes the changes of parents out of a statement, and gives a list of one that makes them afterwards. */
+static bool
+merges_with_suspended(AlterTableStmt *alter, AlterTableCmd *command, List *suspended)
+{
+	Constraint *check = command->subtype == AT_AddConstraint ? (Constraint *) command->def : NULL;
+	ListCell   *cell;
+
+	if (check != NULL && check->contype == CONSTR_CHECK && check->conname != NULL)
+		foreach(cell, suspended)
+			if (strcmp(((SuspendedCheck *) lfirst(cell))->name, check->conname) == 0)
+				return true;
+	return command->subtype == AT_AddInherit || (command->subtype == AT_DropInherit && tm_has_subcommand((Node *) alter, AT_AddInherit));
+}
+
+/*
+ * A new parent's checks, and a new check that a child has already, are merged with
+ * those that exist.  PostgreSQL refuses that for one that is NOT VALID.  So this takes
+ * such subcommands out, and gives a list of the statement that runs them afterwards.
+ */
 List *
-tm_postpone_parents(Node *tree)
+tm_postpone_merges(Node *tree, List *suspended)
 {
 	AlterTableStmt *alter = (AlterTableStmt *) tree;
 	AlterTableStmt *later;
 	ListCell   *cell;
 
-	if (!tm_has_subcommand(tree, AT_AddInherit))
+	if (suspended == NIL)
 		return NIL;
 	later = copyObject(alter);
 	later->cmds = NIL;
 	foreach(cell, alter->cmds)
-		if (lfirst_node(AlterTableCmd, cell)->subtype == AT_AddInherit || lfirst_node(AlterTableCmd, cell)->subtype == AT_DropInherit)
-		{
+		if (merges_with_suspended(alter, lfirst(cell), suspended))
 			later->cmds = lappend(later->cmds, lfirst(cell));
-			alter->cmds = foreach_delete_current(alter->cmds, cell);
-		}
-	return list_make1(later);
+	alter->cmds = list_difference_ptr(alter->cmds, later->cmds);
+	return later->cmds != NIL ? list_make1(later) : NIL;
 }
 
 void

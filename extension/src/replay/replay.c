@@ -217,7 +217,7 @@ static List *
 run_adapted(JsonbContainer *record, Node *tree, const char *sql, bool second_try)
 {
 	List	   *created = NIL;
-	List	   *defaults = NIL;
+	List	   *postponed = NIL;
 	List	   *suspended = NIL;
 	bool		trusts_domain = false;
 	ListCell   *cell;
@@ -227,7 +227,7 @@ run_adapted(JsonbContainer *record, Node *tree, const char *sql, bool second_try
 	if (member(record, "from_index") != NULL)
 		tree = tm_look_up_index_names(tree, sql);
 	if (restoring || second_try)
-		defaults = tm_postpone_defaults(tree);
+		postponed = tm_postpone_defaults(tree);
 	if (restoring)
 		tree = tm_keep_passwords(tree, member(record, "secret_sql") != NULL, own_roles);
 	if (tree != NULL && !is_replacement)
@@ -236,15 +236,14 @@ run_adapted(JsonbContainer *record, Node *tree, const char *sql, bool second_try
 		return NIL;
 	if (!is_replacement)
 		suspended = tm_suspend_checks(tree);
-	if (suspended != NIL)
-		defaults = list_concat(defaults, tm_postpone_parents(tree));
+	postponed = list_concat(postponed, tm_postpone_merges(tree, suspended));
 	foreach(cell, tm_adapt_statement(tree, optional_string(record, "bound")))
 		created = list_concat(created, run_tree(lfirst(cell), sql, optional_string(record, "dropped_constraints")));
 	tm_resume_checks(suspended);
 	if (trusts_domain)
 		tm_mark_new_checks_valid(created);
-	foreach(cell, defaults)
-		(void) run_tree(lfirst(cell), sql, NULL);
+	foreach(cell, postponed)
+		created = list_concat(created, run_tree(lfirst(cell), sql, NULL));
 	return created;
 }
 

@@ -20,7 +20,7 @@ extern List *tm_take_copied_indexes(TmStatement *statement);
 extern Node *tm_trust_checks(Node *tree, bool *mark_afterwards);
 extern void tm_mark_new_checks_valid(List *created);
 extern List *tm_suspend_checks(Node *tree);
-extern List *tm_postpone_parents(Node *tree);
+extern List *tm_postpone_merges(Node *tree, List *suspended);
 extern void tm_resume_checks(List *suspended);
 extern bool tm_family_has_rows(Oid relid);
 extern void tm_check_local_values(Oid relid, int column);
