@@ -38,6 +38,8 @@ CREATE FUNCTION tidemark.commits_in_flight() RETURNS integer
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_commits_in_flight';
 CREATE FUNCTION tidemark.await_commit(wait_ms integer, grace_ms integer) RETURNS boolean
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_await_commit';
+CREATE FUNCTION tidemark.hearing(OUT has_replica boolean, OUT partner text, OUT unheard boolean)
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_hearing';
 CREATE FUNCTION tidemark.require_durable(under_lease boolean) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_require_durable';
 
@@ -171,5 +173,5 @@ REVOKE ALL ON FUNCTION
     tidemark.state, tidemark.begin_lease, tidemark.lock_node, tidemark.publish_node, tidemark.redeem_token,
     tidemark.void_lease, tidemark.seal_epoch, tidemark.commits_in_flight, tidemark.require_durable,
     tidemark.enrolled_node, tidemark.enrol, tidemark.take_side, tidemark.grant_lease,
-    tidemark.drain, tidemark.lease_wall_ms, tidemark.await_commit
+    tidemark.drain, tidemark.lease_wall_ms, tidemark.await_commit, tidemark.hearing
 FROM PUBLIC;

@@ -37,21 +37,25 @@ $$;
 REVOKE ALL ON FUNCTION tidemark.pin_role, tidemark.newest_point FROM PUBLIC;
 
 -- A disk's age, for telling a restored one from the node's own. The ceiling itself cannot say, because it catches up
--- with the time as soon as a server starts. "vouched" follows it only in an incarnation that etcd has allowed a lease.
+-- with the time as soon as a server starts. "vouched" follows it only in an incarnation that etcd has allowed a lease,
+-- or that has been admitted with a whole disk. Such a one ships its log while it waits for the lease of the leader before it to end.
 ALTER TABLE tidemark.clock_ceiling ADD leased_incarnation bigint, ADD vouched bigint NOT NULL DEFAULT 1;
 
 CREATE FUNCTION tidemark.incarnation() RETURNS bigint
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_incarnation';
 
+CREATE FUNCTION tidemark.admitted(now boolean) RETURNS boolean
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_admitted';
+
 CREATE FUNCTION tidemark.vouch() RETURNS trigger
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF NEW.leased_incarnation = tidemark.incarnation() THEN
+    IF NEW.leased_incarnation = tidemark.incarnation() OR tidemark.admitted(false) THEN
         NEW.vouched := greatest(NEW.vouched, NEW.ceiling);
     END IF;
     RETURN NEW;
 END $$;
-REVOKE ALL ON FUNCTION tidemark.incarnation, tidemark.vouch FROM PUBLIC;
+REVOKE ALL ON FUNCTION tidemark.incarnation, tidemark.admitted, tidemark.vouch FROM PUBLIC;
 
 CREATE TRIGGER vouch BEFORE UPDATE ON tidemark.clock_ceiling FOR EACH ROW EXECUTE FUNCTION tidemark.vouch();
 ALTER TABLE tidemark.clock_ceiling ENABLE ALWAYS TRIGGER vouch;
@@ -64,7 +68,12 @@ CREATE TABLE tidemark.lives (
     last_mark   bigint NOT NULL,
     -- When the life ended, this disk lacked commits that it or a later one had acknowledged: see src/node/acknowledged.c.
     cut_short   boolean NOT NULL,
-    reign       bigint -- in which that was found. A later reign has begun with a failover or a copy, which settles the loss.
+    reign       bigint, -- in which that was found. A later reign has begun with a failover or a copy, which settles the loss.
+    -- Where the log ended with the life. The log of an old disk grows past any position, so it is this that others' notes are
+    -- compared with. It is NULL for a life that ended before version 2.0.
+    ended_at    bigint,
+    -- The machine itself could tell that the log then had all of the life's commits.
+    whole       boolean NOT NULL DEFAULT false
 );
 ALTER TABLE tidemark.clock_ceiling ADD life bigint, ADD marked bigint NOT NULL DEFAULT 0, ADD marked_by pg_lsn;
 
@@ -72,6 +81,10 @@ CREATE FUNCTION tidemark.newest_mark() RETURNS bigint
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_newest_mark';
 CREATE FUNCTION tidemark.started_short() RETURNS boolean
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_started_short';
+CREATE FUNCTION tidemark.started_whole(life bigint) RETURNS boolean
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_started_whole';
+CREATE FUNCTION tidemark.log_end_at_start() RETURNS bigint
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_log_end_at_start';
 CREATE FUNCTION tidemark.last_mark_since(start pg_lsn, ceiling bigint) RETURNS bigint
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_last_mark_since';
 
@@ -89,7 +102,9 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF OLD.life <> tidemark.incarnation() THEN
         NEW.marked := tidemark.last_mark(OLD);
-        INSERT INTO tidemark.lives VALUES (OLD.life, NEW.marked, tidemark.started_short(), (SELECT reign FROM tidemark.node)) ON CONFLICT DO NOTHING;
+        INSERT INTO tidemark.lives
+        VALUES (OLD.life, NEW.marked, tidemark.started_short(), (SELECT reign FROM tidemark.node), tidemark.log_end_at_start(), tidemark.started_whole(OLD.life))
+        ON CONFLICT DO NOTHING;
         -- Until its first lease a server is not fenced. No commit of this life is acknowledged before this transaction has ended.
         IF tidemark.started_short() THEN
             UPDATE tidemark.node SET armed = true WHERE NOT armed;
@@ -101,7 +116,8 @@ BEGIN
     NEW.marked := greatest(NEW.marked, tidemark.newest_mark());
     RETURN NEW;
 END $$;
-REVOKE ALL ON FUNCTION tidemark.newest_mark, tidemark.started_short, tidemark.last_mark_since, tidemark.last_mark, tidemark.note_life FROM PUBLIC;
+REVOKE ALL ON FUNCTION tidemark.newest_mark, tidemark.started_short, tidemark.started_whole, tidemark.log_end_at_start,
+    tidemark.last_mark_since, tidemark.last_mark, tidemark.note_life FROM PUBLIC;
 
 CREATE TRIGGER note_life BEFORE UPDATE ON tidemark.clock_ceiling FOR EACH ROW EXECUTE FUNCTION tidemark.note_life();
 ALTER TABLE tidemark.clock_ceiling ENABLE ALWAYS TRIGGER note_life;

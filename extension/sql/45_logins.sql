@@ -56,6 +56,7 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
         'state', (SELECT to_jsonb(s) FROM tidemark.state() s),
         'lease_wall_ms', tidemark.lease_wall_ms(),
         'commit_awaits_renewal', current_setting('tidemark.commit_awaits_renewal')::boolean,
+        'hearing', (SELECT to_jsonb(h) FROM tidemark.hearing() h),
         'node', (SELECT concat_ws('/', deployment, cluster, name) FROM tidemark.node),
         'pins', (SELECT to_jsonb(p) - 'role' FROM tidemark.pins p),
         'ceiling', (SELECT to_jsonb(c) FROM tidemark.clock_ceiling c),
@@ -78,7 +79,7 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT tidemark.begin_lease();
 $$;
 
--- Says whether a commit waits for a renewal that nobody else gives it: see src/commit/renewal.c.
+-- Says whether a commit waits for a renewal that nobody else gives it: see src/commit/reply.c.
 CREATE FUNCTION tidemark.lease_await_commit(wait_ms integer, grace_ms integer) RETURNS boolean
 LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT tidemark.require_login('tidemark_lease');

@@ -77,6 +77,7 @@ init_shared(TmShared *s)
 	ConditionVariableInit(&s->progress);
 	ConditionVariableInit(&s->renewal_wanted);
 	ConditionVariableInit(&s->renewed);
+	tm_hearing_init(&s->hearing);
 }
 
 static void
@@ -100,7 +101,7 @@ attach_memory(void)
 		for (int i = 0; i < MaxBackends; i++)
 		{
 			pg_atomic_init_u64(&tm_flights[i].floor, 0);
-			tm_flights[i].awaits_renewal = false;
+			tm_flights[i].holds_reply = false;
 		}
 	}
 	LWLockRelease(AddinShmemInitLock);

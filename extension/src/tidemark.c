@@ -75,7 +75,7 @@ static void (*const parts[]) (void) = {
 	tm_stamp_init,				/* Xact */
 	tm_durable_init,			/* emit_log */
 	tm_order_init,				/* settings */
-	tm_renewal_init,			/* ResourceRelease, settings */
+	tm_reply_init,				/* ResourceRelease, settings */
 	tm_decision_init,			/* SubXact */
 	tm_receipt_init,			/* settings */
 	tm_logins_init,				/* ProcessUtility, ClientAuthentication, Xact */

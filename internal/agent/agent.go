@@ -17,11 +17,13 @@ import (
 	"github.com/tidemark-db/tidemark/internal/archive/archiver"
 	"github.com/tidemark-db/tidemark/internal/audit/verify"
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/operate/metrics"
 	"github.com/tidemark-db/tidemark/internal/operate/probe"
+	"github.com/tidemark-db/tidemark/internal/partner"
 	"github.com/tidemark-db/tidemark/internal/primary/gossip"
 	"github.com/tidemark-db/tidemark/internal/primary/resolver"
 	"github.com/tidemark-db/tidemark/internal/primary/ship"
@@ -107,6 +109,9 @@ func (a *Agent) Run(ctx context.Context) error {
 	a.audits.Register(server)
 	a.clocks.Register(server)
 	truetime.Register(server)
+	partners := partner.NewService(a.config, string(a.server.Name), database.PeerLogin, a.log)
+	defer partners.Close()
+	partners.Register(server)
 	promote.NewService(a.config, a.server).Register(server)
 	pages := http.NewServeMux()
 	primaryPage := &health{server: a.server}

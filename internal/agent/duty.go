@@ -237,6 +237,9 @@ func (d duty) enrolForRefill(ctx context.Context, conn *pgx.Conn, notEnrolled er
 	if err := promote.RequireUnrestored(ctx, d.leaseEnv(), d.role); err != nil {
 		return err
 	}
+	if err := lease.RequireUnheard(ctx, d.leaseEnv(), d.role); err != nil {
+		return promote.Explain(ctx, d.leaseEnv(), d.role.Epoch, store.Opened, err)
+	}
 	if _, _, err := restore.Reach(ctx, d.config, d.server.Node, d.role.Origin()); err != nil {
 		lacking := problem.New(promote.NotAtBase, "cannot open server %q: it does not hold sync point %d", d.server.Name, d.role.Origin().Number).
 			WithDetail("It is not enrolled.").WithHint("It stays fenced.")

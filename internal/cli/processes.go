@@ -14,8 +14,10 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/agent"
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/lease"
+	"github.com/tidemark-db/tidemark/internal/partner"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/statedir"
 	"github.com/tidemark-db/tidemark/internal/store"
@@ -140,6 +142,9 @@ func coordinatorCommand(o *options) *cobra.Command {
 		c.Now = func() time.Time { now, _ := clock.Now(); return now }
 		server := d.transport.NewServer()
 		truetime.Register(server)
+		partners := partner.NewService(cfg, name, database.LeaseLogin, o.log)
+		defer partners.Close()
+		partners.Register(server)
 		c.Register(server)
 		if err := d.store.KeepReceipt(ctx, server, filepath.Join(cfg.StateDir, name), o.log); err != nil {
 			return err

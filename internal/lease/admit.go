@@ -75,13 +75,23 @@ func Admit(ctx context.Context, env Env, conn *pgx.Conn, role fleet.Role) (store
 		if err := mayReplace(ctx, env, conn, role, candidate, incumbent); err != nil {
 			return store.Leader{}, err
 		}
+		var confirmed bool
+		if server.Cluster == role.Primary {
+			if confirmed, err = requireAllHeard(ctx, env, conn, role, candidate, incumbent); err != nil {
+				return store.Leader{}, err
+			}
+		}
 		leader, err := env.Store.Replace(ctx, role, server.Cluster, server.Node, incumbent, candidate.Leader)
 		if err != nil {
 			return store.Leader{}, err
 		}
 		if leader.Is(candidate.Leader) {
 			env.Log.Info("admitted as the node's leader", "server", server.Name, "timeline", leader.Timeline, "term", leader.Term)
-			return leader, nil
+			// It ships its log from now on, and sync points may hold that before it has a lease. A rebuild must not take it for older than those.
+			if confirmed && candidate.Side == fleet.Primary && candidate.Reign == role.Reign {
+				_, err = conn.Exec(ctx, `SELECT tidemark.lease_admit($1)`, leader.Incarnation)
+			}
+			return leader, err
 		}
 	}
 }
@@ -129,10 +139,14 @@ func MayLead(ctx context.Context, env Env, q database.Querier, role fleet.Role) 
 	if err != nil || incumbent.Is(candidate.Leader) {
 		return err
 	}
-	return mayReplace(ctx, env, q, role, candidate, incumbent)
+	if err := mayReplace(ctx, env, q, role, candidate, incumbent); err != nil || env.Server.Cluster != role.Primary {
+		return err
+	}
+	_, err = requireAllHeard(ctx, env, q, role, candidate, incumbent)
+	return err
 }
 
-// mayReplace holds every rule on whether a candidate may replace a different incumbent.
+// mayReplace holds the rules on whether a candidate may replace a different incumbent. A primary's must pass requireAllHeard too.
 func mayReplace(ctx context.Context, env Env, q database.Querier, role fleet.Role, candidate Observation, incumbent store.Incumbent) error {
 	me := candidate.Leader
 	_, unlisted := env.Config.Server(incumbent.Server)

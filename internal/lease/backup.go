@@ -113,6 +113,6 @@ func (k *keeper) runningLow(ctx context.Context) bool {
 	asked := time.Now()
 	o, err := Observe(ctx, k.conn, k.env.Server.Name)
 	k.env.Memory.sawLease(k.role, asked, o.State)
-	k.commitsAwait = o.CommitsAwait
+	k.commitsAwait = o.CommitsAwait || o.Hearing.Unheard || o.Leased && !o.Hearing.HasReplica && o.Hearing.Partner == ""
 	return err == nil && o.LeaseLeft < k.role.Lease*2/3
 }

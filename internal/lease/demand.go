@@ -10,8 +10,8 @@ import (
 // lookEvery is how soon a waiting agent sees a new role record, and how often a backup looks for a commit that waits.
 const lookEvery = 100 * time.Millisecond
 
-// awaitCommit is the agent's pause between renewals on a server that has tidemark.commit_awaits_renewal on. It ends as soon
-// as a commit waits for a renewal, or there is a new role record.
+// awaitCommit is the agent's pause between renewals. It ends as soon as there is a new role record, or a commit waits for a renewal.
+// A commit does if its partner is silent, or tidemark.commit_awaits_renewal is on.
 func (k *keeper) awaitCommit(ctx context.Context, pause time.Duration) {
 	for end := time.Now().Add(pause); time.Now().Before(end) && len(k.roles) == 0; {
 		wanted, err := k.commitWaits(ctx, lookEvery, 0)
@@ -24,7 +24,7 @@ func (k *keeper) awaitCommit(ctx context.Context, pause time.Duration) {
 	}
 }
 
-// awaitNeglectedCommit is a backup's pause on such a server. It returns true if a commit has waited for half the pause, in which
+// awaitNeglectedCommit is a backup's pause on a server whose commits do. It returns true if a commit has waited for half the pause, in which
 // the server's own agent would have served it. Between its looks it runs no statement, and so holds no snapshot.
 func (k *keeper) awaitNeglectedCommit(ctx context.Context, pause time.Duration) bool {
 	for end := time.Now().Add(pause); time.Now().Before(end) && supervise.Pause(ctx, lookEvery) == nil; {

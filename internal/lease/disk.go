@@ -22,6 +22,9 @@ func Lacks(ctx context.Context, q database.Querier, o Observation, incumbent sto
 	if len(o.CutShort) > 0 {
 		return cutShort, nil
 	}
+	if lack, err := lacksRecorded(ctx, q, incumbent.Heard); lack != "" || err != nil {
+		return lack, err
+	}
 	// The age is not enough. A leader that was replaced while it slept goes on writing to its disk when it wakes.
 	if incumbent.Leased.Incarnation == "" {
 		return "", nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/partner"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
@@ -27,7 +28,10 @@ type keeper struct {
 	conn     *pgx.Conn
 	lastNews string
 	sighted  sighting
-	// commitsAwait is Observation.CommitsAwait, as it was last seen.
+	finder   partner.Finder
+	// partnerless says that the last search for a partner found none.
+	partnerless bool
+	// commitsAwait says that, when the server was last seen, its commits were waiting for renewals.
 	commitsAwait bool
 }
 
@@ -41,7 +45,7 @@ func (k *keeper) keep(ctx context.Context) {
 		pause := k.role.Lease / RenewalsPerLease
 		if !k.renew(ctx) {
 			pause = retryAfter
-		} else if k.commitsAwait {
+		} else {
 			k.awaitCommit(ctx, pause)
 			pause = 0
 		}
@@ -112,7 +116,6 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 		return refused, err
 	}
 	k.env.Memory.sawLease(k.role, began, o.State)
-	k.commitsAwait = o.CommitsAwait
 	// Without the time, the server's commits would carry timestamps from before its restart.
 	if !o.KnowsTime {
 		if err := k.env.Time.Tell(ctx, k.conn); err != nil {
@@ -143,6 +146,11 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 		if err := k.env.Memory.mayResume(ctx, k.env, k.role, o.State); err != nil {
 			return refused, err
 		}
+	}
+	if renewal.Heard, err = k.listen(ctx, token, o); err != nil {
+		return refused, err
+	} else if renewal.Heard.Life == "" {
+		return refused, nil
 	}
 	verdict, err := k.env.Store.Renew(ctx, renewal)
 	if err != nil {

@@ -39,6 +39,7 @@ type Observation struct {
 	CutShort []string
 	// CommitsAwait is the setting tidemark.commit_awaits_renewal.
 	CommitsAwait bool
+	Hearing      Hearing
 }
 
 // renewer holds the rules for one server's lease. It does no I/O and reads no clock. One round is:

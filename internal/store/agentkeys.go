@@ -35,6 +35,7 @@ func agentKeys() []agentKey {
 		{pattern: "last-points/{node}", valid: isLastPointOfRetiredNode},
 		{pattern: "epochs/{epoch}/ceilings/{cluster}/{node}", side: fleet.Primary, valid: parses[fleet.Timestamp]},
 		{pattern: "epochs/{epoch}/leased/{cluster}/{node}", side: fleet.Primary, valid: namesOwnServer},
+		{pattern: "epochs/{epoch}/heard/{cluster}/{node}", side: fleet.Primary, valid: parses[Heard]},
 		{pattern: "epochs/{epoch}/holders/{node}", side: fleet.Primary, valid: parses[Holder]},
 		{pattern: "epochs/{epoch}/sealed/{node}", side: fleet.Primary, valid: parses[Report]},
 		{pattern: "epochs/{epoch}/fenced/{node}", side: fleet.Primary, valid: parses[Report]},

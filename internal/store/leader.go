@@ -70,6 +70,7 @@ type Incumbent struct {
 	Ceiling fleet.Timestamp
 	// Leased is the last life of a server that was allowed the node's lease in this reign. It is zero if none is known.
 	Leased Leader
+	Heard  Heard
 
 	ceilingRevision int64
 }
@@ -80,6 +81,7 @@ func (s *Store) Incumbent(ctx context.Context, role fleet.Role, cluster fleet.Cl
 		clientv3.OpGet(s.leaderKey(cluster, node)),
 		clientv3.OpGet(s.ceilingKey(role.Reign, cluster, node)),
 		clientv3.OpGet(s.leasedKey(role.Reign, cluster, node)),
+		clientv3.OpGet(s.heardKey(role.Reign, cluster, node)),
 	})
 	if err != nil {
 		return in, err
@@ -88,6 +90,9 @@ func (s *Store) Incumbent(ctx context.Context, role fleet.Role, cluster fleet.Cl
 		return in, err
 	}
 	if _, err = decodeReply(reply, 2, &in.Leased); err != nil {
+		return in, err
+	}
+	if _, err = decodeReply(reply, 3, &in.Heard); err != nil {
 		return in, err
 	}
 	in.ceilingRevision, err = decodeReply(reply, 1, &in.Ceiling)

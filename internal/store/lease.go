@@ -54,6 +54,7 @@ type Renewal struct {
 	// Holder is the one that the caller knows of. If it is another server, the caller has waited out its lease.
 	Holder  Holder
 	Ceiling fleet.Timestamp
+	Heard   Heard
 	// Sealed says that the server refuses writes in this epoch. No other gets a lease once the node has said so.
 	Sealed bool
 }
@@ -82,6 +83,9 @@ func (s *Store) Renew(ctx context.Context, r Renewal) (v Verdict, err error) {
 	}
 	writes := []clientv3.Op{put(s.ceilingKey(r.Role.Reign, cluster, r.Node), r.Ceiling)}
 	writes = append(writes, put(s.leasedKey(r.Role.Reign, cluster, r.Node), r.Leader))
+	if r.Heard.Life != "" {
+		writes = append(writes, putHeard(s.heardKey(r.Role.Reign, cluster, r.Node), r.Heard))
+	}
 	if !r.Holder.Is(r.Leader) {
 		writes = append(writes, put(holderKey, Holder{Server: r.Leader.Server, Timeline: r.Leader.Timeline}))
 	}

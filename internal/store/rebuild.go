@@ -88,6 +88,9 @@ func (s *Store) Install(ctx context.Context, revision int64, c Contents) (fleet.
 		if in.Leased.Server != "" {
 			puts = append(puts, put(s.leasedKey(in.Reign, in.Cluster, in.Node), in.Leased))
 		}
+		if in.Heard.Life != "" {
+			puts = append(puts, put(s.heardKey(in.Reign, in.Cluster, in.Node), in.Heard))
+		}
 	}
 	damaged := map[fleet.NodeName][]DamagedTable{}
 	for _, table := range c.Quarantine {

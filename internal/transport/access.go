@@ -33,6 +33,7 @@ const (
 	everyone  audience = "anyone in the deployment"
 	operators audience = "operators"
 	agents    audience = "the agents of this cluster"
+	renewers  audience = "those who renew leases"
 	twins     audience = "the agents of this node"
 	peers     audience = "the agents of this node in this cluster"
 )
@@ -42,6 +43,8 @@ func audienceOf(method string) audience {
 	switch service, call, _ := strings.Cut(strings.TrimPrefix(method, "/tidemark.v1."), "/"); {
 	case service == "Status", service == "Clock", service == "Receipts":
 		return everyone
+	case service == "Partner":
+		return renewers
 	case service == "Barrier", service == "Gossip":
 		return agents
 	case service == "Feed", service == "Seed", service == "Reign", service == "Audit" && (call == "Scan" || call == "Inventory"):
@@ -61,6 +64,7 @@ func (t *Transport) admit(ctx context.Context, method string) error {
 		}
 		switch a, isAgent := audienceOf(method), caller.Role == identity.Agent; {
 		case a == everyone, a == operators && caller.Role == identity.Operator, a == agents && isAgent && caller.Cluster == t.who.Cluster,
+			a == renewers && (isAgent || caller.Role == identity.Coordinator || caller.Role == identity.Operator),
 			a == twins && isAgent && caller.Node == t.who.Node,
 			a == peers && isAgent && caller.Node == t.who.Node && caller.Cluster == t.who.Cluster:
 		default:
@@ -99,6 +103,19 @@ func RequireAgentOf(ctx context.Context, node fleet.NodeName) error {
 	}
 	return problem.New(problem.Forbidden, "cannot let %v of node %q act for node %q", caller, caller.Node, node).
 		WithHint(`Check the addresses in the configuration. If the server has moved to another node, run "tidemark certs issue %s".`, caller.Name)
+}
+
+// RequireRenewerOf fails if the caller is an agent, but not one of this node in this cluster. Like RequireAgentOf, it is for handlers.
+func RequireRenewerOf(ctx context.Context, cluster fleet.ClusterName, node fleet.NodeName) error {
+	chain := callerChain(ctx)
+	if chain == nil {
+		return nil // plain text
+	}
+	caller, err := identity.Of(chain[0])
+	if err != nil || caller.Role != identity.Agent || caller.Cluster == cluster && caller.Node == node {
+		return err
+	}
+	return problem.New(problem.Forbidden, "cannot let %v act for node %q of %q", caller, node, cluster).WithHint("Check the addresses in the configuration.")
 }
 
 // IsFrom reports whether a call to a handler of NewServer was made by the agent of this server. In plain text it may have been.

@@ -49,7 +49,7 @@ extern void tm_nextval_init(void);
 extern void tm_nextval_begin_statement(void);
 extern void tm_nextval_note(bool sets);
 extern void tm_nextval_check(void);
-extern void tm_nextval_after_commit(void);
+extern bool tm_nextval_was_drawn(int64 *reign);
 extern void tm_nextval_forget(void);
 
 /* order.c */
@@ -81,10 +81,10 @@ extern void tm_receipt_init(void);
 extern void tm_receipt_ask(TransactionStmtKind kind, ParamListInfo arguments);
 extern void tm_receipt_give(bool succeeded, int64 ts, int64 floor);
 
-/* renewal.c */
-extern void tm_renewal_init(void);
-extern void tm_renewal_want(int64 reign);
-extern void tm_renewal_await(void);
+/* reply.c */
+extern void tm_reply_init(void);
+extern void tm_reply_hold(int64 reign, bool needs_listener, XLogRecPtr record);
+extern void tm_reply_await(void);
 
 /* stamp.c */
 

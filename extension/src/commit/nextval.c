@@ -65,14 +65,14 @@ tm_nextval_note(bool sets)
 }
 
 /*
- * A transaction that only drew values has no commit to confirm, but its client
- * will use them.  On a fenced server it can have drawn only from temporary sequences.
+ * Has the transaction drawn values under the fence, and in which reign?  On a fenced
+ * server it can have drawn only from temporary sequences.
  */
-void
-tm_nextval_after_commit(void)
+bool
+tm_nextval_was_drawn(int64 *reign)
 {
-	if (found_open)
-		tm_renewal_want(used_in_reign);
+	*reign = used_in_reign;
+	return found_open;
 }
 
 void

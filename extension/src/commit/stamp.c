@@ -12,7 +12,7 @@
  *	   and cuts the client off if not;
  *	6. ends its flight.
  *
- * With tidemark.commit_awaits_renewal, the reply then waits once more: see renewal.c.
+ * The reply then waits until a second machine has heard of the commit: see reply.c.
  *
  * The marker reads the clock and then the flights.  Either it sees the flight,
  * or step 2 comes after its reading.  A drain seals and then reads the flights.
@@ -177,8 +177,9 @@ lease_still_holds(void)
 /*
  * Waits until the replica has all that is in the WAL now.  PostgreSQL's queue of
  * waiters relies on no two of them having one position, so we log a record of our own.
+ * It gives the end of that record.
  */
-static void
+static XLogRecPtr
 await_replica(void)
 {
 	char		nothing = 0;
@@ -193,6 +194,7 @@ await_replica(void)
 	XLogFlush(own);
 	SyncRepWaitForLSN(own, false);
 	RESUME_INTERRUPTS();
+	return own;
 }
 
 /*
@@ -227,7 +229,7 @@ confirm(XLogRecPtr end, bool may_wait)
 	if (commit.synchronous && commit.need != TM_NEED_NOTHING)
 		tm_acknowledge(commit.record, commit.reign);
 	if (commit.need != TM_NEED_NOTHING)
-		tm_renewal_want(commit.reign);
+		tm_reply_hold(commit.reign, commit.synchronous, commit.record);
 	if (commit.ts != 0)
 		last_commit_ts = commit.ts;
 	return true;
@@ -350,13 +352,53 @@ before_commit(void)
 		make_synchronous();
 }
 
+/*
+ * A write that logged nothing stands for all the log that it may have seen.  The
+ * flushed part ends with a record, unless it ends with a page.  Then it may end
+ * within one, and a crash would leave the log shorter.  A replica shows its clock
+ * only when it is sent something.  In both cases we log a record to stand for.
+ */
+static bool
+confirm_unlogged(void)
+{
+	XLogRecPtr	flushed = GetFlushRecPtr(NULL);
+	bool		ends_record = flushed % XLOG_BLCKSZ != 0;
+
+	if (tm_hearing_is_required() && (commit.had_replica || !ends_record))
+	{
+		commit.record = await_replica();
+		return confirm(commit.record, false);
+	}
+	commit.record = ends_record ? flushed : InvalidXLogRecPtr;
+	return confirm(flushed, true);
+}
+
 static bool
 confirm_commit(void)
 {
 	if (commit.unlogged && commit.synchronous)
-		return confirm(GetFlushRecPtr(NULL), true);
+		return confirm_unlogged();
 	commit.record = XactLastCommitEnd;
 	return confirm(XactLastCommitEnd, false);
+}
+
+/* A transaction that only drew from a sequence has no commit to confirm, but its client will use the values. */
+static void
+confirm_drawn_values(void)
+{
+	XLogRecPtr	record = InvalidXLogRecPtr;
+	int			level = synchronous_commit;
+	int64		reign;
+
+	if (!tm_nextval_was_drawn(&reign))
+		return;
+	if (tm_hearing_is_required() && tm_has_replica())
+	{
+		set_synchronous_commit(Max(level, SYNCHRONOUS_COMMIT_REMOTE_FLUSH));
+		record = await_replica();
+		set_synchronous_commit(level);
+	}
+	tm_reply_hold(reign, true, record);
 }
 
 static void
@@ -395,8 +437,8 @@ on_transaction_event(XactEvent event, void *arg)
 			return;
 		case XACT_EVENT_COMMIT:
 			tm_node_after_commit(true, commit.flight == NULL || confirm_commit());
-			if (commit.need == TM_NEED_NOTHING)
-				tm_nextval_after_commit();
+			if (commit.need == TM_NEED_NOTHING || !commit.synchronous)
+				confirm_drawn_values();
 			break;
 		case XACT_EVENT_PREPARE:
 			if (commit.flight != NULL)
@@ -457,7 +499,7 @@ tm_finish_end(void)
 	commit.record = XactLastRecEnd;
 	confirm(XactLastRecEnd, false);
 	land();
-	tm_renewal_await();
+	tm_reply_await();
 }
 
 PG_FUNCTION_INFO_V1(tm_commits_in_flight);
@@ -473,7 +515,7 @@ tm_commits_in_flight(PG_FUNCTION_ARGS)
 		bool		flying = pg_atomic_read_u64(&flight->floor) != 0;
 
 		pg_read_barrier();
-		count += flying ? flight->guarded : flight->awaits_renewal;
+		count += flying ? flight->guarded : flight->holds_reply;
 	}
 	PG_RETURN_INT32(count);
 }

@@ -12,8 +12,9 @@
  * data directory, in each reign.
  *
  * The segment is lost when the machine restarts, and a slot when another life
- * takes it.  Then nothing is known, and nothing is refused.  All servers of one
- * system user share the segment, so that none is ever left behind.
+ * takes it.  Then only other machines know (hearing.c).  They hear of nothing
+ * before a node's first lease, and may be away.  All servers of one system user
+ * share the segment, so that none is ever left behind.
  */
 #include "postgres.h"
 
@@ -114,6 +115,7 @@ tm_acknowledge(XLogRecPtr through, int64 reign)
 	uint64		key = key_of(reign);
 	Slot	   *own;
 
+	tm_raise(&tm_shared->hearing.through, through);
 	if (segment == NULL)
 		return;
 	own = &segment->lives[own_life % SLOTS];
@@ -122,6 +124,41 @@ tm_acknowledge(XLogRecPtr through, int64 reign)
 	tm_raise(&own->through, through);
 	if (pg_atomic_read_u64(&segment->last_lives[key % SLOTS]) != (own_life ^ key))
 		pg_atomic_exchange_u64(&segment->last_lives[key % SLOTS], own_life ^ key);
+}
+
+/* Where the log ended when this life began.  A promoted replica's ends with all that it has replayed. */
+static XLogRecPtr
+log_end_at_start(void)
+{
+	return Max(GetXLogReplayRecPtr(NULL), first_checkpoint);
+}
+
+PG_FUNCTION_INFO_V1(tm_log_end_at_start);
+Datum
+tm_log_end_at_start(PG_FUNCTION_ARGS)
+{
+	PG_RETURN_INT64(log_end_at_start());
+}
+
+/*
+ * Can this machine tell by itself that the log has all that the last life on this
+ * disk acknowledged?  It can after a clean shutdown, and if its memory has outlasted
+ * a crash.  Then nobody has to wait for a partner that is away.
+ */
+PG_FUNCTION_INFO_V1(tm_started_whole);
+Datum
+tm_started_whole(PG_FUNCTION_ARGS)
+{
+	uint64		life = PG_GETARG_INT64(0);
+	XLogRecPtr	through;
+
+	if (GetXLogReplayRecPtr(NULL) == InvalidXLogRecPtr)
+		PG_RETURN_BOOL(true);
+	if (segment == NULL)
+		PG_RETURN_BOOL(false);
+	through = pg_atomic_read_u64(&segment->lives[life % SLOTS].through);
+	pg_read_barrier();
+	PG_RETURN_BOOL(pg_atomic_read_u64(&segment->lives[life % SLOTS].owner) == life && log_end_at_start() >= through);
 }
 
 /*
@@ -135,7 +172,6 @@ Datum
 tm_started_short(PG_FUNCTION_ARGS)
 {
 	uint64		key = key_of(tm_get(&tm_shared->reign));
-	XLogRecPtr	found = Max(GetXLogReplayRecPtr(NULL), first_checkpoint);
 	uint64		life;
 	XLogRecPtr	through;
 
@@ -147,5 +183,5 @@ tm_started_short(PG_FUNCTION_ARGS)
 	pg_read_barrier();
 	through = pg_atomic_read_u64(&segment->lives[life % SLOTS].through);
 	pg_read_barrier();
-	PG_RETURN_BOOL(pg_atomic_read_u64(&segment->lives[life % SLOTS].owner) == life && found < through);
+	PG_RETURN_BOOL(pg_atomic_read_u64(&segment->lives[life % SLOTS].owner) == life && log_end_at_start() < through);
 }

@@ -47,6 +47,7 @@ static struct
 	int64		raw_until;
 	TimestampTz wall_until;
 	int64		grid;
+	TmListeners listeners;
 }			redeemed;
 
 static int64
@@ -130,7 +131,8 @@ tm_lease_is_in_doubt(void)
 /*
  * The verdict for a write.  It waits while the lease is in doubt, which is at
  * most for the rest of the lease, unless another step puts the next one in doubt
- * too.  A caller that has committed already must hold interrupts.  If its backend
+ * too.  A new write also waits while no other machine hears of commits, which ends
+ * likewise.  A caller that has committed already must hold interrupts.  If its backend
  * is told to end, it gets TM_NO_LEASE at once.
  */
 TmVerdict
@@ -140,7 +142,9 @@ tm_fence_await_verdict(TmNeed need, int stated_epoch)
 	{
 		TmVerdict	verdict = tm_fence_verdict(need, stated_epoch);
 
-		if (verdict != TM_ALLOWED || need == TM_NEED_NOTHING || likely(!tm_lease_is_in_doubt()))
+		if (verdict != TM_ALLOWED || need == TM_NEED_NOTHING)
+			return verdict;
+		if (likely(!tm_lease_is_in_doubt() && (need != TM_NEED_OPEN || !tm_commits_go_unheard())))
 			return verdict;
 		CHECK_FOR_INTERRUPTS();
 		if (ProcDiePending)
@@ -224,6 +228,7 @@ tm_lease_void(void)
 {
 	void_tokens();
 	pg_atomic_exchange_u64(&tm_shared->lease_until, 0);
+	tm_shared->hearing.listeners = (TmListeners) {0};
 }
 
 /* Starts or drops the redeemed lease.  To start it, the caller holds the lock. */
@@ -243,6 +248,7 @@ tm_lease_after_commit(bool granted)
 			pg_atomic_exchange_u64(&tm_shared->lease_wall_until, redeemed.wall_until);
 			pg_atomic_exchange_u64(&tm_shared->lease_raw_until, redeemed.raw_until);
 		}
+		tm_hearing_begin(&redeemed.listeners, redeemed.serial);
 		tm_raise(&tm_shared->lease_until, redeemed.until);
 		tm_raise(&tm_shared->redeemed_token, redeemed.serial);
 		pg_atomic_write_u64(&tm_shared->grid, redeemed.grid);
@@ -285,7 +291,7 @@ PG_FUNCTION_INFO_V1(tm_begin_lease);
 Datum
 tm_begin_lease(PG_FUNCTION_ARGS)
 {
-	TmToken		token;
+	TmToken		token = {0};
 
 	tm_node_require();
 	token.value = tm_random_id();
@@ -300,14 +306,23 @@ tm_begin_lease(PG_FUNCTION_ARGS)
 	PG_RETURN_INT64(token.value);
 }
 
+/* Gives NULL if the token is void.  The caller holds the lock. */
+TmToken *
+tm_find_token(int64 value)
+{
+	for (int i = 0; i < TM_MAX_TOKENS && value != 0; i++)
+		if (tm_shared->tokens[i].value == value)
+			return &tm_shared->tokens[i];
+	return NULL;
+}
+
 PG_FUNCTION_INFO_V1(tm_redeem_token);
 Datum
 tm_redeem_token(PG_FUNCTION_ARGS)
 {
-	int64		value = PG_GETARG_INT64(0);
 	int64		duration_ms = PG_GETARG_INT64(2);
 	int64		grid = PG_GETARG_INT64(3);
-	bool		found = false;
+	TmToken    *token;
 
 	tm_node_require();
 	if (duration_ms <= 0 || duration_ms > INT_MAX || grid < 1000 || grid > INT_MAX)
@@ -318,12 +333,9 @@ tm_redeem_token(PG_FUNCTION_ARGS)
 	tm_node_touch();
 
 	LWLockAcquire(tm_shared->lock, LW_EXCLUSIVE);
-	for (int i = 0; i < TM_MAX_TOKENS && value != 0 && !found; i++)
+	token = tm_find_token(PG_GETARG_INT64(0));
+	if (token != NULL)
 	{
-		TmToken    *token = &tm_shared->tokens[i];
-
-		if (token->value != value)
-			continue;
 		token->value = 0;
 		redeemed.epoch = PG_GETARG_INT64(1);
 		redeemed.serial = token->serial;
@@ -331,10 +343,11 @@ tm_redeem_token(PG_FUNCTION_ARGS)
 		redeemed.raw_until = token->raw_noted_at + duration_ms * 1000;
 		redeemed.wall_until = TimestampTzPlusMilliseconds(token->wall_noted_at, duration_ms);
 		redeemed.grid = grid;
-		found = true;
+		redeemed.listeners = token->listeners;
+		redeemed.listeners.duration = duration_ms * 1000;
 	}
 	LWLockRelease(tm_shared->lock);
-	PG_RETURN_BOOL(found);
+	PG_RETURN_BOOL(token != NULL);
 }
 
 /* Ends the lease at once.  With "arm", a primary that never had one stops too. */

@@ -76,6 +76,7 @@ tm_node_forget_replaced(void)
 	{
 		tm_lease_void();
 		tm_shared->incarnation = tm_random_id();
+		tm_shared->admitted = false;
 		pg_atomic_exchange_u32(&tm_shared->database, InvalidOid);
 	}
 	LWLockRelease(tm_shared->lock);

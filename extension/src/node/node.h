@@ -26,6 +26,8 @@
 #define TM_CEILING_LEAD_US	1000000
 /* Leases that can be in the making at once.  One more voids the oldest token. */
 #define TM_MAX_TOKENS		32
+/* A lease notes the clocks of so many.  A commit that only another has acknowledged waits for a renewal. */
+#define TM_MAX_REPLICAS		8
 #define TM_MAX_OWN_RELATIONS 256
 #define TM_NAME_SIZE		128
 #define TM_ERROR_SIZE		256
@@ -48,6 +50,39 @@ typedef struct TmNode
 	char		name[TM_NAME_SIZE];
 } TmNode;
 
+/* What a replica's wall clock showed in its latest message to a WAL sender. */
+typedef struct TmReplicaClock
+{
+	int			sender;
+	pid_t		pid;
+	TimestampTz clock;
+} TmReplicaClock;
+
+/* The machines that can hear of commits under a lease, and their clocks at its start.  Times are in microseconds. */
+typedef struct TmListeners
+{
+	bool		required;		/* false for a lease that was granted by hand */
+	int64		duration;		/* of the lease */
+	char		partner[TM_NAME_SIZE];
+	int64		partner_secret; /* 0 if there is no partner */
+	int64		partner_clock;
+	int64		patience;		/* for the partner's answer */
+	int			replica_count;
+	TmReplicaClock replicas[TM_MAX_REPLICAS];
+} TmListeners;
+
+/* See hearing.c and partner.c. */
+typedef struct TmHearing
+{
+	TmListeners listeners;		/* of the newest lease */
+	pg_atomic_uint32 required;	/* theirs, to be read without the lock */
+	pg_atomic_uint64 through;	/* no reply has told of a record that ends later */
+	pg_atomic_uint64 asked;		/* the number of the last question to the partner */
+	pg_atomic_uint64 answered;
+	pg_atomic_uint64 unheard_since; /* on the monotonic clock, or 0 */
+	ConditionVariable question;
+} TmHearing;
+
 typedef struct TmToken
 {
 	int64		value;			/* 0 if void */
@@ -55,6 +90,7 @@ typedef struct TmToken
 	int64		noted_at;		/* on the monotonic clock */
 	int64		raw_noted_at;
 	TimestampTz wall_noted_at;
+	TmListeners listeners;
 } TmToken;
 
 typedef enum TmWorkerKind
@@ -80,7 +116,7 @@ typedef union TmFlight
 		pg_atomic_uint64 floor; /* its timestamp is above this; 0 if idle */
 		TransactionId xid;
 		bool		guarded;	/* subject to the fence */
-		bool		awaits_renewal; /* can outlast the floor; see renewal.c */
+		bool		holds_reply;	/* can outlast the floor; see reply.c */
 		bool		holds_marks;	/* until it lands, and not just until it is logged */
 		volatile int released_pid;	/* the marker has cancelled its wait for a lock */
 		volatile int watched_pid;	/* it runs a statement that must not lock our tables */
@@ -129,12 +165,14 @@ typedef struct TmShared
 	pg_atomic_uint64 keeper_missed_at;	/* likewise, or 0; see stall.c */
 	pg_atomic_uint64 logins_closed_until;	/* likewise; see logins.c */
 
-	/* Serial numbers of tokens; see renewal.c. */
+	/* Serial numbers of tokens; see reply.c. */
 	pg_atomic_uint64 last_token;
 	pg_atomic_uint64 wanted_token;	/* the highest that a commit has waited for */
 	pg_atomic_uint64 redeemed_token;	/* the highest that has given a lease */
 	ConditionVariable renewal_wanted;
-	ConditionVariable renewed;
+	ConditionVariable renewed;	/* or the partner has answered */
+	TmHearing	hearing;
+	volatile bool admitted;		/* etcd has this life as the node's leader */
 
 	/* These three change only if the database is dropped and made again. */
 	pg_atomic_uint32 database;	/* InvalidOid until the node is loaded */
@@ -234,7 +272,20 @@ extern int64 tm_flights_floor(int64 limit);
 extern PGPROC *tm_flight_below(int64 limit);
 extern bool tm_is_logged(TransactionId xid);
 
+/* hearing.c */
+extern void tm_hearing_init(TmHearing *hearing);
+extern void tm_hearing_begin(const TmListeners *listeners, int64 serial);
+extern bool tm_replica_has_heard(XLogRecPtr record);
+extern void tm_note_unheard(int64 since);
+extern void tm_note_lease_overdue(void);
+extern bool tm_commits_go_unheard(void);
+extern bool tm_hearing_is_required(void);
+
+/* partner.c */
+extern int64 tm_ask_partner(int64 *patience);
+
 /* lease.c */
+extern TmToken *tm_find_token(int64 value);
 extern TmVerdict tm_fence_verdict(TmNeed need, int stated_epoch);
 extern int64 tm_lease_left(void);
 extern bool tm_lease_is_in_doubt(void);

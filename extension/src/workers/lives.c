@@ -14,6 +14,7 @@
 #include "postgres.h"
 
 #include "access/xlog.h"
+#include "access/xlogrecovery.h"
 #include "access/xlogutils.h"
 #include "miscadmin.h"
 #include "port/pg_bswap.h"
@@ -95,6 +96,27 @@ tm_last_mark_since(PG_FUNCTION_ARGS)
 	if (!readable)
 		PG_RETURN_NULL();
 	PG_RETURN_INT64(last);
+}
+
+/* The timeline of the last record that a replica has replayed. */
+PG_FUNCTION_INFO_V1(tm_replayed_timeline);
+Datum
+tm_replayed_timeline(PG_FUNCTION_ARGS)
+{
+	TimeLineID	timeline;
+
+	GetXLogReplayRecPtr(&timeline);
+	PG_RETURN_INT64(timeline);
+}
+
+/* With true, notes that this life has been admitted as its node's leader.  It says whether that is so. */
+PG_FUNCTION_INFO_V1(tm_admitted);
+Datum
+tm_admitted(PG_FUNCTION_ARGS)
+{
+	if (PG_GETARG_BOOL(0))
+		tm_shared->admitted = true;
+	PG_RETURN_BOOL(tm_shared->admitted);
 }
 
 /* At or above every mark that this life has put into the log. */

@@ -82,7 +82,7 @@ func (e evidence) keepKnown(in store.NodeIncumbent) store.NodeIncumbent {
 	leased := old.Reign == in.Reign && old.Ceiling != 0
 	if leased {
 		in.Ceiling = max(in.Ceiling, old.Ceiling)
-		in.Leased = old.Leased
+		in.Leased, in.Heard = old.Leased, old.Heard
 	}
 	// The server that answers may be a deposed leader, or have another disk than the one that took writes.
 	if in.Server == "" || old.System == in.System && old.Timeline > in.Timeline || leased && old.System != "" && old.System != in.System {

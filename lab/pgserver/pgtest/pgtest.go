@@ -142,7 +142,7 @@ func (s *Server) FakeClocks() (set func(wall, slewed, raw time.Duration)) {
 	s.Stop()
 	s.Env = []string{"LD_PRELOAD=" + s.Dir + ".so", "TIDEMARK_LAB_CLOCK=" + clock.Name()}
 	s.Boot()
-	s.Exec(`SELECT tidemark.set_time(tidemark.monotonic(), $1)`, time.Now().UnixMicro())
+	s.Exec(`SELECT tidemark.set_time(tidemark.monotonic(), $1) WHERE NOT pg_is_in_recovery()`, time.Now().UnixMicro())
 	return func(wall, slewed, raw time.Duration) {
 		Must(s.t, binary.Write(io.NewOffsetWriter(clock, 0), binary.NativeEndian, []time.Duration{wall, slewed, raw}))
 	}

@@ -1,0 +1,59 @@
+
+-- A second machine hears of every commit: see src/node/hearing.c. Positions in the log are counted in bytes.
+
+CREATE FUNCTION tidemark.listen(
+    token bigint, partner text, secret bigint, clock bigint, patience_ms integer, OUT serial bigint, OUT through bigint, OUT partners text[])
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_listen';
+CREATE FUNCTION tidemark.note_is_signed(reign bigint, life bigint, through bigint, signature bigint) RETURNS boolean
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_note_is_signed';
+CREATE FUNCTION tidemark.replayed_timeline() RETURNS bigint
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_replayed_timeline';
+REVOKE ALL ON FUNCTION tidemark.listen, tidemark.note_is_signed, tidemark.replayed_timeline FROM PUBLIC;
+
+-- Every commit may wait for this, so it checks the login itself, and has no wrapper in SQL.
+CREATE FUNCTION tidemark.peer_hear(secret bigint, question bigint, clock bigint) RETURNS bytea
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_peer_hear';
+
+CREATE FUNCTION tidemark.lease_listen(
+    token bigint, partner text, secret bigint, clock bigint, patience_ms integer, OUT serial bigint, OUT through bigint, OUT partners text[])
+LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT tidemark.require_login('tidemark_lease');
+    SELECT * FROM tidemark.listen($1, $2, $3, $4, $5);
+$$;
+
+CREATE FUNCTION tidemark.lease_signed(reign bigint, life bigint, through bigint, signature bigint) RETURNS boolean
+LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT tidemark.require_login('tidemark_lease');
+    SELECT tidemark.note_is_signed($1, $2, $3, $4);
+$$;
+
+-- Where this disk's log ended with a life, and whether the machine itself knew that to be all. There is no row if that life
+-- never wrote to this disk. ended_at is NULL if it is not known, or the life has not ended.
+CREATE FUNCTION tidemark.lease_life_end(incarnation text) RETURNS TABLE (ended_at bigint, whole boolean)
+LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT tidemark.require_login('tidemark_lease');
+    SELECT NULL::bigint, true WHERE tidemark.incarnation()::text = $1
+    UNION ALL
+    SELECT l.ended_at, l.whole FROM tidemark.lives l WHERE l.incarnation::text = $1
+    UNION ALL
+    SELECT tidemark.log_end_at_start(), tidemark.started_whole(c.life) FROM tidemark.clock_ceiling c
+     WHERE c.life::text = $1 AND c.life <> tidemark.incarnation();
+$$;
+
+-- What a replica has of its leader's log: it has replayed this far, and no later life's first commit lies before there. The position
+-- is read before the snapshot in which the life is. A leader answers with no row.
+CREATE FUNCTION tidemark.lease_replayed() RETURNS TABLE (life text, through bigint, timeline bigint)
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM tidemark.require_login('tidemark_lease');
+    through := pg_last_wal_replay_lsn() - '0/0';
+    timeline := tidemark.replayed_timeline();
+    RETURN QUERY SELECT c.life::text, through, timeline FROM tidemark.clock_ceiling c WHERE pg_is_in_recovery() AND c.life IS NOT NULL;
+END $$;
+
+-- Notes that a life of this server has been admitted as the leader, with all that its node has acknowledged.
+CREATE FUNCTION tidemark.lease_admit(incarnation text) RETURNS void
+LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT tidemark.require_login('tidemark_lease');
+    SELECT tidemark.admitted(tidemark.incarnation()::text = $1);
+$$;

@@ -1,0 +1,190 @@
+/*
+ * reply.c
+ *		Holds a commit's reply until a second machine has heard of it.
+ *
+ * node/hearing.c says why, and who may hear.  A synchronous replica has done so
+ * by the time that the commit is confirmed.  Otherwise the reply waits for the
+ * partner's answer.  If that is late, or there is no partner, it waits for a lease
+ * whose token was given out after the commit was durable, as well.  etcd has then
+ * recorded the commit's position, and no failover had begun before it.  Tokens are
+ * compared by their serial numbers, and no clock takes part.
+ *
+ * The agent sleeps in await_commit() between its renewals, and starts one as soon
+ * as a commit wants it.  One renewal serves all the commits that were waiting when
+ * it began, and names another partner.  If none comes, the lease ends, and the
+ * clients are cut off.  So the wait lasts at most for a lease.
+ *
+ * The wait comes after the locks are released.  So a hot row keeps its rate, and a
+ * renewal never waits for a lock of a transaction that waits for the renewal.
+ * The renewal's own commits need no lease, and do not wait.  Nor can the partner be
+ * asked during the flush: after a crash it would know of more log than the disk has.
+ */
+#include "postgres.h"
+
+#include "fmgr.h"
+#include "miscadmin.h"
+#include "utils/guc.h"
+#include "utils/resowner.h"
+#include "utils/wait_event.h"
+
+#include "commit/commit.h"
+#include "node/node.h"
+
+/* Nothing wakes a waiter when the lease runs out, so it looks this often. */
+#define LEASE_END_POLL_MS 50
+
+/*
+ * On, only a renewal releases a reply.  That gains safety when a primary is frozen
+ * with its clocks together with its partner or replica, which then wake as a healthy
+ * pair.  It is off by default, because the primary cannot carry its load: with a link
+ * of 80 ms a commit took 230 ms instead of 2.  Turn it on where a whole region may be
+ * resumed from a pause or a memory snapshot before its wall clocks are set right, if
+ * the applications can bear that.  See journal/N58-a-machine-whose-clocks-were-frozen.md.
+ */
+static bool commit_awaits_renewal = false;
+
+/* The reply that this backend holds. */
+static struct
+{
+	int64		serial;			/* of the first token that will do; 0 if none is held */
+	int64		reign;
+	int64		question;		/* to the partner, whose answer will do too; or 0 */
+	int64		since;			/* on the monotonic clock */
+	int64		patience;		/* after which a renewal is wanted */
+	bool		by_setting;
+}			held;
+
+static void
+want_renewal(void)
+{
+	if (!held.by_setting)
+		tm_note_unheard(held.since);
+	if (tm_get(&tm_shared->wanted_token) < held.serial)
+	{
+		tm_raise(&tm_shared->wanted_token, held.serial);
+		ConditionVariableBroadcast(&tm_shared->renewal_wanted);
+	}
+}
+
+/*
+ * Our commit is durable, and passed the fence in "reign".  A replica has heard of
+ * it if it has the log up to "record".  This comes before its flight ends, so that
+ * a drain goes on waiting, and the epoch is not closed to renewals while the reply
+ * needs one.
+ */
+void
+tm_reply_hold(int64 reign, bool needs_listener, XLogRecPtr record)
+{
+	if (tm_mode() != TM_ARMED)
+		return;
+	if (likely(!commit_awaits_renewal) && (!needs_listener || !tm_hearing_is_required() || tm_replica_has_heard(record)))
+		return;
+	pg_memory_barrier();
+	held.serial = tm_get(&tm_shared->last_token) + 1;
+	held.reign = reign;
+	held.since = tm_monotonic();
+	held.by_setting = commit_awaits_renewal;
+	held.question = held.by_setting ? 0 : tm_ask_partner(&held.patience);
+	tm_flights[MyProcNumber].holds_reply = true;
+	if (held.question == 0)
+		want_renewal();
+}
+
+/* A server that Tidemark was removed from while it held its lease needs no listener. */
+static bool
+is_heard(void)
+{
+	return (held.question != 0 && tm_get(&tm_shared->hearing.answered) >= held.question) ||
+		tm_get(&tm_shared->redeemed_token) >= held.serial || tm_mode() == TM_UNENROLLED;
+}
+
+static bool
+await_listener(void)
+{
+	for (;;)
+	{
+		bool		heard = is_heard();
+
+		pg_read_barrier();
+		if (tm_reign_was_lost(held.reign))
+			return false;
+		if (heard)
+			return true;
+		if (ProcDiePending || tm_fence_verdict(TM_NEED_LEASE, 0) != TM_ALLOWED)
+			return false;
+		if (held.question == 0 || tm_monotonic() - held.since >= held.patience)
+			want_renewal();
+		ConditionVariableTimedSleep(&tm_shared->renewed, LEASE_END_POLL_MS, PG_WAIT_EXTENSION);
+	}
+}
+
+/* The wait cannot be cancelled, because an error would tell the client that it has not committed. */
+void
+tm_reply_await(void)
+{
+	if (held.serial == 0)
+		return;
+	HOLD_INTERRUPTS();
+	if (!await_listener())
+		tm_cut_off_client(held.by_setting ? "No renewal of the lease followed the commit, and tidemark.commit_awaits_renewal is on." :
+						  "No other machine heard of the commit while the lease lasted.");
+	ConditionVariableCancelSleep();
+	held.serial = 0;
+	tm_flights[MyProcNumber].holds_reply = false;
+	RESUME_INTERRUPTS();
+}
+
+static void
+on_release(ResourceReleasePhase phase, bool committed, bool top_level, void *arg)
+{
+	if (phase != RESOURCE_RELEASE_AFTER_LOCKS || !top_level)
+		return;
+	tm_reply_await();
+	tm_order_await(committed);
+}
+
+/* Sleeps until a value reaches "goal", and says whether it did so by the monotonic time "until". */
+static bool
+reaches(pg_atomic_uint64 *value, int64 goal, ConditionVariable *raised, int64 until)
+{
+	int64		now;
+
+	while (tm_get(value) < goal && (now = tm_monotonic()) < until)
+		ConditionVariableTimedSleep(raised, (until - now + 999) / 1000, PG_WAIT_EXTENSION);
+	ConditionVariableCancelSleep();
+	return tm_get(value) >= goal;
+}
+
+/*
+ * await_commit(wait_ms, grace_ms) returns true once a commit has wanted a renewal
+ * for grace_ms, in which another renewer may serve it.  It returns false if there
+ * is no such commit among those that come within wait_ms.
+ */
+PG_FUNCTION_INFO_V1(tm_await_commit);
+Datum
+tm_await_commit(PG_FUNCTION_ARGS)
+{
+	TmShared   *s = tm_shared;
+	int64		until = tm_monotonic() + (int64) PG_GETARG_INT32(0) * 1000;
+	int64		grace = (int64) PG_GETARG_INT32(1) * 1000;
+
+	while (reaches(&s->wanted_token, tm_get(&s->redeemed_token) + 1, &s->renewal_wanted, until))
+	{
+		if (!reaches(&s->redeemed_token, tm_get(&s->wanted_token), &s->renewed, tm_monotonic() + grace))
+			PG_RETURN_BOOL(true);
+		if (tm_monotonic() >= until)
+			break;
+	}
+	PG_RETURN_BOOL(false);
+}
+
+void
+tm_reply_init(void)
+{
+	DefineCustomBoolVariable("tidemark.commit_awaits_renewal",
+							 "Holds a commit's reply until etcd has allowed a lease that was asked for after the commit.",
+							 "The fence then holds even if the machine and its partner were frozen together, with all their clocks.",
+							 &commit_awaits_renewal, false,
+							 PGC_SIGHUP, 0, NULL, NULL, NULL);
+	RegisterResourceReleaseCallback(on_release, NULL);
+}

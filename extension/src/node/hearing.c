@@ -1,0 +1,248 @@
+/*
+ * hearing.c
+ *		Which other machine can hear of a commit, under the present lease?
+ *
+ * Two faults leave no trace on the machine that they hit.  If a hypervisor freezes
+ * it with its clocks until after a failover, it wakes with the rest of its lease.
+ * If it restarts with a disk from just before a commit, it looks as if it had
+ * crashed then.  So a reply waits until a second machine has heard of the commit,
+ * and has said by its own clock that the lease had not ended.  That machine is:
+ *
+ *	- the synchronous replica, if there is one.  It has the commit, and each of
+ *	  its acknowledgements carries its wall clock, so this costs nothing;
+ *	- otherwise the node's partner, an agent or coordinator nearby (partner.c);
+ *	- and if that fails, etcd, through a renewal of the lease (commit/reply.c).
+ *
+ * Another machine's clock means nothing by itself.  So each token of a lease
+ * notes how the listeners' clocks stood before etcd was asked, and the lease ends
+ * on each of them one duration later.
+ *
+ * A lease that is granted by hand, with no call of lease_listen(), has no
+ * listeners, and its commits wait for none.
+ */
+#include "postgres.h"
+
+#include "access/htup_details.h"
+#include "catalog/pg_type.h"
+#include "funcapi.h"
+#include "replication/walsender.h"
+#include "replication/walsender_private.h"
+#include "utils/array.h"
+#include "utils/builtins.h"
+
+#include "node/node.h"
+
+/* Once a commit has gone unheard for this long, new writes wait before they commit. */
+#define DEAF_AFTER_US	1000000
+
+/*
+ * A token notes a replica's clock from its last message, and the keeper's commits
+ * bring four a second.  So by that clock the lease ends up to this much earlier.
+ */
+#define REPLICA_LAG_US	400000
+
+void
+tm_hearing_init(TmHearing *hearing)
+{
+	pg_atomic_init_u32(&hearing->required, false);
+	pg_atomic_init_u64(&hearing->through, 0);
+	pg_atomic_init_u64(&hearing->asked, 0);
+	pg_atomic_init_u64(&hearing->answered, 0);
+	pg_atomic_init_u64(&hearing->unheard_since, 0);
+	ConditionVariableInit(&hearing->question);
+}
+
+bool
+tm_hearing_is_required(void)
+{
+	return pg_atomic_read_u32(&tm_shared->hearing.required) != 0;
+}
+
+/* Gives the latest word of the replica behind a WAL sender, if that may be a synchronous one. */
+static bool
+read_replica(int sender, TmReplicaClock *said, XLogRecPtr *flushed)
+{
+	WalSnd	   *replica = &WalSndCtl->walsnds[sender];
+	bool		counts;
+
+	if (replica->pid == 0)
+		return false;
+	SpinLockAcquire(&replica->mutex);
+	counts = replica->pid != 0 && replica->sync_standby_priority > 0 && replica->replyTime != 0;
+	*said = (TmReplicaClock) {sender, replica->pid, replica->replyTime};
+	*flushed = replica->flush;
+	SpinLockRelease(&replica->mutex);
+	return counts;
+}
+
+static void
+note_replicas(TmListeners *listeners)
+{
+	XLogRecPtr	flushed;
+
+	for (int i = 0; i < max_wal_senders && listeners->replica_count < TM_MAX_REPLICAS; i++)
+		if (read_replica(i, &listeners->replicas[listeners->replica_count], &flushed))
+			listeners->replica_count++;
+}
+
+/* Has a replica acknowledged the log up to here, at a time when the lease had not ended by its clock? */
+bool
+tm_replica_has_heard(XLogRecPtr record)
+{
+	const TmListeners *listeners = &tm_shared->hearing.listeners;
+	bool		heard = false;
+
+	if (record == InvalidXLogRecPtr || !tm_has_replica())
+		return false;
+	LWLockAcquire(tm_shared->lock, LW_SHARED);
+	for (int i = 0; i < listeners->replica_count && !heard; i++)
+	{
+		const TmReplicaClock *then = &listeners->replicas[i];
+		TmReplicaClock now;
+		XLogRecPtr	flushed;
+
+		heard = read_replica(then->sender, &now, &flushed) && now.pid == then->pid && flushed >= record &&
+			now.clock - then->clock < listeners->duration;
+	}
+	LWLockRelease(tm_shared->lock);
+	return heard;
+}
+
+/* A lease has started.  The caller holds the lock. */
+void
+tm_hearing_begin(const TmListeners *listeners, int64 serial)
+{
+	TmHearing  *hearing = &tm_shared->hearing;
+
+	/* Grants from two renewers can overtake each other. */
+	if (serial <= tm_get(&tm_shared->redeemed_token))
+		return;
+	hearing->listeners = *listeners;
+	pg_atomic_write_u32(&hearing->required, listeners->required);
+	pg_atomic_write_u64(&hearing->unheard_since, 0);
+}
+
+/* A commit has wanted a listener since this time, on the monotonic clock, and has found none. */
+void
+tm_note_unheard(int64 since)
+{
+	uint64		none = 0;
+
+	pg_atomic_compare_exchange_u64(&tm_shared->hearing.unheard_since, &none, since);
+}
+
+/*
+ * A commit that nobody hears of is cut off when the lease ends, with its outcome
+ * unknown.  It is better for the next ones to wait, and then to be refused.
+ */
+bool
+tm_commits_go_unheard(void)
+{
+	const volatile TmListeners *listeners = &tm_shared->hearing.listeners;
+	int64		since = tm_get(&tm_shared->hearing.unheard_since);
+
+	if (tm_mode() != TM_ARMED)
+		return false;
+	if (unlikely(since != 0) && tm_monotonic() - since >= DEAF_AFTER_US)
+		return true;
+	/* This is read without the lock, since a wrong answer only moves the wait. */
+	return listeners->replica_count > 0 && tm_lease_left() < Min(REPLICA_LAG_US, listeners->duration / 4);
+}
+
+/* A listener's clock shows that the lease has ended. */
+void
+tm_note_lease_overdue(void)
+{
+	pg_atomic_write_u64(&tm_shared->hearing.unheard_since, tm_monotonic() - DEAF_AFTER_US);
+}
+
+static List *
+add_partner(List *names, const TmListeners *listeners)
+{
+	if (listeners->partner_secret == 0)
+		return names;
+	return list_append_unique(names, makeString(pstrdup(listeners->partner)));
+}
+
+/* The present partner, and those of the tokens that may yet replace it.  The caller holds the lock. */
+static Datum
+possible_partners(void)
+{
+	List	   *names = add_partner(NIL, &tm_shared->hearing.listeners);
+	ArrayBuildState *array = initArrayResult(TEXTOID, CurrentMemoryContext, false);
+	ListCell   *cell;
+
+	for (int i = 0; i < TM_MAX_TOKENS; i++)
+		if (tm_shared->tokens[i].serial > tm_get(&tm_shared->redeemed_token))
+			names = add_partner(names, &tm_shared->tokens[i].listeners);
+	foreach(cell, names)
+		accumArrayResult(array, CStringGetTextDatum(strVal(lfirst(cell))), false, TEXTOID, CurrentMemoryContext);
+	return makeArrayResult(array, CurrentMemoryContext);
+}
+
+/*
+ * listen(token, partner, secret, clock, patience_ms) gives a token its listeners,
+ * just before etcd is asked.  A secret of 0 stands for no partner.  It returns what
+ * etcd must record with the renewal, or NULL if the token is void: how far commits
+ * reach, and which partners may hear of later ones.
+ *
+ * The token gets a new serial number.  So the record with the highest number
+ * covers every commit that waits for a lower one, and names every partner that a
+ * lower one may bring.
+ */
+PG_FUNCTION_INFO_V1(tm_listen);
+Datum
+tm_listen(PG_FUNCTION_ARGS)
+{
+	TmListeners listeners = {
+		.required = true,
+		.partner_secret = PG_GETARG_INT64(2),
+		.partner_clock = PG_GETARG_INT64(3),
+		.patience = (int64) PG_GETARG_INT32(4) * 1000,
+	};
+	Datum		values[3];
+	bool		nulls[lengthof(values)] = {0};
+	TupleDesc	columns;
+	TmToken    *token;
+
+	if (get_call_result_type(fcinfo, NULL, &columns) != TYPEFUNC_COMPOSITE)
+		elog(ERROR, "return type must be a row type");
+	tm_node_require();
+	text_to_cstring_buffer(PG_GETARG_TEXT_PP(1), listeners.partner, sizeof(listeners.partner));
+	note_replicas(&listeners);
+
+	LWLockAcquire(tm_shared->lock, LW_EXCLUSIVE);
+	token = tm_find_token(PG_GETARG_INT64(0));
+	if (token != NULL)
+	{
+		token->listeners = listeners;
+		token->serial = pg_atomic_add_fetch_u64(&tm_shared->last_token, 1);
+		values[0] = Int64GetDatum(token->serial);
+		values[1] = Int64GetDatum(tm_get(&tm_shared->hearing.through));
+		values[2] = possible_partners();
+	}
+	LWLockRelease(tm_shared->lock);
+	if (token == NULL)
+		PG_RETURN_NULL();
+	PG_RETURN_DATUM(HeapTupleGetDatum(heap_form_tuple(BlessTupleDesc(columns), values, nulls)));
+}
+
+/* What a renewer must know to choose a partner, and when to renew. */
+PG_FUNCTION_INFO_V1(tm_hearing);
+Datum
+tm_hearing(PG_FUNCTION_ARGS)
+{
+	TmHearing  *hearing = &tm_shared->hearing;
+	Datum		values[3];
+	bool		nulls[lengthof(values)] = {0};
+	TupleDesc	columns;
+
+	if (get_call_result_type(fcinfo, NULL, &columns) != TYPEFUNC_COMPOSITE)
+		elog(ERROR, "return type must be a row type");
+	values[0] = BoolGetDatum(tm_has_replica());
+	LWLockAcquire(tm_shared->lock, LW_SHARED);
+	values[1] = CStringGetTextDatum(hearing->listeners.partner);
+	LWLockRelease(tm_shared->lock);
+	values[2] = BoolGetDatum(tm_get(&hearing->unheard_since) != 0);
+	PG_RETURN_DATUM(HeapTupleGetDatum(heap_form_tuple(BlessTupleDesc(columns), values, nulls)));
+}

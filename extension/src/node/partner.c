@@ -1,0 +1,203 @@
+/*
+ * partner.c
+ *		The exchange with the node's partner.
+ *
+ * A server cannot call out, so its partner keeps one call of peer_hear() open.
+ * That returns as soon as a commit waits, with a note of how far this life's
+ * commits reach, and the number of the last question.  The partner keeps the note,
+ * reads its clock, and calls again with that number and the clock.  So one exchange
+ * serves all the commits that were waiting when it began.
+ *
+ * Every agent has the login for this call, and one of them may be stolen.  So an
+ * answer counts only with the secret that came with the lease.  The partner picks
+ * that anew whenever it starts, so the secret stands for one run of its clock too.
+ * A note is signed, because an invented one would have a sound disk refused.
+ */
+#include "postgres.h"
+
+#include "access/xlog.h"
+#include "catalog/pg_control.h"
+#include "common/hmac.h"
+#include "common/sha2.h"
+#include "fmgr.h"
+#include "libpq/pqformat.h"
+#include "miscadmin.h"
+#include "utils/guc.h"
+#include "utils/wait_event.h"
+
+#include "gate/gate.h"
+#include "node/node.h"
+
+/* The call holds a snapshot, so it returns after this long even if nothing is committed. */
+#define LONGEST_CALL_MS	200
+
+/*
+ * The key is the random number that initdb puts into the control file.  SQL cannot
+ * read it, and every disk of the node has it, however old.  The table's OID keeps
+ * a note from counting once the extension has been dropped and made again.
+ */
+static int64
+signature(int64 reign, int64 life, int64 through)
+{
+	static const char purpose[] = "tidemark partner's note";
+	int64		note[] = {reign, life, through, tm_own_table("lives")};
+	int64		digest[PG_SHA256_DIGEST_LENGTH / sizeof(int64)];
+	pg_hmac_ctx *hmac = pg_hmac_create(PG_SHA256);
+
+	if (pg_hmac_init(hmac, (uint8 *) GetMockAuthenticationNonce(), MOCK_AUTH_NONCE_LEN) < 0 ||
+		pg_hmac_update(hmac, (uint8 *) purpose, sizeof(purpose)) < 0 ||
+		pg_hmac_update(hmac, (uint8 *) note, sizeof(note)) < 0 ||
+		pg_hmac_final(hmac, (uint8 *) digest, sizeof(digest)) < 0)
+		elog(ERROR, "could not sign a note: %s", pg_hmac_error(hmac));
+	pg_hmac_free(hmac);
+	return digest[0];
+}
+
+PG_FUNCTION_INFO_V1(tm_note_is_signed);
+Datum
+tm_note_is_signed(PG_FUNCTION_ARGS)
+{
+	PG_RETURN_BOOL(signature(PG_GETARG_INT64(0), PG_GETARG_INT64(1), PG_GETARG_INT64(2)) == PG_GETARG_INT64(3));
+}
+
+/*
+ * Asks the partner to hear of all that has been committed.  It gives the question's
+ * number and how long to wait for the answer, or 0 if the lease has no partner.
+ */
+int64
+tm_ask_partner(int64 *patience)
+{
+	TmHearing  *hearing = &tm_shared->hearing;
+	int64		question;
+	bool		has_partner;
+
+	LWLockAcquire(tm_shared->lock, LW_SHARED);
+	has_partner = hearing->listeners.partner_secret != 0;
+	*patience = has_partner ? hearing->listeners.patience : 0;
+	LWLockRelease(tm_shared->lock);
+	if (!has_partner)
+		return 0;
+	question = pg_atomic_add_fetch_u64(&hearing->asked, 1);
+	ConditionVariableBroadcast(&hearing->question);
+	return question;
+}
+
+/* Is this the partner's secret?  If so, "in_time" says whether the lease lasts at that reading of its clock. */
+static bool
+is_partner(int64 secret, int64 clock, bool *in_time)
+{
+	const TmListeners *listeners = &tm_shared->hearing.listeners;
+	bool		named;
+
+	LWLockAcquire(tm_shared->lock, LW_SHARED);
+	named = secret != 0 && secret == listeners->partner_secret;
+	*in_time = clock < listeners->partner_clock + listeners->duration;
+	LWLockRelease(tm_shared->lock);
+	return named;
+}
+
+static void
+take_answer(int64 question, bool in_time)
+{
+	TmHearing  *hearing = &tm_shared->hearing;
+
+	if (!in_time)
+		tm_note_lease_overdue();
+	else if (question > tm_get(&hearing->answered) && question <= tm_get(&hearing->asked))
+	{
+		tm_raise(&hearing->answered, question);
+		if (tm_get(&hearing->unheard_since) != 0)
+			pg_atomic_write_u64(&hearing->unheard_since, 0);
+		ConditionVariableBroadcast(&tm_shared->renewed);
+	}
+}
+
+/* Thousands of calls a second would fill the log, and a call that only waits is no slow statement. */
+static void
+keep_calls_out_of_the_log(void)
+{
+	static bool done;
+
+	if (done)
+		return;
+	SetConfigOption("log_statement", "none", PGC_SUSET, PGC_S_OVERRIDE);
+	SetConfigOption("log_duration", "off", PGC_SUSET, PGC_S_OVERRIDE);
+	SetConfigOption("log_min_duration_statement", "-1", PGC_SUSET, PGC_S_OVERRIDE);
+	SetConfigOption("log_min_duration_sample", "-1", PGC_SUSET, PGC_S_OVERRIDE);
+	SetConfigOption("log_transaction_sample_rate", "0", PGC_SUSET, PGC_S_OVERRIDE);
+	done = true;
+}
+
+static void
+require_our_login(void)
+{
+	static bool checked;
+	const char *login;
+
+	if (checked || tm_internal)
+		return;
+	login = GetUserNameFromId(GetSessionUserId(), false);
+	if (strcmp(login, "tidemark_peer") != 0 && strcmp(login, "tidemark_lease") != 0)
+		ereport(ERROR,
+				(errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+				 errmsg("only the roles \"tidemark_peer\" and \"tidemark_lease\" may call this function")));
+	checked = true;
+}
+
+static bytea *
+make_note(void)
+{
+	int64		question = tm_get(&tm_shared->hearing.asked);
+	int64		reign;
+	int64		through;
+	StringInfoData note;
+
+	pg_read_barrier();			/* a commit raises "through" before it asks */
+	through = tm_get(&tm_shared->hearing.through);
+	reign = tm_get(&tm_shared->reign);
+	pq_begintypsend(&note);
+	pq_sendint64(&note, question);
+	pq_sendint64(&note, reign);
+	pq_sendint64(&note, tm_shared->incarnation);
+	pq_sendint64(&note, through);
+	pq_sendint64(&note, signature(reign, tm_shared->incarnation, through));
+	return pq_endtypsend(&note);
+}
+
+/*
+ * peer_hear(secret, question, clock) answers a question, or none with 0, and waits
+ * for the next.  It gives NULL to a caller who is not the partner, or not yet.
+ */
+PG_FUNCTION_INFO_V1(tm_peer_hear);
+Datum
+tm_peer_hear(PG_FUNCTION_ARGS)
+{
+	TmHearing  *hearing = &tm_shared->hearing;
+	int64		secret = PG_GETARG_INT64(0);
+	int64		question = PG_GETARG_INT64(1);
+	int64		clock = PG_GETARG_INT64(2);
+	int64		until = tm_monotonic() + LONGEST_CALL_MS * 1000;
+	bool		in_time;
+	bool		named;
+
+	require_our_login();
+	named = is_partner(secret, clock, &in_time);
+	if (named)
+	{
+		keep_calls_out_of_the_log();
+		take_answer(question, in_time);
+	}
+	while (!named || tm_get(&hearing->asked) <= Max(question, tm_get(&hearing->answered)))
+	{
+		int64		left = until - tm_monotonic();
+
+		if (left <= 0 || left > LONGEST_CALL_MS * 1000)
+			break;
+		ConditionVariableTimedSleep(named ? &hearing->question : &tm_shared->progress, (left + 999) / 1000, PG_WAIT_EXTENSION);
+		named = is_partner(secret, clock, &in_time);
+	}
+	ConditionVariableCancelSleep();
+	if (!named)
+		PG_RETURN_NULL();
+	PG_RETURN_BYTEA_P(make_note());
+}

@@ -1,0 +1,199 @@
+package extension_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+const (
+	hearingSecret = 77
+	// hearingEnd is where a lease of hearingGrant ends on the partner's clock, which shows 0 at its start.
+	hearingEnd = 600_000_000
+)
+
+// hearingGrant gives a lease as an agent does. A secret of 0 names no partner. A commit waits for the partner as long as a test does.
+func hearingGrant(t *testing.T, admin *pgx.Conn, partner string, secret int64) {
+	t.Helper()
+	token := commitAsk(t, admin, `SELECT tidemark.begin_lease()`)
+	commitExpect(t, admin, fmt.Sprintf(`SELECT serial > 0 FROM tidemark.listen(%s, '%s', %d, 0, 600000)`, token, partner, secret), "t",
+		`SELECT tidemark.grant_lease(`+token+`, 1, 600000, 20000)`, "t")
+}
+
+type hearingNote struct{ Question, Reign, Life, Through, Signature int64 }
+
+// hearingCall answers a question as a partner would, and gives the next note. That is zero for a caller who is not the partner.
+func hearingCall(t *testing.T, peer *pgx.Conn, secret, question, clock int64) (note hearingNote) {
+	t.Helper()
+	var text []byte
+	pgtest.Must(t, peer.QueryRow(t.Context(), `SELECT tidemark.peer_hear($1, $2, $3)`, secret, question, clock).Scan(&text))
+	if text != nil {
+		_, err := binary.Decode(text, binary.BigEndian, &note)
+		pgtest.Must(t, err)
+	}
+	return note
+}
+
+func hearingPeer(s *pgtest.Server) *pgx.Conn {
+	s.Exec(`SET tidemark.internal = on; CREATE ROLE tidemark_peer LOGIN`)
+	return s.Connect("tidemark_peer")
+}
+
+// hearingNext waits for a question after the last.
+func hearingNext(t *testing.T, peer *pgx.Conn, last hearingNote) (note hearingNote) {
+	t.Helper()
+	pgtest.Eventually(t, "a commit asks the partner", func() bool {
+		note = hearingCall(t, peer, hearingSecret, 0, 0)
+		return note.Question > last.Question
+	})
+	return note
+}
+
+func hearingExpect(t *testing.T, answer chan string, want string) {
+	t.Helper()
+	if got := <-answer; got != want {
+		t.Fatalf("got %q, want %q", got, want)
+	}
+}
+
+var hearingWrites = []string{
+	`INSERT INTO t VALUES (1)`,
+	`DELETE FROM t WHERE false`,
+	`SELECT '' FROM nextval('q')`,
+	`SELECT '' FROM nextval('q')`, // this one logs nothing
+	`BEGIN; INSERT INTO t VALUES (1); PREPARE TRANSACTION 'tidemark:n0:a'`,
+	`ROLLBACK PREPARED 'tidemark:n0:a'`,
+}
+
+func TestNoWriteIsAcknowledgedBeforeThePartnerHasAnsweredInTime(t *testing.T) {
+	s, admin, app := commitPrimary(t)
+	peer := hearingPeer(s)
+	var note hearingNote
+	for _, write := range hearingWrites {
+		hearingGrant(t, admin, "p", hearingSecret)
+		answer := frozenSend(t, app, write)
+		earlier := note
+		note = hearingNext(t, peer, earlier)
+		// Neither an earlier question, nor one that was never asked, nor another machine's answer, nor a clock beyond the lease will do.
+		hearingCall(t, peer, hearingSecret, earlier.Question, 0)
+		hearingCall(t, peer, hearingSecret, note.Question+1, 0)
+		if got := hearingCall(t, peer, hearingSecret+1, note.Question, 0); got != (hearingNote{}) {
+			t.Errorf("a stranger was given %+v", got)
+		}
+		hearingCall(t, peer, hearingSecret, note.Question, hearingEnd)
+		frozenAwaitWait(t, admin, app, "Extension", answer)
+		hearingCall(t, peer, hearingSecret, note.Question, hearingEnd-1)
+		hearingExpect(t, answer, "")
+	}
+	// Reads, temporary tables and our own sessions do not wait.
+	commitExpect(t, app, `SELECT count(*) FROM t`, "1", `CREATE TEMP TABLE x (a int); INSERT INTO x VALUES (1)`, "")
+	s.Exec(`SET tidemark.internal = on; INSERT INTO t VALUES (1)`)
+}
+
+func TestAServerThatItsPartnerKnowsToBeLateRefusesNewWrites(t *testing.T) {
+	s, admin, app := commitPrimary(t)
+	peer := hearingPeer(s)
+	for outcome, want := range map[string]string{`SELECT tidemark.void_lease(false)`: "25006", fmt.Sprintf(commitGrant, 1, 600_000): ""} {
+		hearingGrant(t, admin, "p", hearingSecret)
+		hearingCall(t, peer, hearingSecret, 0, hearingEnd)
+		answer := frozenSend(t, app, `INSERT INTO t VALUES (1)`)
+		frozenAwaitWait(t, admin, app, "Extension", answer)
+		s.Exec(outcome)
+		hearingExpect(t, answer, want)
+	}
+	commitExpect(t, admin, `SELECT count(*) FROM t`, "1")
+}
+
+func TestWithNoPartnerARenewalHearsOfTheCommitOrNobodyDoes(t *testing.T) {
+	s, admin, app := commitPrimary(t)
+	hearingGrant(t, admin, "", 0)
+	before := commitAsk(t, admin, `SELECT pg_current_wal_insert_lsn() - '0/0'`)
+	early := commitAsk(t, admin, `SELECT tidemark.begin_lease()`)
+	commitAsk(t, admin, `SELECT tidemark.listen(`+early+`, 'gone', 1, 0, 50)`)
+	answer := renewalSend(t, admin, app, `INSERT INTO t VALUES (1)`)
+	token := commitAsk(t, admin, `SELECT tidemark.begin_lease()`)
+	// etcd gets the commit's position, and the name of every partner that a token under way may bring.
+	commitExpect(t, admin, `SELECT through > `+before+` AND partners = '{gone,next}' FROM tidemark.listen(`+token+`, 'next', 2, 0, 50)`, "t",
+		`SELECT tidemark.grant_lease(`+early+`, 1, 600000, 20000)`, "t", renewalWanted, "t",
+		`SELECT tidemark.grant_lease(`+token+`, 1, 600000, 20000)`, "t", `SELECT partner FROM tidemark.hearing()`, "next")
+	hearingExpect(t, answer, "")
+
+	// That partner is silent too, and no renewal comes. The commit is cut off, and a later write is told that it has failed.
+	answer = renewalSend(t, admin, app, `INSERT INTO t VALUES (2)`)
+	commitAwait(t, admin, fmt.Sprintf(`clock_timestamp() > query_start + '1.5 s' FROM pg_stat_activity WHERE pid = %d`, app.PgConn().PID()))
+	late := s.Connect("app")
+	refusal := frozenSend(t, late, `INSERT INTO t VALUES (3)`)
+	frozenAwaitWait(t, admin, late, "Extension", refusal)
+	s.Exec(`SELECT tidemark.void_lease(false)`)
+	hearingExpect(t, answer, "cut off")
+	hearingExpect(t, refusal, "25006")
+}
+
+// To a leader that was frozen with its clocks, its replica's clock has leapt ahead.
+func TestAReplicaHearsOfCommitsWhileTheLeaseLastsByItsClock(t *testing.T) {
+	s, admin, app := commitPrimary(t)
+	replica := commitReplica(t, s, admin)
+	setClock := replica.FakeWallClock()
+	var offset time.Duration
+	for _, write := range hearingWrites {
+		commitAwait(t, admin, `EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync' AND reply_time IS NOT NULL)`)
+		hearingGrant(t, admin, "", 0)
+		commitExpect(t, app, `INSERT INTO t VALUES (1)`, "", `DELETE FROM t WHERE false`, "")
+		offset += time.Hour
+		setClock(offset)
+		answer := renewalSend(t, admin, app, write)
+		hearingGrant(t, admin, "", 0)
+		hearingExpect(t, answer, "")
+	}
+}
+
+func TestADiskKnowsWhereALifeEndedAndWhichNotesAreItsOwn(t *testing.T) {
+	s, admin, app := commitPrimary(t)
+	peer := hearingPeer(s)
+	commitAwait(t, admin, `life = tidemark.incarnation() FROM tidemark.clock_ceiling`)
+	hearingGrant(t, admin, "p", hearingSecret)
+	commitExpect(t, admin, `CHECKPOINT`, "")
+	// The commit begins a segment of the log, so that taking that segment away loses it.
+	commitAsk(t, admin, `SELECT pg_switch_wal()`)
+	answer := frozenSend(t, app, `INSERT INTO t VALUES (1)`)
+	note := hearingNext(t, peer, hearingNote{})
+	hearingCall(t, peer, hearingSecret, note.Question, 0)
+	hearingExpect(t, answer, "")
+	segment := filepath.Join("pg_wal", commitAsk(t, admin, `SELECT pg_walfile_name(pg_current_wal_flush_lsn())`))
+	s.Crash()
+	whole := filepath.Join(t.TempDir(), "whole")
+	pgtest.Must(t, exec.Command("cp", "-a", s.Dir, whole).Run())
+
+	expect := func(reaches string) {
+		t.Helper()
+		s.Boot()
+		admin := s.Connect("postgres")
+		signed := `SELECT tidemark.lease_signed(%d, %d, %d, %d)`
+		commitExpect(t, admin, `SET tidemark.internal = on`, "",
+			fmt.Sprintf(`SELECT ended_at >= %d FROM tidemark.lease_life_end('%d')`, note.Through, note.Life), reaches,
+			`SELECT count(*) FROM tidemark.lease_life_end('1')`, "0",
+			fmt.Sprintf(signed, note.Reign, note.Life, note.Through, note.Signature), "t",
+			fmt.Sprintf(signed, note.Reign, note.Life, note.Through+1, note.Signature), "f",
+			fmt.Sprintf(signed, note.Reign, note.Life+1, note.Through, note.Signature), "f",
+			fmt.Sprintf(signed, note.Reign+1, note.Life, note.Through, note.Signature), "f")
+		// By its next start the log has grown past the position.
+		commitAwait(t, admin, `life = tidemark.incarnation() FROM tidemark.clock_ceiling`)
+		commitAsk(t, admin, `SELECT pg_switch_wal()`)
+		commitExpect(t, admin, `CHECKPOINT`, "")
+		s.Crash()
+	}
+	pgtest.Must(t, os.Remove(filepath.Join(s.Dir, segment)))
+	expect("f")
+	expect("f")
+	pgtest.Must(t, os.RemoveAll(s.Dir))
+	pgtest.Must(t, exec.Command("cp", "-a", whole, s.Dir).Run())
+	expect("t")
+}

@@ -1,0 +1,52 @@
+package lease
+
+import (
+	"context"
+
+	"github.com/tidemark-db/tidemark/internal/partner"
+	"github.com/tidemark-db/tidemark/internal/store"
+)
+
+// Hearing is what a server says of the second machine that hears of its commits.
+type Hearing struct {
+	HasReplica bool `json:"has_replica"`
+	// Partner is that of the present lease, if it has one.
+	Partner string `json:"partner"`
+	// Unheard says that a commit has waited in vain for that machine, and that nobody has answered since.
+	Unheard bool `json:"unheard"`
+}
+
+// listen settles who will hear of commits under a token's lease, and gives what etcd must record for that. It comes just before etcd
+// is asked. The record is zero if the token has become void.
+//
+// With neither a replica nor a partner the server still gets its lease, and each reply waits for a renewal.
+func (k *keeper) listen(ctx context.Context, token int64, o Observation) (store.Heard, error) {
+	var found partner.Found
+	if !o.Hearing.HasReplica && k.env.Transport != nil {
+		if o.Hearing.Unheard {
+			k.finder.Demote(o.Hearing.Partner)
+		}
+		finding, cancel := context.WithTimeout(ctx, askPatience(k.role))
+		found = k.finder.Find(finding, k.env.Transport, partner.Candidates(k.env.Config, k.role, k.env.Server), k.env.Server, 2*k.role.Lease)
+		cancel()
+		k.reportPartner(o, found)
+	}
+	heard := store.Heard{Life: o.Incarnation}
+	err := k.conn.QueryRow(ctx, `SELECT coalesce(serial, 0), coalesce(through, 0), partners FROM tidemark.lease_listen($1, $2, $3, $4, $5)`,
+		token, found.Name, found.Secret, found.Clock, found.Patience.Milliseconds()).Scan((*int64)(&heard.Serial), &heard.Through, &heard.Partners)
+	if err != nil || heard.Serial == 0 {
+		return store.Heard{}, err
+	}
+	return heard, nil
+}
+
+// reportPartner logs a change of partner, and the lack of one.
+func (k *keeper) reportPartner(o Observation, found partner.Found) {
+	switch log := k.env.Log.With("for", k.env.Server.Name); {
+	case found.Name == "" && !k.partnerless:
+		log.Warn("no partner answers, so each commit waits for a renewal of the lease")
+	case found.Name != "" && found.Name != o.Hearing.Partner:
+		log.Info("found a partner", "partner", found.Name)
+	}
+	k.partnerless = found.Name == ""
+}

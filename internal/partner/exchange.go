@@ -1,0 +1,82 @@
+package partner
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+	"golang.org/x/sys/unix"
+)
+
+// callTimeout bounds one call of the server, which returns five times a second even if nothing is committed.
+const callTimeout = 3 * time.Second
+
+// clock is the partner's, in microseconds. It is the raw monotonic clock, which NTP does not slow.
+func clock() int64 {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &now); err != nil {
+		panic(err) // every Linux since 2.6.28 has it
+	}
+	return now.Nano() / 1000
+}
+
+// question is what tidemark.peer_hear returns: see extension/src/node/partner.c.
+type question struct {
+	Number int64
+	Note   Note
+}
+
+// exchange calls tidemark.peer_hear. Every commit waits for that, so it uses the protocol's function call, which the server
+// neither plans nor runs as a statement.
+type exchange struct {
+	conn     *pgconn.PgConn
+	function uint32
+	secret   int64
+}
+
+func newExchange(ctx context.Context, conn *pgx.Conn, secret int64) (*exchange, error) {
+	e := &exchange{conn: conn.PgConn(), secret: secret}
+	err := conn.QueryRow(ctx, `SELECT 'tidemark.peer_hear(bigint, bigint, bigint)'::regprocedure::oid`).Scan(&e.function)
+	return e, err
+}
+
+// answer tells the server that a question has been heard, or none with 0, and waits for the next. It gives nil while the
+// server's lease names another partner.
+func (e *exchange) answer(number int64) (next *question, err error) {
+	const binaryFormat = 1
+	call := &pgproto3.FunctionCall{Function: e.function, ArgFormatCodes: []uint16{binaryFormat}, ResultFormatCode: binaryFormat}
+	for _, argument := range []int64{e.secret, number, clock()} {
+		call.Arguments = append(call.Arguments, binary.BigEndian.AppendUint64(nil, uint64(argument)))
+	}
+	if err := e.conn.Conn().SetDeadline(time.Now().Add(callTimeout)); err != nil {
+		return nil, err
+	}
+	e.conn.Frontend().Send(call)
+	if err := e.conn.Frontend().Flush(); err != nil {
+		return nil, err
+	}
+	for {
+		message, err := e.conn.Frontend().Receive()
+		if err != nil {
+			return nil, err
+		}
+		switch m := message.(type) {
+		case *pgproto3.ErrorResponse:
+			return nil, pgconn.ErrorResponseToPgError(m)
+		case *pgproto3.FunctionCallResponse:
+			if m.Result == nil {
+				continue
+			}
+			next = new(question)
+			if size, err := binary.Decode(m.Result, binary.BigEndian, next); err != nil || size != len(m.Result) {
+				return nil, fmt.Errorf("the server sent a note of %d bytes", len(m.Result))
+			}
+		case *pgproto3.ReadyForQuery:
+			return next, nil
+		}
+	}
+}

@@ -1,0 +1,123 @@
+package partner
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+const (
+	// A reply waits this long for the partner before it also asks for a renewal.
+	nearPatience = 50 * time.Millisecond
+	farPatience  = 500 * time.Millisecond
+	// askNextAfter is how long a candidate may take before the next is asked as well. A far one is asked only after farPatience.
+	askNextAfter = 100 * time.Millisecond
+	// demotedFor is how long a candidate that was too slow stays behind the others of its region.
+	demotedFor = 10 * time.Second
+)
+
+// Found is a partner that has agreed to attend a server. The zero Found stands for none.
+type Found struct {
+	Name   string
+	Secret int64
+	// Clock is the partner's own, in microseconds.
+	Clock    int64
+	Patience time.Duration
+}
+
+// Finder chooses one server's partner, anew for each lease. The zero Finder is ready, and belongs to one goroutine.
+type Finder struct {
+	demotedUntil map[string]time.Time
+}
+
+// Demote puts a candidate behind the others of its region for a while.
+func (f *Finder) Demote(name string) {
+	if f.demotedUntil == nil {
+		f.demotedUntil = map[string]time.Time{}
+	}
+	f.demotedUntil[name] = time.Now().Add(demotedFor)
+}
+
+func (f *Finder) inOrder(candidates []Candidate) []Candidate {
+	now := time.Now()
+	rank := func(c Candidate) (rank int) {
+		if c.Far {
+			rank = 2
+		}
+		if now.Before(f.demotedUntil[c.Name]) {
+			rank++
+		}
+		return rank
+	}
+	return slices.SortedStableFunc(slices.Values(candidates), func(a, b Candidate) int { return cmp.Compare(rank(a), rank(b)) })
+}
+
+// Find gives the first candidate that agrees to attend the server for a span of time. It gives none if all fail, or ctx ends.
+func (f *Finder) Find(ctx context.Context, t *transport.Transport, candidates []Candidate, server config.Server, span time.Duration) Found {
+	request := &wire.AttendRequest{Server: string(server.Name), ForMs: span.Milliseconds()}
+	return f.first(ctx, candidates, func(ctx context.Context, c Candidate) (*wire.Attendance, error) {
+		conn, err := t.Shared(c.Address)
+		if err != nil {
+			return nil, err
+		}
+		return wire.NewPartnerClient(conn).Attend(ctx, request)
+	})
+}
+
+// first asks the candidates in turn, and does not wait for one that hangs.
+func (f *Finder) first(ctx context.Context, candidates []Candidate, ask func(context.Context, Candidate) (*wire.Attendance, error)) Found {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		place      int
+		attendance *wire.Attendance
+		err        error
+	}
+	candidates = f.inOrder(candidates)
+	answers := make(chan answer, len(candidates))
+	failed := map[int]bool{}
+	for asked := 0; len(failed) < len(candidates); {
+		// A far candidate's turn does not come early just because one of those before it has failed.
+		var turn <-chan time.Time
+		switch {
+		case asked == len(candidates):
+		case asked == len(failed):
+			turn = time.After(0)
+		case candidates[asked].Far:
+			turn = time.After(farPatience)
+		default:
+			turn = time.After(askNextAfter)
+		}
+		select {
+		case <-ctx.Done():
+			return Found{}
+		case <-turn:
+			go func(place int) {
+				attendance, err := ask(ctx, candidates[place])
+				answers <- answer{place, attendance, err}
+			}(asked)
+			asked++
+		case a := <-answers:
+			if a.err != nil {
+				failed[a.place] = true
+				continue
+			}
+			for place, overtaken := range candidates[:a.place] {
+				if !failed[place] {
+					f.Demote(overtaken.Name)
+				}
+			}
+			found := Found{Name: candidates[a.place].Name, Secret: a.attendance.Secret, Clock: a.attendance.Clock, Patience: nearPatience}
+			if candidates[a.place].Far {
+				found.Patience = farPatience
+			}
+			return found
+		}
+	}
+	return Found{}
+}

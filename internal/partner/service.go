@@ -1,0 +1,199 @@
+package partner
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// longestAttendance bounds what one request can ask for.
+const longestAttendance = 10 * time.Minute
+
+// Service makes a process the partner of any server whose renewer asks for that. It needs neither etcd nor a server of its own.
+type Service struct {
+	wire.UnimplementedPartnerServer
+	config *config.Config
+	folder string
+	login  string
+	log    *slog.Logger
+
+	life    context.Context
+	end     context.CancelFunc
+	running sync.WaitGroup
+
+	mu    sync.Mutex
+	wards map[fleet.ServerName]*ward
+}
+
+// ward is a server that this process has been asked to attend.
+type ward struct {
+	notes      *notebook
+	attendance *attendance // nil between two
+}
+
+// attendance lasts as long as one connection to a server.
+type attendance struct {
+	secret int64
+	// expiry ends it, unless another request comes first.
+	expiry *time.Timer
+	// settled is closed once it is connected, or has failed to with err.
+	settled chan struct{}
+	err     error
+}
+
+// NewService prepares the process of this name, which logs in to other machines' servers with login.
+func NewService(cfg *config.Config, name, login string, log *slog.Logger) *Service {
+	s := &Service{config: cfg, folder: filepath.Join(cfg.StateDir, name, "partner"), login: login, log: log, wards: map[fleet.ServerName]*ward{}}
+	s.life, s.end = context.WithCancel(context.Background())
+	return s
+}
+
+// Register adds the service to a server.
+func (s *Service) Register(server *grpc.Server) { wire.RegisterPartnerServer(server, s) }
+
+// Close ends every attendance, and stores the last notes.
+func (s *Service) Close() {
+	s.mu.Lock()
+	s.end()
+	s.mu.Unlock()
+	s.running.Wait()
+}
+
+// lookUp reads the configuration again for a node or a server that was added since the process started.
+func (s *Service) lookUp() *config.Config {
+	if fresh, err := s.config.Reload(); err == nil {
+		return fresh
+	}
+	return s.config
+}
+
+// Attend implements wire.PartnerServer.
+func (s *Service) Attend(ctx context.Context, request *wire.AttendRequest) (*wire.Attendance, error) {
+	server, err := s.config.Server(fleet.ServerName(request.Server))
+	if err != nil {
+		server, err = s.lookUp().Server(fleet.ServerName(request.Server))
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := transport.RequireRenewerOf(ctx, server.Cluster, server.Node); err != nil {
+		return nil, err
+	}
+	span := time.Duration(min(request.ForMs, longestAttendance.Milliseconds())) * time.Millisecond
+	a, err := s.prolong(server, span)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	case <-a.settled:
+		return &wire.Attendance{Secret: a.secret, Clock: clock()}, a.err
+	}
+}
+
+// prolong has the server attended for a span from now, and starts on that if need be.
+func (s *Service) prolong(server config.Server, span time.Duration) (*attendance, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.life.Err() != nil {
+		return nil, problem.New(problem.Unreachable, "cannot attend server %q: this process is stopping", server.Name)
+	}
+	w := s.wards[server.Name]
+	if w == nil {
+		w = &ward{notes: s.notebookOf(server.Name)}
+		s.wards[server.Name] = w
+		s.running.Go(func() { _ = supervise.Retry(s.life, s.log, "storing the notes of "+string(server.Name), w.notes.store) })
+	}
+	if w.attendance != nil && w.attendance.expiry.Reset(span) {
+		return w.attendance, nil
+	}
+	ctx, cancel := context.WithCancel(s.life)
+	a := &attendance{secret: newSecret(), expiry: time.AfterFunc(span, cancel), settled: make(chan struct{})}
+	w.attendance = a
+	s.running.Go(func() {
+		defer cancel()
+		if err := a.run(ctx, server.As(s.login), w.notes); ctx.Err() == nil && a.err == nil {
+			s.log.Info("no longer hearing commits", "of", server.Name, "error", err)
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if w.attendance == a {
+			w.attendance = nil
+		}
+	})
+	return a, nil
+}
+
+func (s *Service) notebookOf(server fleet.ServerName) *notebook {
+	return newNotebook(filepath.Join(s.folder, string(server)))
+}
+
+// newSecret is never 0, which stands for no partner.
+func newSecret() int64 {
+	var bits [8]byte
+	rand.Read(bits[:])
+	return int64(binary.BigEndian.Uint64(bits[:]) | 1)
+}
+
+// run answers the server's questions until ctx ends or the connection fails.
+func (a *attendance) run(ctx context.Context, server config.Server, notes *notebook) error {
+	var e *exchange
+	connecting, connected := context.WithTimeout(ctx, callTimeout)
+	conn, err := database.Connect(connecting, server, "partner")
+	if err == nil {
+		defer database.Close(conn)
+		e, err = newExchange(connecting, conn, a.secret)
+	}
+	connected()
+	a.err = err
+	close(a.settled)
+	for heard := int64(0); err == nil && ctx.Err() == nil; {
+		var next *question
+		if next, err = e.answer(heard); next != nil {
+			notes.take(next.Note)
+			heard = next.Number
+		}
+	}
+	return err
+}
+
+// Recall implements wire.PartnerServer.
+func (s *Service) Recall(ctx context.Context, request *wire.RecallRequest) (*wire.PartnerNotes, error) {
+	cluster, node := fleet.ClusterName(request.Cluster), fleet.NodeName(request.Node)
+	if err := transport.RequireRenewerOf(ctx, cluster, node); err != nil {
+		return nil, err
+	}
+	reply := &wire.PartnerNotes{}
+	for _, server := range s.lookUp().Cluster(cluster).Node(node).Servers {
+		notes := s.notebookOf(server.Name)
+		s.mu.Lock()
+		if w := s.wards[server.Name]; w != nil {
+			notes = w.notes
+		}
+		s.mu.Unlock()
+		n, err := notes.read()
+		if err != nil {
+			s.log.Error("could not say what was heard", "of", server.Name, "error", problem.Render(err))
+			return nil, err
+		}
+		if n != nil {
+			reply.Notes = append(reply.Notes, &wire.PartnerNote{Reign: n.Reign, Life: n.Life, Through: n.Through, Signature: n.Signature})
+		}
+	}
+	return reply, nil
+}

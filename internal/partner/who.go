@@ -1,0 +1,69 @@
+// Package partner has a second machine hear of every commit on a server that has no synchronous replica.
+//
+// A server cannot tell that it was frozen with its clocks, or that its disk has lost its last moment. So it holds each reply until
+// its partner, a nearby agent or coordinator, has noted how far its log reaches and has read its own clock. Whoever renews the lease
+// finds the partner (Finder), the partner calls the server (Service), and a server that has started anew is judged by the notes
+// (Recall). extension/src/node/hearing.c has the server's part.
+package partner
+
+import (
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+)
+
+// neighbours is how many other nodes may stand by a node.
+const neighbours = 2
+
+// Neighbours gives the nodes on whose machines a node keeps what must outlive its own, the first choice first. They are the members
+// that follow it, in a ring, so that each node is the first choice of one other. A cluster of one node has none.
+func Neighbours(cluster config.Cluster, members []fleet.NodeName, node fleet.NodeName) (next []config.Node) {
+	place := slices.Index(members, node)
+	for _, name := range slices.Concat(members[place+1:], members[:max(place, 0)]) {
+		// The configuration of a running process may not have a node that was just added.
+		if other := cluster.Node(name); len(other.Servers) > 0 {
+			if next = append(next, other); len(next) == neighbours {
+				break
+			}
+		}
+	}
+	return next
+}
+
+// Candidate is a process that may be a server's partner.
+type Candidate struct {
+	Name    string
+	Address string
+	// Far says that it is in the other region, so that each commit would wait for the link.
+	Far bool
+}
+
+// Candidates lists a server's possible partners, the first choice first. Agents come before coordinators, because a fleet has as many
+// of them as it needs. The other region's coordinators come last: they keep the writes going, slowly, when nothing else is left.
+func Candidates(cfg *config.Config, role fleet.Role, server config.Server) (all []Candidate) {
+	own := cfg.Cluster(server.Cluster)
+	for _, node := range Neighbours(own, role.Nodes, server.Node) {
+		all = append(all, Candidate{Name: string(node.Servers[0].Name), Address: node.Servers[0].Address})
+	}
+	var far []Candidate
+	for _, cluster := range cfg.Clusters {
+		for _, c := range cluster.Coordinators {
+			if cluster.Name == own.Name {
+				all = append(all, Candidate{Name: c.Name, Address: c.Address})
+			} else {
+				far = append(far, Candidate{Name: c.Name, Address: c.Address, Far: true})
+			}
+		}
+	}
+	return append(all, far...)
+}
+
+// named finds a process by its name, unless it has been taken out of the configuration.
+func named(cfg *config.Config, name string) (Candidate, bool) {
+	if server, err := cfg.Server(fleet.ServerName(name)); err == nil {
+		return Candidate{Name: name, Address: server.Address}, true
+	}
+	coordinator, err := cfg.Coordinator(name)
+	return Candidate{Name: name, Address: coordinator.Address}, err == nil
+}

@@ -1,0 +1,47 @@
+package store
+
+import (
+	"fmt"
+	"math"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+)
+
+// Heard is what a node's leader showed at its last renewal in a reign: how far its commits reached, and who may have heard of later
+// ones. It is zero if there has been no renewal. See package partner.
+type Heard struct {
+	// Life is the leader's incarnation. It and Serial must stay the first fields: see putHeard.
+	Life   string      `json:"life"`
+	Serial TokenSerial `json:"serial"`
+
+	Through  fleet.LSN `json:"through"`
+	Partners []string  `json:"partners,omitempty"`
+}
+
+// TokenSerial numbers the renewals of one life. It is written so that the order of the texts is that of the numbers.
+type TokenSerial int64
+
+// MarshalText implements encoding.TextMarshaler.
+func (n TokenSerial) MarshalText() ([]byte, error) { return fmt.Appendf(nil, "%019d", int64(n)), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (n *TokenSerial) UnmarshalText(text []byte) error {
+	_, err := fmt.Sscanf(string(text), "%d", (*int64)(n))
+	return err
+}
+
+func (s *Store) heardKey(reign fleet.Epoch, cluster fleet.ClusterName, node fleet.NodeName) string {
+	return s.epochPrefix(reign) + "heard/" + string(cluster) + "/" + string(node)
+}
+
+// putHeard stores the record, unless a later one of the same life is there. Renewals overtake each other, and a hedged copy of one
+// may land late. Neither may take back a position for which a client has had its reply, or drop the name of a partner.
+func putHeard(key string, h Heard) clientv3.Op {
+	text := func(h Heard) string { return string(put(key, h).ValueBytes()) }
+	return clientv3.OpTxn([]clientv3.Cmp{
+		clientv3.Compare(clientv3.Value(key), ">", text(h)),
+		clientv3.Compare(clientv3.Value(key), "<", text(Heard{Life: h.Life, Serial: math.MaxInt64})),
+	}, nil, []clientv3.Op{put(key, h)})
+}
