@@ -41,6 +41,15 @@ func search(t *testing.T, model string, switches ...string) string {
 	return string(out)
 }
 
+// requireNoFailure fails unless a search was complete, and found nothing.
+func requireNoFailure(t *testing.T, report string) {
+	t.Helper()
+	if !strings.Contains(report, "errors: 0") || regexp.MustCompile(`not completed|too small|out of memory|MEMLIM`).MatchString(report) {
+		t.Fatal(report)
+	}
+	t.Log(regexp.MustCompile(`\S+ states, stored`).FindString(report))
+}
+
 func TestThePromisesHoldInEveryState(t *testing.T) {
 	t.Parallel()
 	for name, size := range map[string][]string{
@@ -52,11 +61,7 @@ func TestThePromisesHoldInEveryState(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			report := verify(t, size...)
-			if !strings.Contains(report, "errors: 0") || regexp.MustCompile(`not completed|too small|out of memory|MEMLIM`).MatchString(report) {
-				t.Fatal(report)
-			}
-			t.Log(regexp.MustCompile(`\S+ states, stored`).FindString(report))
+			requireNoFailure(t, verify(t, size...))
 		})
 	}
 }

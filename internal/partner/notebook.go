@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/tidemark-db/tidemark/internal/durable"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
@@ -137,11 +138,7 @@ func (b *notebook) open() (*os.File, error) {
 		return nil, err
 	}
 	for _, name := range []string{folder, filepath.Dir(folder), filepath.Dir(filepath.Dir(folder))} {
-		dir, err := os.Open(name)
-		if err == nil {
-			err = errors.Join(dir.Sync(), dir.Close())
-		}
-		if err != nil {
+		if err := durable.SyncFolder(name); err != nil {
 			return nil, errors.Join(err, file.Close())
 		}
 	}

@@ -1,0 +1,93 @@
+package partner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+func fleetOf(nodes ...fleet.NodeName) *config.Config {
+	cfg := &config.Config{}
+	for _, name := range []fleet.ClusterName{"west", "east"} {
+		cluster := config.Cluster{Name: name, Coordinators: []config.Coordinator{{Name: string(name) + "-c0"}}}
+		for _, node := range nodes {
+			server := config.Server{Name: fleet.ServerName(fmt.Sprint(name, "-", node)), Cluster: name, Node: node}
+			cluster.Nodes = append(cluster.Nodes, config.Node{Name: node, Servers: []config.Server{server}})
+		}
+		cfg.Clusters = append(cfg.Clusters, cluster)
+	}
+	return cfg
+}
+
+func TestCandidatesAreTheNextMembersAndThenTheCoordinators(t *testing.T) {
+	cfg := fleetOf("a", "b", "c", "d")
+	for _, c := range []struct {
+		node    fleet.NodeName
+		members []fleet.NodeName
+		want    []string
+	}{
+		{"a", []fleet.NodeName{"a"}, []string{"east-c0", "west-c0"}},
+		{"b", []fleet.NodeName{"a", "b"}, []string{"east-a", "east-c0", "west-c0"}},
+		{"c", []fleet.NodeName{"a", "b", "c", "d", "unlisted"}, []string{"east-d", "east-a", "east-c0", "west-c0"}},
+	} {
+		var names []string
+		for _, candidate := range Candidates(cfg, fleet.Role{Nodes: c.members}, config.Server{Cluster: "east", Node: c.node}) {
+			names = append(names, candidate.Name)
+		}
+		if !slices.Equal(names, c.want) {
+			t.Errorf("node %s of %v has %v, want %v", c.node, c.members, names, c.want)
+		}
+	}
+}
+
+func TestASearchPassesOverTheDeadAndTheSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const dead, hangs = -1, time.Hour
+		candidates := []Candidate{{Name: "a"}, {Name: "b"}, {Name: "far", Far: true}}
+		var finder Finder
+		expect := func(delays map[string]time.Duration, want string, wantAsked ...string) {
+			t.Helper()
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			defer cancel()
+			var mu sync.Mutex
+			var asked []string
+			found := finder.first(ctx, candidates, func(ctx context.Context, c Candidate) (*wire.Attendance, error) {
+				mu.Lock()
+				asked = append(asked, c.Name)
+				mu.Unlock()
+				if delays[c.Name] == dead {
+					return nil, errors.New("refused")
+				}
+				select {
+				case <-time.After(delays[c.Name]):
+					return &wire.Attendance{Secret: 1}, nil
+				case <-ctx.Done():
+					return nil, ctx.Err()
+				}
+			})
+			mu.Lock()
+			defer mu.Unlock()
+			if found.Name != want || !slices.Equal(asked, wantAsked) {
+				t.Errorf("with %v it asked %v and found %q, want %v and %q", delays, asked, found.Name, wantAsked, want)
+			}
+		}
+		expect(nil, "a", "a")
+		expect(map[string]time.Duration{"a": dead}, "b", "a", "b")
+		expect(map[string]time.Duration{"a": dead, "b": 300 * time.Millisecond}, "b", "a", "b")
+		expect(map[string]time.Duration{"a": hangs}, "b", "a", "b")
+		expect(nil, "b", "b")
+		time.Sleep(demotedFor)
+		expect(nil, "a", "a")
+		expect(map[string]time.Duration{"a": hangs, "b": dead}, "far", "a", "b", "far")
+		expect(map[string]time.Duration{"a": hangs, "b": dead, "far": dead}, "", "b", "a", "far")
+	})
+}

@@ -1,0 +1,46 @@
+package partner
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+func TestANoteOutlivesItsProcessAndIsNeverMisread(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "agent", "partner", "east-n0")
+	if n, err := newNotebook(path).read(); n != nil || err != nil {
+		t.Fatalf("with no file it read %v, %v", n, err)
+	}
+	notes := newNotebook(path)
+	ctx, stop := context.WithCancel(t.Context())
+	stopped := make(chan error)
+	go func() { stopped <- notes.store(ctx) }()
+	stored := func(want Note) bool {
+		n, _ := newNotebook(path).read()
+		return n != nil && *n == want
+	}
+	notes.take(Note{1, 2, 3, 4})
+	pgtest.Eventually(t, "the note is stored", func() bool { return stored(Note{1, 2, 3, 4}) })
+	notes.take(Note{1, 2, 5, -6})
+	stop()
+	if <-stopped; !stored(Note{1, 2, 5, -6}) {
+		t.Fatal("the last note was not stored at the end")
+	}
+
+	sound, err := os.ReadFile(path)
+	pgtest.Must(t, err)
+	for i := range sound { // the version, too
+		damaged := append([]byte(nil), sound...)
+		damaged[i] ^= 2
+		for _, text := range [][]byte{damaged, sound[:max(i, 1)], append(sound, 0)} {
+			pgtest.Must(t, os.WriteFile(path, text, 0o600))
+			if n, err := newNotebook(path).read(); !problem.Has(err, problem.Corrupt) {
+				t.Fatalf("it read %x as %v, %v", text, n, err)
+			}
+		}
+	}
+}
