@@ -29,7 +29,8 @@ What we had not expected:
 - `remove` sets the waiver before it releases a server, and the agent would end it in between. The agent now leaves it while that command is
   connected, and the command sets it again afterwards. A release by hand needs the agent stopped.
 - The target of a restore has the library and no enrolment, so it would have refused writes. `restore` waives it, but only if nobody has set it:
-  a deposed primary's server must not be opened that way.
+  a deposed primary's server must not be opened that way. At first it also took the library out of the database's settings. Five tests that compare
+  a restore with its primary then found that difference, so a restore now keeps the settings as they were.
 
 **What is left.** A disk image from between installing and the first lease takes writes until its agent reaches it and has heard from etcd.
 The earlier design, once an operator had turned it on, did not have that gap.

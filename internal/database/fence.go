@@ -95,15 +95,11 @@ func Waive(ctx context.Context, conn *pgx.Conn) error {
 // refusing them: it may be one of a deposed primary's.
 func MakeOrdinary(ctx context.Context, conn *pgx.Conn) error {
 	var unasked bool
-	if err := conn.QueryRow(ctx, `SELECT source = 'default' FROM pg_settings WHERE name = 'tidemark.require_enrolment'`).Scan(&unasked); err != nil {
+	err := conn.QueryRow(ctx, `SELECT source = 'default' FROM pg_settings WHERE name = 'tidemark.require_enrolment'`).Scan(&unasked)
+	if err != nil || !unasked {
 		return err
 	}
-	if unasked {
-		if err := Waive(ctx, conn); err != nil {
-			return err
-		}
-	}
-	return PreloadInSessions(ctx, conn, false)
+	return Waive(ctx, conn)
 }
 
 // preloadStatement gives the statement that puts the library into the database's session_preload_libraries ($1) or takes it out,

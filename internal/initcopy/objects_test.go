@@ -163,7 +163,7 @@ func TestAServersOwnRolesSurviveACopy(t *testing.T) {
 		t.Errorf("the standby's roles are %s", got)
 	}
 	if got := w.ask(`pg_has_role('monitor', 'pg_monitor', 'MEMBER'), has_function_privilege('monitor', 'pg_ls_dir(text)', 'EXECUTE'),
-		(SELECT count(*) FROM pg_db_role_setting), pg_has_role('monitor', 'hoarder', 'MEMBER'), to_regclass('"Local".kept') IS NOT NULL`); got != "(t,t,1,f,t)" {
+		(SELECT count(*) FROM pg_db_role_setting WHERE setconfig <> '{session_preload_libraries=tidemark}'), pg_has_role('monitor', 'hoarder', 'MEMBER'), to_regclass('"Local".kept') IS NOT NULL`); got != "(t,t,1,f,t)" {
 		t.Errorf("the monitoring role is left with %s", got)
 	}
 }
