@@ -25,9 +25,11 @@ type oneNode struct {
 	etcd *store.Store
 }
 
-func startOneNode(t *testing.T, replicas int) oneNode {
+func startOneNode(t *testing.T, replicas int) oneNode { return startTuned(t, replicas, nil) }
+
+func startTuned(t *testing.T, replicas int, tune func(*config.Config)) oneNode {
 	t.Parallel()
-	lab := labtest.Start(t, rig.Options{Nodes: 1, Shards: 1, Replicas: replicas})
+	lab := labtest.Start(t, rig.Options{Nodes: 1, Shards: 1, Replicas: replicas, Tune: tune})
 	cfg, err := config.Load(lab.ConfigPath())
 	pgtest.Must(t, err)
 	network, err := transport.New(cfg, "")

@@ -12,8 +12,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// callTimeout bounds one call of the server, which returns five times a second even if nothing is committed.
-const callTimeout = 3 * time.Second
+// callTimeout bounds one call of the server, which returns five times a second even if nothing is committed. It outlasts a lease, so
+// that a server which was held up for a moment still has its partner, though etcd be away.
+const callTimeout = 15 * time.Second
 
 // clock is the partner's, in microseconds. It is the raw monotonic clock, which NTP does not slow.
 func clock() int64 {
@@ -40,6 +41,8 @@ type exchange struct {
 
 func newExchange(ctx context.Context, conn *pgx.Conn, secret int64) (*exchange, error) {
 	e := &exchange{conn: conn.PgConn(), secret: secret}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
 	err := conn.QueryRow(ctx, `SELECT 'tidemark.peer_hear(bigint, bigint, bigint)'::regprocedure::oid`).Scan(&e.function)
 	return e, err
 }

@@ -20,8 +20,12 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// longestAttendance bounds what one request can ask for.
-const longestAttendance = 10 * time.Minute
+const (
+	// longestAttendance bounds what one request can ask for.
+	longestAttendance = 10 * time.Minute
+	// lastCallTimeout is how long an attendance that has ended waits for a server that hangs.
+	lastCallTimeout = 500 * time.Millisecond
+)
 
 // Service makes a process the partner of any server whose renewer asks for that. It needs neither etcd nor a server of its own.
 type Service struct {
@@ -153,13 +157,13 @@ func newSecret() int64 {
 // run answers the server's questions until ctx ends or the connection fails.
 func (a *attendance) run(ctx context.Context, server config.Server, notes *notebook) error {
 	var e *exchange
-	connecting, connected := context.WithTimeout(ctx, callTimeout)
-	conn, err := database.Connect(connecting, server, "partner")
+	conn, err := database.Connect(ctx, server, "partner")
 	if err == nil {
 		defer database.Close(conn)
-		e, err = newExchange(connecting, conn, a.secret)
+		// A call that ctx interrupted would leave an error in the server's log. So it gets the time to end by itself.
+		defer context.AfterFunc(ctx, func() { time.AfterFunc(lastCallTimeout, func() { conn.PgConn().Conn().Close() }) })()
+		e, err = newExchange(ctx, conn, a.secret)
 	}
-	connected()
 	a.err = err
 	close(a.settled)
 	for heard := int64(0); err == nil && ctx.Err() == nil; {

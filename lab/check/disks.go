@@ -149,6 +149,13 @@ func primaryDisk(loss diskLoss) func(context.Context, *Run) error {
 		if err != nil {
 			return err
 		}
+		return refusedDisk(victim, loss, lose)(ctx, r)
+	}
+}
+
+// refusedDisk has a primary's only server lose commits, watches that it stays fenced, and then fails over and rejoins.
+func refusedDisk(victim rig.Server, loss diskLoss, lose func() error) func(context.Context, *Run) error {
+	return func(ctx context.Context, r *Run) error {
 		lostSchemaChange := map[string]bool{} // which costs that node a copy too
 		return copyingAlso(placeOf(victim), lostSchemaChange, func(ctx context.Context, r *Run) error {
 			if err := lose(); err != nil {

@@ -74,6 +74,7 @@ func Scenarios() []Scenario {
 		leaderScenarios(),
 		patroniScenarios(),
 		diskScenarios(),
+		partnerScenarios(),
 		enrolmentScenarios(),
 		settingScenarios(),
 		rebuildScenarios(),

@@ -65,6 +65,7 @@ func faultCommand() *cobra.Command {
 	f.addForTargets("start", "Start the processes that are down", (*rig.Lab).Start)
 	f.addForTargets("restart", "Kill processes, if they are there, and start them again", (*rig.Lab).Restart)
 	f.addForTargets("snapshot-disk", "Save the folders of processes, for old-disk", (*rig.Lab).SnapshotDisk)
+	f.addForTargets("cut-power", "Kill servers, and wipe what their machines' memory knows of their commits", (*rig.Lab).CutPower)
 	f.addForTargets("old-disk", "Restart processes from their saved folders", (*rig.Lab).RollBackDisk)
 	f.addForTargets("empty-disk", "Restart processes with nothing stored", (*rig.Lab).EmptyDisk)
 	f.addForTargets("drop-slot", "Drop Tidemark's replication slot on servers", (*rig.Lab).DropSlot)
@@ -127,6 +128,11 @@ func (f *faults) addClock() {
 		return lab.SetClock(ctx, offset, targets...)
 	})
 	cmd.Flags().DurationVar(&offset, "offset", 0, "from the true time, such as -30s; a server's first offset restarts it, unless up had --fake-clocks")
+	var span time.Duration
+	cmd = f.addForTargets("lose-time", "Set all the clocks of paused servers back, as if a hypervisor had frozen them", func(lab *rig.Lab, ctx context.Context, targets ...string) error {
+		return lab.LoseTime(ctx, span, targets...)
+	})
+	cmd.Flags().DurationVar(&span, "span", 0, "how long they were frozen, such as 30s; it needs up --fake-clocks")
 }
 
 func (f *faults) addMoveLeader() {

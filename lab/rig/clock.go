@@ -3,7 +3,6 @@ package rig
 import (
 	"context"
 	"os"
-	"slices"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -19,23 +18,27 @@ import (
 // A server gets the library of lab/wallclock only when it is first given an offset, and is restarted for that, unless the lab was
 // started with FakeClocks. Every later call is a step under the running server.
 func (l *Lab) SetClock(ctx context.Context, offset time.Duration, targets ...string) error {
-	return l.setClocks(ctx, []time.Duration{offset}, targets)
+	return l.setClocks(ctx, targets, func(offsets []atomic.Int64) { offsets[0].Store(int64(offset)) })
 }
 
-// SetAllClocks is SetClock for the monotonic clocks too. A paused server whose clocks are all set back by the length of the pause
-// wakes as a machine does that a hypervisor has frozen.
-func (l *Lab) SetAllClocks(ctx context.Context, offset time.Duration, targets ...string) error {
-	return l.setClocks(ctx, slices.Repeat([]time.Duration{offset}, fakedClocks), targets)
+// LoseTime sets all the clocks of the targets' servers back, the monotonic ones too. A paused server that loses the length of its pause
+// wakes as a machine does that a hypervisor has frozen. SetClock puts the wall clock right again.
+func (l *Lab) LoseTime(ctx context.Context, span time.Duration, targets ...string) error {
+	return l.setClocks(ctx, targets, func(offsets []atomic.Int64) {
+		for i := range offsets {
+			offsets[i].Add(-int64(span))
+		}
+	})
 }
 
 // fakedClocks is how many offsets the library reads. The first is the wall clock's.
 const fakedClocks = 3
 
-func (l *Lab) setClocks(ctx context.Context, offsets []time.Duration, targets []string) error {
+func (l *Lab) setClocks(ctx context.Context, targets []string, change func(offsets []atomic.Int64)) error {
 	return l.act(ctx, only(topology.Server, targets), func(servers []topology.Process) error {
 		return inParallel(ctx, servers, func(ctx context.Context, server topology.Process) error {
 			_, untouched := os.Stat(l.clockFile(server))
-			if err := l.writeClock(server, offsets...); err != nil {
+			if err := l.writeClock(server, change); err != nil {
 				return err
 			}
 			if pid, _ := l.look(server.ID()); pid == 0 || untouched == nil {
@@ -64,7 +67,7 @@ func (l *Lab) clockFile(server topology.Process) string { return l.dataDir(serve
 func (l *Lab) clockLibrary(server topology.Process) string { return l.clockFile(server) + ".so" }
 
 // writeClock changes each offset in place and in one store, since a running server has the file mapped.
-func (l *Lab) writeClock(server topology.Process, offsets ...time.Duration) error {
+func (l *Lab) writeClock(server topology.Process, change func(offsets []atomic.Int64)) error {
 	const size = 8 * fakedClocks
 	if _, err := os.Stat(l.clockFile(server)); err != nil {
 		library, err := os.ReadFile(l.program("wallclock.so"))
@@ -87,9 +90,7 @@ func (l *Lab) writeClock(server topology.Process, offsets ...time.Duration) erro
 	if err != nil {
 		return err
 	}
-	for i, offset := range offsets {
-		atomic.StoreInt64((*int64)(unsafe.Pointer(&mapped[8*i])), int64(offset))
-	}
+	change(unsafe.Slice((*atomic.Int64)(unsafe.Pointer(&mapped[0])), fakedClocks))
 	return unix.Munmap(mapped)
 }
 

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -42,7 +43,7 @@ func (l *Lab) provision(ctx context.Context, o Options) error {
 	}
 	if o.FakeClocks {
 		for _, server := range l.Topology.Where(func(p topology.Process) bool { return p.Kind == topology.Server && p.Host == l.setup.Host }) {
-			if err := l.writeClock(server, 0); err != nil {
+			if err := l.writeClock(server, func([]atomic.Int64) {}); err != nil {
 				return err
 			}
 		}
