@@ -12,8 +12,10 @@ func randomScenarios() []Scenario {
 	return []Scenario{{
 		Name: "random", Summary: "every kind of fault, drawn from the seed, up to three at once, amid random migrations",
 		Full: Extent{For: 2 * time.Minute}, Short: Extent{Faults: 8},
-		Setup: func(s *Setup) { s.Layout.Nodes, s.Layout.Shards, s.Lab.Reserve, s.Lab.FakeClocks, s.Audit = 3, 60, 2, true, true },
-		Play:  drawAmidMigrations(slices.Concat(Faults(), leaderFaults(), diskFaults(), partnerFaults(), reshardFaults(), strainFaults(), ticketFaults(), settingFaults())),
+		Setup: func(s *Setup) {
+			s.Layout.Nodes, s.Layout.Shards, s.Lab.Reserve, s.Lab.FakeClocks, s.Audit = 3, 60, 2, true, true
+		},
+		Play: drawAmidMigrations(slices.Concat(Faults(), leaderFaults(), diskFaults(), partnerFaults(), reshardFaults(), strainFaults(), ticketFaults(), settingFaults())),
 	}}
 }
 

@@ -23,6 +23,7 @@
 
 #include "fmgr.h"
 #include "miscadmin.h"
+#include "utils/backend_status.h"
 #include "utils/guc.h"
 #include "utils/resowner.h"
 #include "utils/wait_event.h"
@@ -168,6 +169,7 @@ tm_await_commit(PG_FUNCTION_ARGS)
 	int64		until = tm_monotonic() + (int64) PG_GETARG_INT32(0) * 1000;
 	int64		grace = (int64) PG_GETARG_INT32(1) * 1000;
 
+	pgstat_report_activity(STATE_IDLE, NULL);	/* as in peer_hear() */
 	while (reaches(&s->wanted_token, tm_get(&s->redeemed_token) + 1, &s->renewal_wanted, until))
 	{
 		if (!reaches(&s->redeemed_token, tm_get(&s->wanted_token), &s->renewed, tm_monotonic() + grace))

@@ -22,6 +22,7 @@
 #include "fmgr.h"
 #include "libpq/pqformat.h"
 #include "miscadmin.h"
+#include "utils/backend_status.h"
 #include "utils/guc.h"
 #include "utils/wait_event.h"
 
@@ -187,6 +188,8 @@ tm_peer_hear(PG_FUNCTION_ARGS)
 		keep_calls_out_of_the_log();
 		take_answer(question, in_time);
 	}
+	/* To whoever looks for long or stuck statements, this session only waits for work. */
+	pgstat_report_activity(STATE_IDLE, NULL);
 	while (!named || tm_get(&hearing->asked) <= Max(question, tm_get(&hearing->answered)))
 	{
 		int64		left = until - tm_monotonic();
