@@ -57,10 +57,15 @@ func TestTheDatabasesOfARemovedDeploymentAreUpdated(t *testing.T) {
 	s := startFormer(t, "--nodes", "1")
 	s.must(s.tidemark(s.former, "remove", "--yes"))
 	s.installOnly()
+	// This release could not tell whether its home has committed.
+	east := s.lab.Leaders("east")[0].AdminConninfo
+	pgtest.Must(t, trial.Exec(t.Context(), east, `SET tidemark.internal = on`, `BEGIN`, `CREATE TABLE shard_0000.half ()`, `PREPARE TRANSACTION 'tidemark:n1:half'`))
 	pgtest.Must(t, s.lab.Kill(t.Context(), "agent:all", "coordinator:all", "etcd:all"))
 	pgtest.Must(t, s.lab.Restart(t.Context(), "server:all"))
 	s.refuses(s.tidemark(s.present, "doctor"), "Its extension has version 1.0")
 	pgtest.Must(t, s.lab.Start(t.Context(), "etcd:all"))
+	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), `"tidemark:n1:half" is still prepared`)
+	pgtest.Must(t, trial.Exec(t.Context(), east, `ROLLBACK PREPARED 'tidemark:n1:half'`))
 	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), `etcd member "witness" has not been restarted`)
 	for _, server := range s.lab.Servers() {
 		if version, err := trial.Ask[string](t.Context(), server.AdminConninfo, `SELECT extversion FROM pg_extension WHERE extname = 'tidemark'`); version != "2.0" {
