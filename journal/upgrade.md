@@ -35,6 +35,9 @@ would have kept the very code that the release deletes. So the old agents finish
 Wrong guess: `pg_available_extensions` would show that the new package is installed. It ignores Debian's `extension_destdir`.
 `pg_extension_update_paths` does not, and also proves that the script is there.
 
+Another: checking the version in the new programs would be enough. A server that restarts after the package is installed has the new library,
+the old catalog and the *old* agent, which gave it a lease. So the library checks too, where it takes a lease or an apply term.
+
 ## Stopping programs that look for no version
 
 They were written before any of this, so only their own strictness can be used.

@@ -113,3 +113,26 @@ func TestASchemaChangeOfALaterReleaseIsNotApplied(t *testing.T) {
 		}
 	}
 }
+
+// The server has restarted with the new package, and the former release's agent is still at work.
+func TestTheLibraryDoesNoWorkOnTheFormerCatalog(t *testing.T) {
+	s := pgtest.Start(t)
+	offerReleasedScript(t, s)
+	admin := s.Connect(pgserver.Superuser)
+	for _, statement := range []string{`SET tidemark.internal = on`, `DROP EXTENSION tidemark`, `CREATE EXTENSION tidemark VERSION '1.0'`,
+		`SELECT tidemark.enrol('test', 'east', 'n0', 'primary', 1, 'shard_*', '{}')`} {
+		_, err := admin.Exec(t.Context(), statement)
+		pgtest.Must(t, err)
+	}
+	work := []string{`SELECT tidemark.grant_lease(tidemark.begin_lease(), 1, 6000, 20000)`, `SELECT tidemark.take_term()`,
+		`SELECT tidemark.hold_replies(0, 0, 0)`, `SELECT tidemark.prepared_part('tidemark:n0:1')`}
+	for _, statement := range work {
+		if _, err := admin.Exec(t.Context(), statement); !strings.Contains(fmt.Sprint(err), "this database has 1.0") {
+			t.Errorf("%s gave %v", statement, err)
+		}
+	}
+	for _, statement := range append([]string{`ALTER EXTENSION tidemark UPDATE`}, work...) {
+		_, err := admin.Exec(t.Context(), statement)
+		pgtest.Must(t, err)
+	}
+}

@@ -25,6 +25,7 @@
 #include "utils/wait_event.h"
 
 #include "apply/apply.h"
+#include "node/node.h"
 #include "tables/tables.h"
 
 #define LOCK_GATE	1
@@ -145,6 +146,7 @@ tidemark_take_term(PG_FUNCTION_ARGS)
 	bool		isnull;
 	int64		term;
 
+	tm_require_own_format();
 	for (int polls = 1; LockAcquire(&gate, ExclusiveLock, false, true) == LOCKACQUIRE_NOT_AVAIL; polls++)
 	{
 		if (polls % GATE_PATIENCE_POLLS == 0)

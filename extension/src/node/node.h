@@ -272,6 +272,9 @@ extern int64 tm_flights_floor(int64 limit);
 extern PGPROC *tm_flight_below(int64 limit);
 extern bool tm_is_logged(TransactionId xid);
 
+/* format.c */
+extern void tm_require_own_format(void);
+
 /* hearing.c */
 extern void tm_hearing_init(TmHearing *hearing);
 extern void tm_hearing_begin(const TmListeners *listeners, int64 serial);
