@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"time"
 
@@ -147,15 +146,24 @@ func (h *holders) expectOn(ctx context.Context, server rig.Server) error {
 	return nil
 }
 
-// inClear matches a secret or a verifier, also as a server logs a parameter.
-var inClear = regexp.MustCompile(secretMark + `|SCRAM-SHA-256\$|` + hex.EncodeToString([]byte(secretMark)) + `|` + hex.EncodeToString([]byte("SCRAM-SHA-256$")))
+// inClear gives the beginning of a secret or a verifier that is in the content, also as a server logs a parameter. It is empty if there is none.
+func inClear(content []byte) string {
+	for _, mark := range []string{secretMark, "SCRAM-SHA-256$"} {
+		for _, form := range []string{mark, hex.EncodeToString([]byte(mark))} {
+			if bytes.Contains(content, []byte(form)) {
+				return form
+			}
+		}
+	}
+	return ""
+}
 
 // expectNoSecretInClear searches each server's history, the archive and every log.
 func (r *Run) expectNoSecretInClear(ctx context.Context) error {
 	for _, server := range r.Lab.Servers() {
 		history, err := trial.Ask[[]byte](ctx, server.AdminConninfo, `SELECT string_agg(delta, '') FROM tidemark.history WHERE table_id = 0`)
-		if err != nil || inClear.Match(history) {
-			return errors.Join(err, fmt.Errorf("the history of %s has %q", server.Name, inClear.Find(history)))
+		if err != nil || inClear(history) != "" {
+			return errors.Join(err, fmt.Errorf("the history of %s has %q", server.Name, inClear(history)))
 		}
 	}
 	unpacker, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
@@ -174,10 +182,10 @@ func (r *Run) expectNoSecretInClear(ctx context.Context) error {
 		}
 		unpacked := unpackFrames(unpacker, content)
 		readStatements = readStatements || bytes.Contains(unpacked, []byte("api_key"))
-		if found := inClear.Find(append(unpacked, content...)); found != nil {
+		if found := inClear(append(unpacked, content...)); found != "" {
 			return fmt.Errorf("%s has %q", path, found)
 		}
-		return nil
+		return ctx.Err()
 	}
 	for _, folder := range []string{"archive", "log"} {
 		if err := filepath.WalkDir(filepath.Join(r.options.Dir, folder), search); err != nil {

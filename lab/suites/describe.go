@@ -83,15 +83,12 @@ func describe(ctx context.Context, lab *rig.Lab, conninfo string) (description, 
 	return d, err
 }
 
-var password = regexp.MustCompile(`(?m) PASSWORD '[^']*'|^ *\w*password '.*\n`)
+var password = regexp.MustCompile(` PASSWORD '[^']*'`)
 
-// withoutPasswords is the description as a restore should match it, since the archive keeps none.
+// withoutPasswords is the description as a restore should match it, since the roles that its target has keep their own.
 func (d description) withoutPasswords() description {
 	stripped := description{}
 	for object, text := range d {
-		if strings.Contains(object, "Type: USER MAPPING") {
-			text = strings.NewReplacer(",\n", "\n", " OPTIONS (\n);", ";").Replace(password.ReplaceAllString(text, ""))
-		}
 		stripped[password.ReplaceAllString(object, "")] = text
 	}
 	return stripped

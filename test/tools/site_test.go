@@ -218,7 +218,7 @@ func (s *site) describe(server rig.Server) []string {
 	defer conn.Close(s.Context())
 	lines, err := migrate.Describe(s.Context(), conn, "")
 	pgtest.Must(s.T, err)
-	// The archive has no passwords.
+	// The roles that a restore's target has keep their own passwords.
 	roles, err := s.postgres.Command("pg_dumpall", "--roles-only", "--no-role-passwords", "--dbname", server.AdminConninfo).Output()
 	pgtest.Must(s.T, err)
 	lines = append(lines, slices.DeleteFunc(strings.Split(string(roles), "\n"), func(line string) bool { return strings.HasPrefix(line, `\`) })...)

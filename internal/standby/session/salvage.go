@@ -27,7 +27,7 @@ import (
 //  2. It makes sure that the twin can stream from the archive's last sync point.
 //  3. It restores that sync point into its own server.
 //  4. It applies the stream, and seals a batch at each later sync point, through the head.
-//  5. It asks for a new copy, which first archives that history. The copy is still needed, since the archive has no passwords.
+//  5. It asks for a new copy, which first archives that history. The copy is still needed, since an archive from before version 2.0 has no passwords.
 //
 // The whole fleet's sync points wait for the node meanwhile, so a salvage that cannot succeed is given up.
 
