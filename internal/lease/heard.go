@@ -72,9 +72,18 @@ func lacksRecorded(ctx context.Context, q database.Querier, heard store.Heard) (
 	return end.lack(heard.Through, "etcd"), nil
 }
 
-// LacksHeard says how a disk falls short of what its node's partners have heard in role's reign, or gives "" if it does not. It also
+// FormerPrimaryLacks is Lacks for a server whose reign, that of role, has ended. It asks the partners too, and waits for none.
+func FormerPrimaryLacks(ctx context.Context, env Env, q database.Querier, role fleet.Role, o Observation, incumbent store.Incumbent) (string, error) {
+	lack, err := Lacks(ctx, q, o, incumbent)
+	if lack == "" && err == nil {
+		lack, _, err = lacksHeard(ctx, env, q, role, incumbent.Heard)
+	}
+	return lack, err
+}
+
+// lacksHeard says how a disk falls short of what its node's partners have heard in role's reign, or gives "" if it does not. It also
 // lists the candidates that are silent. It needs nothing of etcd, which may have been restored: heard only names more whom to ask.
-func LacksHeard(ctx context.Context, env Env, q database.Querier, role fleet.Role, heard store.Heard) (lack string, silent []string, err error) {
+func lacksHeard(ctx context.Context, env Env, q database.Querier, role fleet.Role, heard store.Heard) (lack string, silent []string, err error) {
 	for _, said := range recall(ctx, env, role, heard) {
 		if said.Silent {
 			silent = append(silent, said.By)
@@ -177,7 +186,7 @@ func requireAllHeard(ctx context.Context, env Env, q database.Querier, role flee
 			return false, err
 		}
 	}
-	lack, silent, err := LacksHeard(ctx, env, q, role, heard)
+	lack, silent, err := lacksHeard(ctx, env, q, role, heard)
 	awaited := slices.DeleteFunc(slices.Clone(silent), func(name string) bool { return !slices.Contains(heard.Partners, name) })
 	// A replica that was promoted is itself the second machine. Asking would only wait for its old leader, which may be frozen.
 	promoted := incumbent.Server != "" && incumbent.Timeline < me.Timeline

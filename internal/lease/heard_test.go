@@ -33,19 +33,28 @@ func (n oneNode) expectRefusal(server, words string) {
 	})
 }
 
-// loseLastCommit cuts the primary's power just after a commit that neither etcd nor the standby has heard of. Its snapshot lacks that.
+// loseLastCommit cuts the primary's power just after a commit that neither etcd nor the standby has heard of. It comes back without
+// that commit, and all of Tidemark's processes are left down.
 func (n oneNode) loseLastCommit() {
 	n.t.Helper()
 	ctx := n.t.Context()
 	// A slow copy can outlast the lease.
 	pgtest.Eventually(n.t, "a commit is acknowledged after the snapshot", func() bool {
-		pgtest.Must(n.t, n.Heal(ctx))
-		pgtest.Eventually(n.t, "the lease is fresh", func() bool { return n.is(primary, "lease_ms > 5000 FROM tidemark.state()") })
-		pgtest.Must(n.t, n.Partition(ctx, "east"))
+		pgtest.Must(n.t, n.Mend(ctx))
+		pgtest.Eventually(n.t, "the lease is fresh", func() bool {
+			return n.is(primary, "lease_ms > 5000 AND (has_replica OR partner LIKE 'east-c%') FROM tidemark.state(), tidemark.hearing()")
+		})
+		// A cut link would only hold a renewal or a frame back, and deliver it later.
+		pgtest.Must(n.t, n.Kill(ctx, "etcd:all", "agent:west"))
 		pgtest.Must(n.t, n.SnapshotDisk(ctx, "server:"+primary))
 		return n.write(primary) == nil
 	})
 	pgtest.Must(n.t, n.CutPower(ctx, primary))
+	pgtest.Must(n.t, n.Kill(ctx, "agent:east", "coordinator:west"))
+	// The partner needs a moment to store its note. It may be a renewer too, and its requests end with it.
+	pgtest.Must(n.t, trial.Sleep(ctx, time.Second))
+	pgtest.Must(n.t, n.Kill(ctx, "coordinator:east"))
+	pgtest.Must(n.t, n.RollBackDisk(ctx, "server:"+primary))
 }
 
 func TestADiskThatLacksOnlyWhatThePartnerHeardIsRefused(t *testing.T) {
@@ -53,13 +62,7 @@ func TestADiskThatLacksOnlyWhatThePartnerHeardIsRefused(t *testing.T) {
 	ctx := t.Context()
 	pgtest.Must(t, n.SnapshotEtcd(ctx))
 	n.loseLastCommit()
-	pgtest.Must(t, n.Kill(ctx, "agent:east"))
-	// The note has to be on the partner's disk, and a server whose machine has restarted waits for it.
-	pgtest.Must(t, trial.Sleep(ctx, time.Second))
-	pgtest.Must(t, n.Kill(ctx, "coordinator:east"))
-	pgtest.Must(t, n.RollBackDisk(ctx, "server:east"))
-	pgtest.Must(t, n.Heal(ctx))
-	pgtest.Must(t, n.Start(ctx, "agent:east"))
+	pgtest.Must(t, n.Start(ctx, "etcd:all", "agent:all"))
 	n.expectRefusal(primary, "disk_unconfirmed")
 	pgtest.Must(t, n.Mend(ctx))
 	n.expectRefusal(primary, "its partner")
@@ -73,6 +76,7 @@ func TestADiskThatLacksOnlyWhatThePartnerHeardIsRefused(t *testing.T) {
 		pgtest.Eventually(t, "it is refused again", func() bool { return refusals() > before })
 		n.expectRefusal(primary, "old_disk")
 	}
+	n.etcd.Close() // this client would tell the members that they have gone back
 	pgtest.Must(t, n.RollBackEtcdUnseen(ctx))
 	expectAnotherRefusal()
 	pgtest.Must(t, n.LoseEtcd(ctx))
@@ -149,8 +153,7 @@ func TestASoundDiskWaitsForItsPartnerOnlyIfItsMachineHasRestarted(t *testing.T) 
 func TestADiskThatLacksWhatItsReplicaHasIsRefused(t *testing.T) {
 	n := startOneNode(t, 1)
 	n.loseLastCommit()
-	pgtest.Must(t, n.RollBackDisk(t.Context(), "server:"+primary))
-	pgtest.Must(t, n.Heal(t.Context()))
+	pgtest.Must(t, n.Mend(t.Context()))
 	n.expectRefusal(primary, "its replica")
 }
 

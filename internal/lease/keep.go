@@ -29,8 +29,8 @@ type keeper struct {
 	lastNews string
 	sighted  sighting
 	finder   partner.Finder
-	// partnerless says that the last search for a partner found none.
-	partnerless bool
+	// lastPartner is what the last search found, once there has been one.
+	lastPartner *string
 	// commitsAwait says that, when the server was last seen, its commits were waiting for renewals.
 	commitsAwait bool
 }

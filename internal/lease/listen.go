@@ -29,7 +29,7 @@ func (k *keeper) listen(ctx context.Context, token int64, o Observation) (store.
 		finding, cancel := context.WithTimeout(ctx, askPatience(k.role))
 		found = k.finder.Find(finding, k.env.Transport, partner.Candidates(k.env.Config, k.role, k.env.Server), k.env.Server, 2*k.role.Lease)
 		cancel()
-		k.reportPartner(o, found)
+		k.reportPartner(found.Name)
 	}
 	heard := store.Heard{Life: o.Incarnation}
 	err := k.conn.QueryRow(ctx, `SELECT coalesce(serial, 0), coalesce(through, 0), partners FROM tidemark.lease_listen($1, $2, $3, $4, $5)`,
@@ -41,12 +41,13 @@ func (k *keeper) listen(ctx context.Context, token int64, o Observation) (store.
 }
 
 // reportPartner logs a change of partner, and the lack of one.
-func (k *keeper) reportPartner(o Observation, found partner.Found) {
+func (k *keeper) reportPartner(name string) {
 	switch log := k.env.Log.With("for", k.env.Server.Name); {
-	case found.Name == "" && !k.partnerless:
+	case k.lastPartner != nil && *k.lastPartner == name:
+	case name == "":
 		log.Warn("no partner answers, so each commit waits for a renewal of the lease")
-	case found.Name != "" && found.Name != o.Hearing.Partner:
-		log.Info("found a partner", "partner", found.Name)
+	default:
+		log.Info("found a partner", "partner", name)
 	}
-	k.partnerless = found.Name == ""
+	k.lastPartner = &name
 }

@@ -172,7 +172,7 @@ func (s *scout) whyNotBack(ctx context.Context, n *scouted, role fleet.Role, inR
 		return "the last failover returned from there", nil
 	}
 	server := n.node.Servers[0] // only its cluster and node are used
-	intact, why, err := promote.Intact(ctx, s.Store, server, n.conn, role)
+	intact, why, err := promote.Intact(ctx, lease.Env{Config: s.Config, Server: server, Store: s.Store, Transport: s.Transport}, n.conn, role)
 	switch {
 	case err != nil || intact || why != "":
 		return why, err

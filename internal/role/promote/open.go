@@ -99,7 +99,7 @@ func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, a
 		return err
 	}
 	if role.Course == fleet.Back {
-		intact, why, err := Intact(ctx, env.Store, env.Server, conn, role)
+		intact, why, err := Intact(ctx, env, conn, role)
 		if err != nil {
 			return err
 		} else if intact {

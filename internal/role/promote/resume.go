@@ -6,19 +6,18 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // Intact reports whether a node of a former primary still holds just what it committed: it has undone nothing, and has
 // applied nothing from its successor. If its disk is an old one, why says so.
-func Intact(ctx context.Context, s *store.Store, server config.Server, q database.Querier, role fleet.Role) (intact bool, why string, err error) {
+func Intact(ctx context.Context, env lease.Env, q database.Querier, role fleet.Role) (intact bool, why string, err error) {
+	s, server := env.Store, env.Server
 	o, err := lease.Observe(ctx, q, server.Name)
 	if err != nil {
 		return false, "", err
@@ -57,7 +56,7 @@ func Intact(ctx context.Context, s *store.Store, server config.Server, q databas
 			return false, "its disk is older than the one that it last showed", nil
 		}
 	}
-	why, err = lease.Lacks(ctx, q, o, incumbent)
+	why, err = lease.FormerPrimaryLacks(ctx, env, q, last, o, incumbent)
 	return err == nil && why == "", why, err
 }
 

@@ -116,11 +116,7 @@ func (f *follower) olderDisk(ctx context.Context, o lease.Observation) (string, 
 	if err != nil {
 		return "", err
 	}
-	lack, err := lease.Lacks(ctx, f.conn, o, incumbent)
-	if lack == "" && err == nil {
-		lack, _, err = lease.LacksHeard(ctx, f.Env, f.conn, own, incumbent.Heard)
-	}
-	return lack, err
+	return lease.FormerPrimaryLacks(ctx, f.Env, f.conn, own, o, incumbent)
 }
 
 // silence makes sure that the old primary's log has all that it will ever commit, and gives the stage that follows.
