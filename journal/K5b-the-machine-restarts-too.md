@@ -1,6 +1,6 @@
 # K5b: a disk goes back to just before a commit, and its machine restarts too
 
-2027-01-05
+2027-01-05. Since [A second machine hears of every commit](a-second-machine-hears-of-every-commit.md), this is left only if the partner forgets too.
 
 **How it shows.** A primary's server has no replica. It acknowledges a commit, and its machine restarts with a disk from just before that. The disk is as new as the last
 renewal, and holds all that the standby has received. The server gets a lease, and goes on without the commit. This is open, as K5b in `test/known-bugs`.

@@ -2,7 +2,7 @@
 
 2027-01-06
 
-This bug is open. It is what remains of [N31b](N31b-a-snapshot-from-amid-a-failover.md).
+This bug was mended later: see [A second machine hears of every commit](a-second-machine-hears-of-every-commit.md). It was what remained of [N31b](N31b-a-snapshot-from-amid-a-failover.md).
 
 **How it shows.** A snapshot of etcd is taken after a failover's swap, and before one node's first lease. The node opens and acknowledges a commit. The old primary is still away, so no sync point is published.
 The node loses its disk, and etcd is restored. The node is refilled to the reign's base, and takes writes. The commit went with the disk, but without the restore the node would have stayed closed and said so.

@@ -42,6 +42,7 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 ## The path of a handoff
 
 - [Leases](leases.md)
+- [A second machine hears of every commit](a-second-machine-hears-of-every-commit.md)
 - [Switchover, failover and rejoin](handoff.md)
 - [A lost primary, or a cut link](lost-or-cut.md)
 - [Failing over to an earlier point, and never wiping the only copy](forks.md)

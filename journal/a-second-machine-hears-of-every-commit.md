@@ -1,0 +1,68 @@
+# A second machine hears of every commit
+
+2027-01-08
+
+## The problem
+
+Five known issues had one cause. A reply left a server before any other machine knew of the commit.
+
+- [N58](N58-a-machine-whose-clocks-were-frozen.md): a machine that was frozen with its clocks woke with the rest of its lease. The only fix made each commit wait for another site, and was off.
+- [K5b](K5b-the-machine-restarts-too.md): a disk from just before a commit looked like one that had crashed then.
+- [N93](N93-a-restored-etcd-and-an-old-disk.md) and N31c: only etcd knew how far a node had come, and etcd had been restored.
+- [N82](N82-a-rebuild-before-a-new-leaders-first-lease.md): its fix had been undone, because admission was too weak to vouch for a disk.
+
+N58's entry argued that only another site can tell a frozen server. That is so only if the whole region is frozen. Any machine whose clock ran on can say that a lease has ended.
+
+## The rule
+
+After the flush, and after its locks are freed, a reply waits until a second machine has the commit's position, and has said by its own clock that the lease still ran. That is the synchronous
+replica, or else a partner, or else etcd. A new life of a server is admitted only if its log, when the earlier life ended, reached every position that one of them has.
+
+## The options
+
+| Choice | Taken | Not taken |
+|---|---|---|
+| Who is the partner | The agent of one of the next two nodes, then a coordinator, then one of the other region | Coordinators alone, which need no second login. Two of them would serve 60 nodes with thousands of exchanges a second each. |
+| How it is asked | It keeps one function call open on the server, by the protocol's fast path | A datagram from each backend saves two wake-ups, but needs a new port through every firewall, and its own authentication. It was not built. |
+| Whose clock reading starts the lease | The renewer asks the partner just before it asks etcd. That call also proves the partner alive, and brings its secret. | Heartbeats from every candidate to every server, which a standby would need too, or its first lease would be in doubt |
+| Which partners a restart waits for | Those that etcd's record names | All candidates. A dead coordinator would then keep a sound server closed. All are *asked*, which is what mends N93. |
+| How etcd's record stays right when renewals overtake each other | The server numbers the records, and etcd keeps the highest, by a comparison of values | A compare-and-swap, which costs each backup a second round trip |
+| The key for the notes | The control file's random number, which every disk of the node has and SQL cannot read | A table, which an older disk would lack |
+| A node with a replica | The clock in the replica's acknowledgement, for each WAL sender by itself | The least and the greatest over all replicas, which holds every commit if two of them disagree on the time |
+
+**What was to be deleted, and stayed.** The plan removed the machine's own memory (`acknowledged.c`), and the comparisons with the disk's age and the last mark (`vouched`, `lives.c`, `lacksShipped`). The model has
+no use for them, but it assumes that a partner keeps its note and that a lease has begun. The memory covers the time before the first lease, and spares a server whose PostgreSQL crashed the wait for a
+partner that is away. The other two bound the loss when the partner forgets too, and are all that a rebuild has if it finds no partner. So about 1,500 lines were added, and none of those went.
+
+**N82.** A life now raises its disk's age from its admission, and not only from its first lease, if every partner nearby has answered or the machine itself knows the disk to be whole. The earlier attempt
+let an old disk in, since admission could not see a commit that only the client had heard of. Now it can.
+
+## The model
+
+`model/hearing.pml` has one server, two renewers that overtake each other, two partners that may be silent, a freeze, a failover, and a crash to any earlier disk. It holds in 1.9 million states.
+Each of 13 mutants fails, one for each safeguard. A third token made the search too slow for the tests, so the server starts with a lease instead.
+
+## What it costs
+
+It has not been measured on a quiet machine yet.
+
+## What went wrong
+
+- The open call showed as an active statement for ever, and the check's wait for a quiet server hung on it. An operator's alert on long statements would have done the same. It now reports itself idle while it waits.
+- A call timed out after 3 s. A server that was held up for that long, while etcd was away, lost its partner and could get no other, though its lease still ran. The limit now outlasts a lease.
+- A token notes a replica's clock from its last message, which may be 250 ms old. So the lease ends early by that clock, and the last commits before a lease's end would be cut off instead of refused. New writes now wait for the last 400 ms.
+- A write that changes nothing first stood for the flushed position. That can lie within a record, at the end of a page, and a sound disk would be refused after a crash. Such a write logs a record of its own then.
+- A test cut the link to stop renewals. The link delivered one after it healed, and etcd refused the disk before the partner was asked. The test now kills etcd.
+
+## Slewed clocks
+
+chrony slews the monotonic clock by up to 8.3%, and the wait for a lease allowed 5%. A margin of 12% would have added 0.4 s to each failover. Instead a server also times its lease on the raw clock,
+and whoever waits takes away what its own clock has gained on that. The long wait of a forced failover has a margin of a fifth, and lasts 28.8 s in place of 25.2.
+
+## What is left
+
+- Two machines that are frozen together wake as a healthy pair (N58). `tidemark.commit_awaits_renewal` stays for that.
+- A partner stores its note within 10 ms, and syncs it within 250 ms. If it loses that while the server loses its disk, the commit goes unnoticed (K5b).
+- A machine that is taken back together with its memory is the same life, and is not admitted anew. A failover meanwhile fences it, but without one its lost commits are not noticed here.
+- Nothing checks that a partner is really on another machine.
+- An empty disk cannot check a signature, so a stolen partner can keep an empty node from being refilled.
