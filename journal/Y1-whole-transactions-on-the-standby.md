@@ -27,3 +27,18 @@ alone, because registered snapshots are kept in a heap by it.
 
 **The cost.** A reader waits for as long as the largest transaction takes to apply, and gets `40001` after 30 s. Reads at a sync point never wait here.
 The same test found a second case of half a transaction: a node that is being copied answered plain reads from tables that were partly filled. It now refuses them.
+
+## An independent review
+
+"The query has read nothing yet" is true only of the outermost query, and a plan is older than the wait. Three wrong answers came of that. Each has a test that failed first.
+
+| What broke | The mend |
+|---|---|
+| A stable function that read a table plainly moved the snapshot of the `tidemark.at()` around it. That had already netted its history, and gave rows from after its sync point. | Such a read pins its snapshot, and the function gets `40001`. To make that rare, it first waits for up to 1 s if it calls a foreign function. |
+| The rest of the batch attached a partition, which needs no lock that the reader holds. The reader saw the debit, and its plan lacked the credit. | The snapshot is not moved if a table's children changed during the wait. Partitioned tables count as read, so a reader also gives way for them. |
+| A function in a parallel worker read with a torn snapshot: 23 of 137 answers were wrong, with `force_parallel_mode`. | A parallel plan that calls a foreign function needs a whole snapshot. |
+
+Giving the function a snapshot of its own was rejected: parallel workers and `at_keeps` use the active one, and not the query's.
+
+What held, over 40 s of transfers of 60,000 rows and of `TRUNCATE` with a refill: plain and parallel queries over partitions, stable functions, `REPEATABLE READ` and `pg_dump`, about 600 reads in all.
+A replica of the standby waits as its leader does. Left as it is: a stream that stops within a batch refuses all plain reads of its node until it goes on.

@@ -46,3 +46,9 @@ says 15%: a sleeper wakes late on a busy machine. A flush of 3 ms hides the whol
 
 **What is left.** A server that starts with a wall clock 3 to 100 ms off is ahead or behind until the gossip has compared it with all others, which a silent
 node prevents. That keeps the id C10c and its script. A jump of a monotonic clock does the same. And a reader who sees a commit while its reply is held is not ordered after it.
+
+## An independent review
+
+A restarted server's clock stands up to 1 s ahead, gossip no longer passes that on, and the hold does not count it. With a lease granted by hand, a reply came 964 ms before other clocks could
+reach its line. In a deployment it holds, because no lease is given until the clock has run past its ceiling: ten restarts and crashes of one node gave no inversion in 3,400 pairs of commits.
+So the order now depends on that rule of the lease. Large fleets and a long silence were only read, and not run.

@@ -40,3 +40,12 @@ The steps' medians add up to 0.03 to 0.15 ms more than with `:login=`, for rando
 
 **Room for later.** An agent that asks the home early needs only `prepared_part`, which gives the floor and the part's number. `COMMIT PREPARED` already refuses a timestamp
 at or below the last mark. A floor that is raised later would have to outlive a restart, which the lock's tag does not give it.
+
+## An independent review
+
+This one was by reading, and found nothing to mend.
+
+- A ticket of epoch 0 passes any epoch. Its client would have to pause over both an enrolment and a handoff, and `forgotten` refuses it soon after.
+- A part that an agent has rolled back leaves a row that is kept for good, so its ticket decides nothing.
+- `forgotten` has one row, updated every 5 s whatever the load. Only a snapshot that is held for hours makes it grow, by 720 versions an hour, and each decision scans them.
+- That scan has no MVCC snapshot. If the update commits during it, it may see neither version. A client would have to use a spent ticket again in those microseconds.

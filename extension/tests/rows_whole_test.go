@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/lab/pgserver"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
@@ -139,4 +140,84 @@ func TestANodeThatIsBeingCopiedAnswersNoPlainRead(t *testing.T) {
 	reader.refuses("55000", wholeSums)
 	s.publish(300)
 	reader.expect("-5/5", wholeSums)
+}
+
+// A stable function shares its caller's snapshot. If that moved on under a read at a sync point, the read would see later rows.
+func TestAPlainReadWithinAReadAtASyncPointLeavesThatRight(t *testing.T) {
+	t.Parallel()
+	for name, sql := range map[string]string{
+		"in the query": `SELECT sum(v + 0 * shard_1.total('shard_1.debits')) FROM tidemark.at(NULL::shard_1.credits, 101)`,
+		"in a loop":    `SELECT shard_1.looped()`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := rowsStart(t, "standby")
+			s.define(`CREATE SCHEMA shard_1; CREATE TABLE shard_1.debits (id int, v int); CREATE TABLE shard_1.credits (id int, v int);
+				CREATE FUNCTION shard_1.total(t regclass, OUT v bigint) STABLE LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT sum(v) FROM ' || t INTO v; END $$;
+				CREATE FUNCTION shard_1.looped() RETURNS bigint STABLE LANGUAGE plpgsql AS $$ DECLARE r record; total bigint := 0; BEGIN
+					FOR r IN SELECT v FROM tidemark.at(NULL::shard_1.credits, 101) LOOP total := total + r.v + 0 * shard_1.total('shard_1.debits'); END LOOP;
+					RETURN total;
+				END $$`)
+			var pages []change.Pair
+			for id := 1; id <= 1000; id++ {
+				pages = append(pages, change.Pair{New: rowsImage(id, 0)})
+			}
+			s.apply(100, "shard_1.credits", pages...)
+			s.publish(100)
+			s.apply(200, "shard_1.debits", change.Pair{New: rowsImage(1, -5)})
+			reader := s.as(pgserver.Superuser)
+			result := wholeRead(t, s, reader, wholeQuery(reader, sql))
+			s.apply(200, "shard_1.credits", change.Pair{New: rowsImage(1001, 5)})
+			s.publish(200)
+			if got, err := result(); got != "0" && database.ServerError(err).Code != "40001" {
+				t.Fatalf("the read gave %q, error %v", got, err)
+			}
+			reader.expect("0", sql)
+		})
+	}
+}
+
+// A read is planned before it waits, and attaching a partition needs no lock that it holds.
+func TestAWaitingReadDoesNotMissAPartitionThatTheBatchAttaches(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "standby")
+	s.define(`CREATE SCHEMA shard_1; CREATE TABLE shard_1.debits (id int, v int);
+		CREATE TABLE shard_1.credits (id int, v int) PARTITION BY LIST (id); CREATE TABLE shard_1.old_credits PARTITION OF shard_1.credits FOR VALUES IN (1);
+		CREATE TABLE shard_1.new_credits (id int, v int)`)
+	s.apply(100, "shard_1.old_credits", change.Pair{New: rowsImage(1, 0)})
+	s.publish(100)
+	s.apply(200, "shard_1.debits", change.Pair{New: rowsImage(1, -5)})
+	reader := s.as(pgserver.Superuser)
+	result := wholeRead(t, s, reader, wholeQuery(reader, wholeSums))
+	s.run(`ALTER TABLE shard_1.credits ATTACH PARTITION shard_1.new_credits FOR VALUES IN (2)`)
+	s.apply(200, "shard_1.new_credits", change.Pair{New: rowsImage(2, 5)})
+	s.publish(200)
+	if got, err := result(); database.ServerError(err).Code != "40001" {
+		t.Fatalf("the read gave %q, error %v", got, err)
+	}
+	reader.expect("-5/5", wholeSums)
+}
+
+func TestAFunctionInAParallelWorkerSeesNoPartOfABatch(t *testing.T) {
+	t.Parallel()
+	s, finish := wholeStart(t)
+	s.run(`ALTER FUNCTION shard_1.total PARALLEL SAFE`)
+	const sql = `SELECT shard_1.total('shard_1.debits') || '/' || shard_1.total('shard_1.credits')`
+	reader := s.as(pgserver.Superuser)
+	reader.run(`SET force_parallel_mode = on`)
+	reader.refuses("40001", sql)
+	finish()
+	reader.expect("-5/5", sql)
+}
+
+func TestAReplicaOfTheStandbyShowsWholeBatchesToo(t *testing.T) {
+	t.Parallel()
+	s, finish := wholeStart(t)
+	replica := commitReplica(t, s.Server, s.Connect(pgserver.Superuser))
+	reader, watcher := rowsConn{replica.Connect(pgserver.Superuser), t}, rowsConn{replica.Connect(pgserver.Superuser), t}
+	result := wholeRead(t, &rowsServer{rowsConn: watcher}, reader, wholeQuery(reader, wholeSums))
+	finish()
+	if got, err := result(); got != "-5/5" {
+		t.Fatalf("the read gave %q, error %v", got, err)
+	}
 }

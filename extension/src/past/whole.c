@@ -20,6 +20,11 @@
  * or a read at a sync point, which must work while apply is stuck.  It waits
  * only briefly, and a later statement fails if the snapshot is still torn.
  *
+ * A stable function shares its caller's snapshot.  A read at a sync point needs
+ * no whole one, but it needs the same from its first row to its last.  So it pins
+ * its snapshot, and a plain read within it fails if that is torn.  To make that
+ * rare, it too waits briefly if it calls a function that is not ours.
+ *
  * journal/Y1-whole-transactions-on-the-standby.md has the other designs.
  */
 #include "postgres.h"
@@ -31,16 +36,21 @@
 #include "access/xact.h"
 #include "access/xlog.h"
 #include "catalog/namespace.h"
+#include "catalog/pg_inherits.h"
+#include "catalog/pg_proc.h"
 #include "executor/executor.h"
+#include "lib/ilist.h"
 #include "miscadmin.h"
 #include "replication/walsender.h"
 #include "storage/latch.h"
 #include "storage/proc.h"
 #include "tcop/utility.h"
 #include "utils/builtins.h"
+#include "utils/inval.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/snapmgr.h"
+#include "utils/syscache.h"
 #include "utils/wait_event.h"
 
 #include "gate/gate.h"
@@ -57,6 +67,43 @@ static ProcessUtility_hook_type next_process_utility;
 
 /* The transaction whose one snapshot has been read with, or was imported. */
 static LocalTransactionId settled_in = InvalidLocalTransactionId;
+
+/* The snapshot of a running query that reads at a sync point.  It is in that query's memory. */
+typedef struct Pin
+{
+	Snapshot	snapshot;
+	dlist_node	link;
+	MemoryContextCallback unlink;
+} Pin;
+
+static dlist_head pins = DLIST_STATIC_INIT(pins);
+
+static void
+unpin(void *pin)
+{
+	dlist_delete(&((Pin *) pin)->link);
+}
+
+static void
+pin_snapshot(QueryDesc *query)
+{
+	Pin		   *pin = MemoryContextAlloc(query->estate->es_query_cxt, sizeof(Pin));
+
+	*pin = (Pin) {.snapshot = query->snapshot,.unlink = {unpin, pin}};
+	MemoryContextRegisterResetCallback(query->estate->es_query_cxt, &pin->unlink);
+	dlist_push_head(&pins, &pin->link);
+}
+
+static bool
+is_pinned(Snapshot snapshot)
+{
+	dlist_iter	each;
+
+	dlist_foreach(each, &pins)
+		if (dlist_container(Pin, link, each.cur)->snapshot == snapshot)
+			return true;
+	return false;
+}
 
 /* Tidemark's own sessions know what they read, and a parallel worker has its leader's snapshot. */
 static bool
@@ -164,18 +211,36 @@ is_in_the_way(List *tables)
 	return false;
 }
 
-/* Moves a torn snapshot on to a whole one, if that comes in time.  A parallel query may take no new snapshot. */
+/* Tells whether these tables have other partitions or children than before. */
+static int64
+children_digest(List *tables)
+{
+	uint64		digest = 0;
+	ListCell   *cell;
+
+	AcceptInvalidationMessages();
+	foreach(cell, tables)
+		digest += tm_family_digest(find_inheritance_children(lfirst_oid(cell), NoLock));
+	return (int64) digest;
+}
+
+/*
+ * Moves a torn snapshot on to a whole one, if that comes in time.  A parallel
+ * query may take no new snapshot.  Our locks do not keep a partition from being
+ * attached meanwhile, and the plan would lack its rows.
+ */
 static void
 await_whole(Snapshot snapshot, List *tables)
 {
 	int64		deadline = tm_monotonic() + (tables != NIL ? PATIENCE_MS : BRIEF_PATIENCE_MS) * INT64CONST(1000);
+	int64		children = children_digest(tables);
 
-	while (!IsInParallelMode())
+	while (!IsInParallelMode() && !is_pinned(snapshot))
 	{
 		Snapshot	fresh = RegisterSnapshot(GetLatestSnapshot());
 		bool		whole = !is_torn(fresh);
 
-		if (whole)
+		if (whole && children_digest(tables) == children)
 			move_on(snapshot, fresh);
 		UnregisterSnapshot(fresh);
 		if (whole || tm_monotonic() > deadline || is_in_the_way(tables))
@@ -224,12 +289,66 @@ make_whole(Snapshot snapshot, List *tables)
 static bool
 is_replicated_table(Oid relid)
 {
-	return get_rel_relkind(relid) == RELKIND_RELATION && tm_in_scope(relid);
+	char		kind = get_rel_relkind(relid);
+
+	return kind == RELKIND_PARTITIONED_TABLE ? tm_schema_in_scope(get_rel_namespace(relid)) : kind == RELKIND_RELATION && tm_in_scope(relid);
+}
+
+/* A plan knows the functions that are not built in only by their hashes in the catalog cache. */
+static bool
+calls_foreign_function(PlannedStmt *plan)
+{
+	static List *own;
+	ListCell   *cell;
+
+	if (own == NIL)
+	{
+		Relation	rel = table_open(ProcedureRelationId, AccessShareLock);
+		SysScanDesc scan = systable_beginscan(rel, InvalidOid, false, NULL, 0, NULL);
+		List	   *hashes = NIL;
+		HeapTuple	tuple;
+		MemoryContext caller;
+
+		while ((tuple = systable_getnext(scan)) != NULL)
+			if (((Form_pg_proc) GETSTRUCT(tuple))->pronamespace == tm_own_schema())
+				hashes = lappend_int(hashes, GetSysCacheHashValue1(PROCOID, ObjectIdGetDatum(((Form_pg_proc) GETSTRUCT(tuple))->oid)));
+		systable_endscan(scan);
+		table_close(rel, AccessShareLock);
+		caller = MemoryContextSwitchTo(TopMemoryContext);
+		own = list_copy(hashes);
+		MemoryContextSwitchTo(caller);
+	}
+	foreach(cell, plan->invalItems)
+	{
+		PlanInvalItem *item = lfirst(cell);
+
+		if (item->cacheId == PROCOID && !list_member_int(own, item->hashValue))
+			return true;
+	}
+	return false;
+}
+
+/*
+ * For a query whose functions may read replicated tables when it is too late to
+ * move on.  A parallel worker does not look at its snapshot, so it gets no torn one.
+ */
+static void
+make_whole_for_functions(QueryDesc *query)
+{
+	if (!IsolationUsesXactSnapshot() && is_torn(query->snapshot))
+		await_whole(query->snapshot, NIL);
+	if (query->plannedstmt->parallelModeNeeded && is_torn(query->snapshot))
+		ereport(ERROR,
+				(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
+				 errmsg("could not run a function in parallel, because the standby has applied only a part of a batch"),
+				 errhint("Try the transaction again, or set max_parallel_workers_per_gather to 0.")));
 }
 
 static void
 on_executor_start(QueryDesc *query, int flags)
 {
+	bool		reads_past = false;
+
 	if (!(flags & EXEC_FLAG_EXPLAIN_ONLY) && query->snapshot != NULL && IsMVCCSnapshot(query->snapshot) && is_reader_on_standby())
 	{
 		List	   *tables = NIL;
@@ -239,13 +358,21 @@ on_executor_start(QueryDesc *query, int flags)
 		{
 			RangeTblEntry *entry = lfirst(cell);
 
+			if (entry->rtekind != RTE_RELATION || !is_replicated_table(entry->relid))
+				continue;
 			/* The scan that serves a read at a sync point is not in FROM; see planner.c. */
-			if (entry->rtekind == RTE_RELATION && entry->inFromCl && is_replicated_table(entry->relid))
+			if (entry->inFromCl)
 				tables = lappend_oid(tables, entry->relid);
+			else
+				reads_past = true;
 		}
 		make_whole(query->snapshot, tables);
+		if (tables == NIL && (reads_past || query->plannedstmt->parallelModeNeeded) && calls_foreign_function(query->plannedstmt))
+			make_whole_for_functions(query);
 	}
 	(next_executor_start ? next_executor_start : standard_ExecutorStart) (query, flags);
+	if (reads_past)
+		pin_snapshot(query);
 }
 
 static void

@@ -91,8 +91,10 @@ func TestAnIndexCannotWriteToATableThatHasBeenScanned(t *testing.T) {
 	cmd := s.Tidemark(t.Context(), strings.Fields(fmt.Sprint("restore --point ", s.archived().Number, " ", s.into()))...)
 	cmd.Stderr = &said
 	s.stallLargest(func() { pgtest.Must(t, cmd.Start()) })()
+	inside := s.target()
+	inside.AdminConninfo += " options='-c tidemark.internal=on'" // no other session may read an unfinished restore
 	if _ = cmd.Wait(); cmd.ProcessState.Success() || !strings.Contains(said.String(), `large_sly_idx: ERROR: cannot run a query that writes`) ||
-		ask[string](s, s.target(), `SELECT note FROM shard_0000.notes`) != "pay 100" || ask[bool](s, s.target(), `SELECT writable FROM tidemark.state()`) {
+		ask[string](s, inside, `SELECT note FROM shard_0000.notes`) != "pay 100" || ask[bool](s, s.target(), `SELECT writable FROM tidemark.state()`) {
 		t.Errorf("it ended with %v:\n%s", cmd.ProcessState, &said)
 	}
 }
