@@ -22,3 +22,8 @@ database is older than `vacuum_failsafe_age`, where PostgreSQL drops the delay a
 | `max_stack_depth`, `restrict_nonsystem_relation_kind` | Lifted by the extension. A connection cannot name the first without knowing the system's limit, or the second before 15.8. |
 | Those that change how a statement is read | They travel with the statement, as before. |
 | `work_mem`, `maintenance_work_mem` | Left as the standby has them. With no limit on files, too little only costs time. |
+
+## An independent review
+
+The new query also ends the holder of an advisory lock, which the old one did not. That is right, since such a session holds back every sync point too, but it was not written down.
+A test of the hold on migrations used such a lock to stall a replay, and lost it after 2 s. Its session now has a name of Tidemark's own. Reading the rest found nothing.

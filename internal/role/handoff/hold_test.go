@@ -137,7 +137,8 @@ func TestTheHoldOnMigrationsHarmsNothingElseAndAlwaysEnds(t *testing.T) {
 	pgtest.Eventually(t, "the last schema change is long past", func() bool {
 		return o.ask("west", 0, `SELECT count(*) FROM tidemark.history WHERE table_id = 0 AND u > (SELECT max(u) FROM tidemark.batches) - 5000000`) == 0
 	})
-	gate := o.connect(o.Leaders("west")[0].AdminConninfo, `SET tidemark.internal = on`, `SELECT pg_advisory_lock(7)`, `BEGIN; LOCK public.payments`)
+	// Apply would end any session but one of Tidemark's own whose advisory lock keeps a schema change waiting.
+	gate := o.connect(o.Leaders("west")[0].AdminConninfo+" application_name='tidemark gate'", `SET tidemark.internal = on`, `SELECT pg_advisory_lock(7)`, `BEGIN; LOCK public.payments`)
 	o.write(`INSERT INTO public.payments VALUES (1)`)
 	o.awaitLag(3 * time.Second)
 	neverHolds("--yes --deadline 6s")
