@@ -49,6 +49,7 @@ archive:
   every: 5s       # optional; each node writes a segment this often
   base_every: 24h # optional; and a snapshot of all its rows this often, from which a restore starts
   rate_mib: 64    # optional; read a second for such a snapshot
+  outbox_mib: 32768 # optional; while the archive is away, an agent keeps this much of its twin's segments in state_dir
 
 # Optional. The scan of both clusters' stored rows that runs in the background.
 verify:

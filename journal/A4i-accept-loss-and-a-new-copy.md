@@ -1,6 +1,6 @@
 # A4i: with `--accept-loss`, a failover publishes sync points past a new copy without asking for `--accept-unarchived`
 
-2027-01-05. This bug is open. It is what [A4f](A4f-the-points-of-a-failovers-catching-up.md) leaves, and an attack on that fix found it.
+2027-01-05. Mended on 2027-01-08: the node [takes its snapshot before it opens](two-copies.md). The rest of this entry is from before that. It is what [A4f](A4f-the-points-of-a-failovers-catching-up.md) leaves, and an attack on that fix found it.
 
 **How it shows.** As in A4f, but the operator has passed `--accept-loss`, perhaps for another reason. The plan says that the sync points which the failover publishes past the copy can never be restored, and it goes ahead.
 The new primary has all their rows, and no sync point that existed when the command began is affected.

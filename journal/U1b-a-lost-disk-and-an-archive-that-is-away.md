@@ -2,7 +2,9 @@
 
 2027-01-05
 
-This bug is open. It is what [the salvage](U1-a-point-that-is-not-yet-archived.md) leaves, which was built for it.
+Mended on 2027-01-08 by [deposits with the twin](two-copies.md), which also says what is left, as U1c. The rest of this entry is from before that.
+
+It is what [the salvage](U1-a-point-that-is-not-yet-archived.md) leaves, which was built for it.
 
 **How it shows.** The archive takes nothing for longer than the primary keeps its log, and then a node of the standby loses its disk. The salvage finds a gap in the stream, and gives up. So it does if the archive cannot be
 read, if the node's first base snapshot was not complete, or if the primary is lost as well and a failover cannot wait for it. A burst that writes more log than the primary keeps has the same effect as an archive that is away.

@@ -82,7 +82,7 @@ func New(cfg *config.Config, server config.Server, s *store.Store, t *transport.
 	a.seeds = initcopy.NewService(cfg, server, a.feed.Admit)
 	a.audits = verify.NewService(verify.Env{Server: server, Store: s, Transport: t, Log: log, Admit: a.feed.Admit})
 	a.archiver = archiver.New(cfg, server, s, log)
-	a.archiver.Keys = t.Keyring()
+	a.archiver.Keys, a.archiver.Transport = t.Keyring(), t
 	a.time = truetime.New(cfg, t)
 	a.clocks = gossip.NewService(cfg, server, t, a.time)
 	a.database = probe.NewServer(server)
@@ -105,6 +105,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	server := a.transport.NewServer()
 	a.receiver.Register(server)
 	a.feed.Register(server)
+	a.archiver.Register(server)
 	a.seeds.Register(server)
 	a.audits.Register(server)
 	a.clocks.Register(server)

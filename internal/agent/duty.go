@@ -174,7 +174,7 @@ func (d duty) takeSide(ctx context.Context, conn *pgx.Conn, side fleet.Side) err
 		if err := rejoin.Retract(ctx, d.leaseEnv(), conn, d.role, refill); err != nil {
 			return err
 		}
-		return promote.Open(ctx, d.leaseEnv(), conn, d.role, promote.Archive{Refill: refill, Preserve: d.archiver.Preserve})
+		return promote.Open(ctx, d.leaseEnv(), conn, d.role, promote.Archive{Refill: refill, Preserve: d.archiver.Preserve, OwedBase: d.archiver.OwedBase})
 	}
 	if err := rejoin.Follow(ctx, d.leaseEnv(), conn, d.role, d.standing.set, d.preserveHistory); err != nil || d.role.Publishes() {
 		return err

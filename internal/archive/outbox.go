@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"io"
 	"os"
 	"path"
 	"path/filepath"
@@ -20,15 +21,28 @@ func NewOutbox(dir, deployment string) Outbox {
 	return Outbox{Archive: New(bucket.Folder(dir), deployment), dir: dir}
 }
 
+// OpenSegment gives a segment's object as it is stored.
+func (o Outbox) OpenSegment(s Segment) (*os.File, error) {
+	return os.Open(filepath.Join(o.dir, o.root, filepath.FromSlash(s.Key())))
+}
+
+// PutSegment stores the object of a segment that has been written elsewhere.
+func (a *Archive) PutSegment(ctx context.Context, s Segment, object io.ReadSeeker) error {
+	if err := a.bucket.Put(ctx, path.Join(a.root, s.Key()), object, s.Size); err != nil {
+		return unavailable("write to", err)
+	}
+	return nil
+}
+
 // Deliver moves a segment into the real archive. The Outbox keeps it until confirm has said that it went to the right place.
 func (o Outbox) Deliver(ctx context.Context, s Segment, to *Archive, confirm func(context.Context) error) error {
-	file, err := os.Open(filepath.Join(o.dir, o.root, filepath.FromSlash(s.Key())))
+	file, err := o.OpenSegment(s)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if err := to.bucket.Put(ctx, path.Join(to.root, s.Key()), file, s.Size); err != nil {
-		return unavailable("write to", err)
+	if err := to.PutSegment(ctx, s, file); err != nil {
+		return err
 	}
 	if err := confirm(ctx); err != nil {
 		return err

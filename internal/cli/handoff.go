@@ -89,7 +89,8 @@ The flag is also needed if a scan has found that the standby would look for rows
 
 After a node's copy, its sync points can be restored only once it has stored a base snapshot, which a failover would end. The
 command waits for that for half of its deadline, and is then refused unless you pass --accept-unarchived. If no
-sync point covers the copy yet, it is refused at once, unless you pass that flag or --accept-loss.
+sync point covers the copy yet, it is refused at once, unless you pass that flag or --accept-loss. With only the latter, the node
+takes its snapshot before it opens, or until you run the command again with --accept-unarchived.
 
 Sequences skip ahead, past the values that lost transactions drew. The command names those that have too little room for
 that. If a sequence's room is only a guess, it is refused unless you pass --accept-short-gaps. A node that could not be asked,

@@ -65,6 +65,8 @@ type Archive struct {
 	Every     time.Duration `yaml:"every,omitempty"`      // between segments
 	BaseEvery time.Duration `yaml:"base_every,omitempty"` // between base snapshots
 	RateMiB   int           `yaml:"rate_mib,omitempty"`   // read a second for one
+	// OutboxMiB bounds the segments that an agent keeps for its twin while the archive is away.
+	OutboxMiB int `yaml:"outbox_mib,omitempty"`
 }
 
 // Verify paces the scan of stored rows that runs in the background.

@@ -33,6 +33,14 @@ func restoreScenarios() []Scenario {
 		},
 		Play: playRestoresAfterFaults,
 	}, {
+		Name: "archive-outage", Summary: "a standby node loses its disk after the archive has been away for longer than the log is kept; every sync point is restored",
+		Full: Extent{Faults: 6}, Short: Extent{Faults: 1},
+		Setup: func(s *Setup) {
+			small(s)
+			s.Lab.Tune = func(c *config.Config) { c.Archive.Every = time.Second }
+		},
+		Play: playArchiveOutages,
+	}, {
 		Name: "refill", Summary: "a standby node loses its disk or falls back during a region loss, and is refilled from the archive",
 		Full: Extent{Faults: 8}, Short: Extent{Faults: 4},
 		Setup: small,

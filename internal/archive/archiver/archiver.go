@@ -1,7 +1,7 @@
 // Package archiver copies a node's published history into the archive, takes its base snapshots, and expires its old ones.
 //
-// It runs beside replication and shares nothing with it but one number, the U up to which history may be pruned. So an
-// archive that is slow or gone delays pruning, and never a sync point. It keeps no progress of its own: it compares the
+// It runs beside replication, and tells it only how far history may be pruned, and how far it has a second copy. An archive that is
+// slow or gone delays pruning, and sync points only once the twin has no more room for that copy. It keeps no progress of its own: it compares the
 // archive's names with the node's tables, and writes what is missing. A new leader or a deposed one does just the same.
 //
 // It runs on primaries too. A node that a handoff has promoted is the only one with the last reign's history.
@@ -30,6 +30,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/transport"
 )
 
 const (
@@ -39,6 +40,8 @@ const (
 	flushPatience = 10 * time.Second
 	// holdsPatience bounds the check of what the archive holds.
 	holdsPatience = 2 * time.Minute
+	// answerPatience is how long a salvage gives the archive before it says that it waits for it.
+	answerPatience = 10 * time.Second
 	// slowAfter is how far beyond archive.every the archive may fall behind before that is worth a warning.
 	slowAfter = time.Minute
 )
@@ -46,10 +49,11 @@ const (
 // Behind is the code for an archive that keeps history from being pruned.
 const Behind problem.Code = "archive_behind"
 
-// Ledger is the markers that etcd still has, the role record that says whom new ones cover, and the notes on which archive is in use
+// Ledger is the markers that etcd still has, the role record that says whom new ones cover, the twin's leader, and the notes on which archive is in use
 // and on the base snapshots that it lacks.
 type Ledger interface {
 	Role(ctx context.Context) (fleet.Role, error)
+	Leader(ctx context.Context, cluster fleet.ClusterName, node fleet.NodeName) (store.Leader, error)
 	Markers(ctx context.Context, from uint64, limit int) ([]fleet.Marker, error)
 	NoteArchive(ctx context.Context, cluster fleet.ClusterName, node fleet.NodeName, address string) error
 	ArchiveUsers(ctx context.Context, cluster fleet.ClusterName, address string) ([]fleet.NodeName, error)
@@ -60,6 +64,8 @@ type Ledger interface {
 type Archiver struct {
 	// Keys sign the objects. They must be set before Run, unless the deployment has no TLS.
 	Keys *identity.Keyring
+	// Transport reaches the twin. It must be set before Run.
+	Transport *transport.Transport
 
 	config *config.Config
 	server config.Server
@@ -67,11 +73,13 @@ type Archiver struct {
 	log    *slog.Logger
 
 	notedUnder atomic.Value // the identity of the etcd that is known to have the note on the archive
+	relist     atomic.Bool  // the archive may have got a base snapshot or deposits that the shift does not know of
 
-	mu       sync.Mutex
-	progress Progress
-	prunable fleet.Timestamp
-	flushes  []chan struct{} // at most one for each session that is waiting
+	mu        sync.Mutex
+	progress  Progress
+	prunable  fleet.Timestamp
+	hurriedAt time.Time
+	flushes   []chan struct{} // at most one for each session that is waiting
 }
 
 // Progress is what an Archiver has done.
@@ -85,11 +93,14 @@ type Progress struct {
 	// Err says why the archive is failing or behind.
 	Err error
 
-	segmentErr, choreErr error
-	oldest               fleet.Timestamp // the U of the oldest sync point in live history
-	cursor               fleet.Timestamp // the archive had all of the node's history up to this U when it was last seen
-	gapFrom              uint64          // the first sync point that, by the last listing, no base snapshot leads to; or 0
-	unlistedBase         uint64          // the sync point of a base snapshot that was stored after that listing; or 0
+	segmentErr, choreErr, depositErr error
+	deposited                        fleet.Timestamp // the twin has taken the history up to this U
+	refused                          fleet.Timestamp // it has had no room for the segment that ends at this U
+	crowded                          bool            // the twin's last word on its outbox
+	oldest                           fleet.Timestamp // the U of the oldest sync point in live history
+	cursor                           fleet.Timestamp // the archive had all of the node's history up to this U when it was last seen
+	gapFrom                          uint64          // the first sync point that, by the last listing, no base snapshot leads to; or 0
+	unlistedBase                     uint64          // the sync point of a base snapshot that was stored after that listing; or 0
 }
 
 // New gives an Archiver that does nothing until Run.
@@ -150,7 +161,8 @@ func (a *Archiver) Holds(ctx context.Context, term history.Term, u fleet.Timesta
 }
 
 // Last gives the node's newest restorable sync point, or zero, and where the later commits begin in the log of the primary that made it.
-func (a *Archiver) Last(ctx context.Context) (fleet.Marker, fleet.LSN, error) {
+// It fails while the twin has deposits that lead further, since its log no longer has their commits.
+func (a *Archiver) Last(ctx context.Context, role fleet.Role) (fleet.Marker, fleet.LSN, error) {
 	if !a.Enabled() {
 		return fleet.Marker{}, 0, nil
 	}
@@ -158,14 +170,35 @@ func (a *Archiver) Last(ctx context.Context) (fleet.Marker, fleet.LSN, error) {
 	if err != nil {
 		return fleet.Marker{}, 0, err
 	}
+	// The folder that a lost mount leaves behind would look like an archive with nothing to salvage from.
+	answering, cancel := context.WithTimeout(ctx, answerPatience)
+	defer cancel()
+	if err := (&shift{Archiver: a, archive: store}).requireSameArchive(answering); err != nil {
+		return fleet.Marker{}, 0, AwaitedBySalvage(a.server.Node, err)
+	}
+	// Before the listing, since a deposit is in the archive before it leaves the outbox.
+	undelivered, err := a.undelivered(ctx, role)
+	if err != nil {
+		return fleet.Marker{}, 0, AwaitedBySalvage(a.server.Node, err)
+	}
 	itinerary, err := a.newestItinerary(ctx, store, 0)
 	if errors.Is(err, errNoBase) {
 		return fleet.Marker{}, 0, nil
 	} else if err != nil {
 		return fleet.Marker{}, 0, err
 	}
+	if undelivered > itinerary.Marker.Number {
+		return fleet.Marker{}, 0, AwaitedBySalvage(a.server.Node, fmt.Errorf("the twin has yet to deliver the sync points through %d", undelivered))
+	}
+	a.relist.Store(true)
 	resume, err := store.ResumeAt(ctx, itinerary)
 	return itinerary.Marker, resume, err
+}
+
+// AwaitedBySalvage is the error of a node that has lost its disk, and cannot tell yet what the archive lacks.
+func AwaitedBySalvage(node fleet.NodeName, cause error) error {
+	return problem.New(Awaited, "cannot salvage the sync points that the archive lacks yet: %v", cause).
+		WithHint(`The node goes on once the archive and its twin answer. To give those sync points up and copy it now, run "tidemark recopy --node %s --accept-unarchived".`, node)
 }
 
 // Restore is restore.Salvage for this node.
@@ -227,7 +260,7 @@ func hintOf(err error) string {
 	if p := problem.From(err); p != nil && p.Hint != "" {
 		return p.Hint
 	}
-	return "Sync points go on meanwhile, and history grows on the standby's disks."
+	return "History grows on the standby's disks meanwhile. Sync points go on while the twin's outbox has room."
 }
 
 func (a *Archiver) update(change func(*Progress)) {
@@ -248,8 +281,10 @@ func (a *Archiver) Run(ctx context.Context, role fleet.Role) error {
 		keeping.Wait()
 		return context.Cause(ctx)
 	}
+	keeping.Go(func() { a.keepSecondCopy(ctx, role) })
 	defer a.update(func(p *Progress) {
 		p.segmentErr = nil
+		p.depositErr = nil
 		p.choreErr = nil
 		p.gapFrom = 0
 	})
@@ -260,14 +295,20 @@ func (a *Archiver) Run(ctx context.Context, role fleet.Role) error {
 	})
 }
 
-func (a *Archiver) archive(ctx context.Context, role fleet.Role) (err error) {
-	s := &shift{Archiver: a, role: role, scratch: filepath.Join(a.config.StateDir, string(a.server.Name), "archive")}
+// newShift gives one that has no connection yet.
+func (a *Archiver) newShift(role fleet.Role) (s *shift, err error) {
+	s = &shift{Archiver: a, role: role, scratch: filepath.Join(a.config.StateDir, string(a.server.Name), "archive")}
 	if s.archive, err = archive.Open(a.config); err != nil {
-		return err
+		return nil, err
 	}
 	s.archive.Scratch = s.scratch
 	s.archive.Keys = a.Keys
-	if err := os.MkdirAll(s.scratch, 0o700); err != nil {
+	return s, os.MkdirAll(s.scratch, 0o700)
+}
+
+func (a *Archiver) archive(ctx context.Context, role fleet.Role) error {
+	s, err := a.newShift(role)
+	if err != nil {
 		return err
 	}
 	if s.conn, err = database.Connect(ctx, a.server, "archive"); err != nil {

@@ -52,6 +52,9 @@ type baseTaker struct {
 func (s *shift) takeBase(ctx context.Context, earliest archive.Point, waitsForTwin, closesGap bool) (err error) {
 	perSecond := s.config.Archive.RateMiB << 20
 	t := &baseTaker{Archiver: s.Archiver, archive: s.archive, scratch: s.scratch, limiter: rate.NewLimiter(rate.Limit(perSecond), perSecond)}
+	if s.role.SideOf(s.server.Cluster) == fleet.Primary {
+		t.limiter.SetLimit(rate.Inf) // the node's shards are closed until this is done, and it has nothing else to do
+	}
 	t.waitsForTwin = waitsForTwin
 	t.closesGap = closesGap
 	if t.conn, err = database.Connect(ctx, s.server, "archive base"); err != nil {

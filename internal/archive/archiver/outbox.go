@@ -17,6 +17,7 @@ import (
 
 // A failover to an earlier point, a refill and a new copy all destroy published history, and none can wait for an archive that
 // is away. So the segments that the archive lacks are first written to an outbox in state_dir, and delivered from there later.
+// The outbox also holds what the twin has deposited.
 
 const (
 	// deliverEvery is how often an agent looks into its outbox.
@@ -153,7 +154,12 @@ func (a *Archiver) deliver(ctx context.Context, outbox archive.Outbox) error {
 		if catalog.Contradicts(segment.From) || catalog.Contradicts(segment.To) {
 			return fmt.Errorf("%s holds sync points of another ledger than the archive's; move it away", a.outboxDir())
 		}
-		if err := outbox.Deliver(ctx, segment, s.archive, s.requireSameArchive); err != nil {
+		if catalog.RunAround(segment.From).Has(segment.To.Number) {
+			err = outbox.Drop(ctx, segment) // the twin has archived it by itself
+		} else {
+			err = outbox.Deliver(ctx, segment, s.archive, s.requireSameArchive)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -88,9 +88,9 @@ func (s *shift) step(ctx context.Context, flush bool) error {
 		s.cursor = archive.Point{} // the node is being copied
 	}
 	// The next handoff waits until the archive is known to lead to this reign's base, so what lies below that is urgent.
-	due := flush || quiet || time.Since(s.writtenAt) >= s.config.Archive.Every || s.cursor.Number < s.role.Base.Number
+	due := flush || quiet || s.hurried() || time.Since(s.writtenAt) >= s.config.Archive.Every || s.cursor.Number < s.role.Base.Number
 
-	if s.collectChore() || s.catalog == nil || time.Since(s.listedAt) >= s.surveyEvery() || s.gapMayHaveClosed() {
+	if s.collectChore() || s.relist.Swap(false) || s.catalog == nil || time.Since(s.listedAt) >= s.surveyEvery() || s.gapMayHaveClosed() {
 		if err := s.survey(ctx); err != nil {
 			return err
 		}

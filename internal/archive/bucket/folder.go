@@ -41,7 +41,7 @@ func (f folder) Put(ctx context.Context, key string, content io.ReadSeeker, _ in
 	defer dog.stop()
 	lent := &loan{content: content, dog: dog}
 	defer lent.end()
-	_, err := detach(dog.ctx, func() (any, error) { return nil, f.put(key, lent) }, nil)
+	_, err := detach(dog.ctx, f.root, func() (any, error) { return nil, f.put(key, lent) }, nil)
 	return err
 }
 
@@ -105,14 +105,15 @@ func (f folder) makeFolder(dir string) error {
 
 func (f folder) Get(ctx context.Context, key string) (io.ReadCloser, error) {
 	dog := watch(ctx, f.timeout)
-	file, err := detach(dog.ctx, func() (*os.File, error) { return os.Open(f.path(key)) }, func(late *os.File) { late.Close() })
-	return dog.object(&detachedFile{ctx: dog.ctx, file: file}, err)
+	file, err := detach(dog.ctx, f.root, func() (*os.File, error) { return os.Open(f.path(key)) }, func(late *os.File) { late.Close() })
+	return dog.object(&detachedFile{ctx: dog.ctx, root: f.root, file: file}, err)
 }
 
 // detachedFile reads into a buffer of its own, because a read that was abandoned may fill it at any later time. No read follows
 // such a one, since ctx has ended.
 type detachedFile struct {
 	ctx    context.Context
+	root   string
 	file   *os.File
 	buffer []byte
 }
@@ -123,7 +124,7 @@ func (d *detachedFile) Read(p []byte) (int, error) {
 		d.buffer = make([]byte, size)
 	}
 	buffer := d.buffer[:size]
-	n, err := detach(d.ctx, func() (int, error) { return d.file.Read(buffer) }, nil)
+	n, err := detach(d.ctx, d.root, func() (int, error) { return d.file.Read(buffer) }, nil)
 	return copy(p, buffer[:n]), err
 }
 
@@ -136,7 +137,7 @@ func (d *detachedFile) Close() error {
 func (f folder) List(ctx context.Context, dir string) ([]Entry, error) {
 	dog := watch(ctx, f.timeout)
 	defer dog.stop()
-	return detach(dog.ctx, func() ([]Entry, error) { return f.list(dir, dog.progress) }, nil)
+	return detach(dog.ctx, f.root, func() ([]Entry, error) { return f.list(dir, dog.progress) }, nil)
 }
 
 func (f folder) list(dir string, progress func()) ([]Entry, error) {
@@ -168,7 +169,7 @@ func (f folder) list(dir string, progress func()) ([]Entry, error) {
 func (f folder) Delete(ctx context.Context, key string) error {
 	dog := watch(ctx, f.timeout)
 	defer dog.stop()
-	_, err := detach(dog.ctx, func() (any, error) { return nil, os.Remove(f.path(key)) }, nil)
+	_, err := detach(dog.ctx, f.root, func() (any, error) { return nil, os.Remove(f.path(key)) }, nil)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

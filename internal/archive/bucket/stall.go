@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -15,8 +16,9 @@ const stallTimeout = time.Minute
 // maxAbandoned bounds the calls that detach has given up on and that have not returned, since each holds a thread.
 const maxAbandoned = 256
 
-// abandoned counts those calls in the whole process, which opens the same folder many times.
-var abandoned atomic.Int64
+// abandonedIn counts those calls for each root. A process opens the same folder many times, and its outbox must work while the
+// archive hangs.
+var abandonedIn sync.Map
 
 // watchdog ends a request's context once the store has kept it waiting for the timeout.
 type watchdog struct {
@@ -84,11 +86,13 @@ func (o watchedObject) Close() error {
 
 // detach waits for a call to the file system only until ctx ends. Nothing can interrupt one on a file server that has stopped
 // answering, so the call is left to return when it will. discard, if not nil, is then given its result.
-func detach[T any](ctx context.Context, call func() (T, error), discard func(T)) (T, error) {
+func detach[T any](ctx context.Context, root string, call func() (T, error), discard func(T)) (T, error) {
 	var none T
 	if ctx.Err() != nil {
 		return none, context.Cause(ctx)
 	}
+	counter, _ := abandonedIn.LoadOrStore(root, new(atomic.Int64))
+	abandoned := counter.(*atomic.Int64)
 	if abandoned.Load() >= maxAbandoned {
 		return none, errors.New("it has yet to answer many earlier requests")
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/archive/archiver"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
@@ -120,7 +121,7 @@ func (p pair) broken() (Holdup, bool) {
 		return h, true
 	}
 	if f := a.GetFailure(); f.GetCode() == string(apply.SchemaChangeFailed) || f.GetCode() == string(apply.RowFailed) ||
-		f.GetCode() == string(session.NeedsRecopy) && a.GetCopy() == nil {
+		(f.GetCode() == string(session.NeedsRecopy) || f.GetCode() == string(archiver.Awaited)) && a.GetCopy() == nil {
 		return p.failed(p.standby, StageApply, f), true
 	}
 	// A primary that we cannot reach, but that its twin still hears, holds nothing back.

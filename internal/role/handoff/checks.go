@@ -111,7 +111,7 @@ var checks = []check{
 	{codeNoReplica, flags{FlagClosedNodes}, nil, Facts.findLoneLeaders},
 	{"loss", flags{FlagLoss}, nil, Facts.findLosses},
 	{"short_gaps", flags{FlagShortGaps}, nil, Facts.findGuessedGaps},
-	// --accept-loss lets the failover give up the same commits altogether.
+	// With --accept-loss alone the failover goes ahead, and such a node takes its base snapshot before it opens.
 	{"uncovered_copy", flags{FlagUnarchived, FlagLoss}, nil, Facts.findUncoveredCopies},
 	{"no_base_snapshot", flags{FlagUnarchived}, nil, Facts.findOwedBases},
 	{"unarchived", flags{FlagUnarchived}, flags{FlagUnarchived}, Facts.findUnarchived},
@@ -308,9 +308,10 @@ func (f Facts) findUncoveredCopies() *problem.Error {
 	if len(f.uncovered) == 0 {
 		return nil
 	}
-	return refusal("cannot fail over to %q yet: it would publish sync points that could never be restored", f.Promoted).
-		WithDetail("No sync point covers the copy of %s yet, so the archive has no base snapshot of it, and a primary takes none. %s", NameNodes(f.uncovered), notBegun).
-		WithHint(`Pass --accept-unarchived. The new primary loses no rows by that. Or first mend what "tidemark status" says holds the sync points back.`)
+	return refusal("cannot fail over to %q yet: it would publish sync points that could never be restored, unless a node opens late", f.Promoted).
+		WithDetail("No sync point covers the copy of %s yet, so the archive has no base snapshot of it. Without --accept-unarchived it stays closed until it has stored one. %s", NameNodes(f.uncovered), notBegun).
+		WithHint(`Pass --accept-unarchived to open it at once. The new primary loses no rows by that. Or pass --accept-loss to have it wait for the snapshot. ` +
+			`Or first mend what "tidemark status" says holds the sync points back.`)
 }
 
 func (f Facts) findOwedBases() *problem.Error {

@@ -1,6 +1,8 @@
 package handoff_test
 
 import (
+	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
+	"github.com/tidemark-db/tidemark/lab/objectstore"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
 	"github.com/tidemark-db/tidemark/lab/trial"
@@ -93,9 +96,9 @@ func TestATwinThatHasLostCommitsAndItsSlotIsNotCopiedFrom(t *testing.T) {
 	o.expectNoCopy("code=forked")
 }
 
-func TestAFailoverCatchesUpWithANodeThatHasJustBeenCopied(t *testing.T) {
-	o := start(t, rig.Options{Nodes: 2, Shards: 2, Tune: shortLease})
-	ctx := t.Context()
+// loseThePrimaryAfterACopy leaves two rows secured, and a copy of n1 that no sync point covers.
+func (o operator) loseThePrimaryAfterACopy() {
+	t, ctx := o.t, o.t.Context()
 	pointAfter(t, o.Lab, "CREATE TABLE public.notes (id int PRIMARY KEY)")
 	o.lock("west", "public.notes", "SHARE") // so that no sync point comes to cover the other node's new copy
 	o.secure("east", "INSERT INTO public.notes VALUES (1)")
@@ -108,6 +111,12 @@ func TestAFailoverCatchesUpWithANodeThatHasJustBeenCopied(t *testing.T) {
 	// With nothing more to come, the copied node seals the last cut there is. A later session must be able to seal it again.
 	pgtest.Must(t, o.Kill(ctx, "east"))
 	pgtest.Must(t, o.Restart(ctx, "coordinator:west"))
+}
+
+func TestAFailoverCatchesUpWithANodeThatHasJustBeenCopied(t *testing.T) {
+	o := start(t, rig.Options{Nodes: 2, Shards: 2, Tune: shortLease})
+	ctx := t.Context()
+	o.loseThePrimaryAfterACopy()
 	pgtest.Eventually(t, "the failover asks, since no base snapshot can lead to the sync points that it will publish", func() bool {
 		_, err := o.Output(ctx, "failover", "--yes", "--to", "west")
 		if err == nil {
@@ -118,6 +127,52 @@ func TestAFailoverCatchesUpWithANodeThatHasJustBeenCopied(t *testing.T) {
 	o.expect("west", 2, "failover --yes --to west --accept-unarchived")
 	if sum := o.ask("west", 0, "SELECT coalesce(sum(id), 0) FROM public.notes"); sum != 3 {
 		t.Errorf("the ids add up to %d, and both rows were secured", sum)
+	}
+}
+
+func TestANodeThatOwesABaseSnapshotStoresItOrAsksBeforeItOpens(t *testing.T) {
+	for name, archiveReturns := range map[string]bool{"the archive returns": true, "the operator accepts": false} {
+		t.Run(name, func(t *testing.T) {
+			bucket := objectstore.Start(t)
+			o := start(t, rig.Options{Nodes: 2, Shards: 2, Tune: func(c *config.Config) {
+				shortLease(c)
+				c.Archive.URL = bucket.URL
+			}})
+			ctx := t.Context()
+			archiveIsWhole := func() bool {
+				var head fleet.Marker
+				out, err := o.Output(ctx, "points", "--last", "1", "--json")
+				if err != nil || json.Unmarshal(out, &head) != nil {
+					return false
+				}
+				_, err = o.Output(ctx, "verify", "--archive", "--point", fmt.Sprint(head.Number))
+				return err == nil
+			}
+			pgtest.Eventually(t, "the first base snapshots are stored", func() bool {
+				_, err := o.Output(ctx, "archive", "check")
+				return err == nil
+			})
+			o.loseThePrimaryAfterACopy()
+			bucket.Set(objectstore.ReadOnly)
+			const failover = "failover --yes --to west --accept-loss"
+			pgtest.Eventually(t, "the node stays closed, and the command says why", func() bool {
+				_, err := o.Output(ctx, strings.Fields(failover+" --deadline 15s")...)
+				if err == nil {
+					t.Fatal("the failover has given up sync points unasked")
+				}
+				return strings.Contains(err.Error(), "before it has stored a base snapshot")
+			})
+			if archiveReturns {
+				bucket.Set(objectstore.Well)
+				o.insist(failover)
+				pgtest.Eventually(t, "the promoted point can be restored", archiveIsWhole)
+			} else {
+				o.insist(failover + " --accept-unarchived")
+			}
+			if sum := o.ask("west", 0, "SELECT coalesce(sum(id), 0) FROM public.notes"); sum != 3 {
+				t.Errorf("the ids add up to %d, and both rows were secured", sum)
+			}
+		})
 	}
 }
 

@@ -110,6 +110,7 @@ var moves = []move{
 	{"finish", steps{fleet.Swapped}, fleet.Done, allOpen, nil},
 	{"accept indexes", steps{fleet.Swapped}, fleet.Swapped, acceptingIndexes, acceptIndexes},
 	{"accept gaps", steps{fleet.Swapped}, fleet.Swapped, acceptingGaps, acceptGaps},
+	{"accept unarchived", steps{fleet.Swapped}, fleet.Swapped, acceptingUnarchived, acceptUnarchived},
 	{"finish", steps{fleet.Aborting}, fleet.Aborted, allOpen, nil},
 }
 

@@ -70,6 +70,8 @@ func endedByCopy(start historyStart, salvaging bool, status *wire.ProcessStatus,
 	switch {
 	case salvaging || status.GetApplying().GetCopy().GetStage() == initcopy.StageSalvage:
 		return "It is salvaging the sync points that it had not archived, and is copied by itself afterwards"
+	case status.GetApplying().GetFailure().GetCode() == string(archiver.Awaited):
+		return "It waits for the archive, which lacks its last sync points"
 	case start.owesBase(archiveChore(status), covered, time.Now()):
 		return "The archive has no base snapshot of its present copy"
 	}

@@ -38,7 +38,7 @@ func Unopened(ctx context.Context, s *store.Store, role fleet.Role, head fleet.M
 // It reports whether it has added any.
 func (p Planner) ConsentAgain(ctx context.Context, began store.Standing, r Request, by string) (bool, error) {
 	role, h := began.Role, began.Handoff
-	news := r.acceptsIndexes(h) && !h.AcceptOutdatedIndexes || r.AcceptShortGaps && !h.AcceptShortGaps
+	news := r.acceptsIndexes(h) && !h.AcceptOutdatedIndexes || r.AcceptShortGaps && !h.AcceptShortGaps || r.addsUnarchived(h)
 	if !news || h.Step() != fleet.Done || h.Epoch != role.Reign-1 {
 		return false, nil
 	}
@@ -48,6 +48,7 @@ func (p Planner) ConsentAgain(ctx context.Context, began store.Standing, r Reque
 	}
 	h.AcceptOutdatedIndexes = h.AcceptOutdatedIndexes || r.acceptsIndexes(h)
 	h.AcceptShortGaps = h.AcceptShortGaps || r.AcceptShortGaps
+	h.AcceptUnarchived = h.AcceptUnarchived || r.addsUnarchived(h)
 	entry := fleet.Entry{Step: fleet.Done, At: time.Now().Round(0).UTC(), By: by, Note: by + " gives a consent for the nodes that have yet to open"}
 	h.Timeline = append(slices.Clone(h.Timeline), entry)
 	now, err := p.Store.Advance(ctx, store.Move{Handoff: h, Role: role})

@@ -73,7 +73,7 @@ func (p Planner) awaitBases(ctx context.Context, plan Plan, patience time.Durati
 }
 
 // uncoveredCopies lists the nodes whose copy no sync point covers yet, if the failover is to catch up past it. The sync points that it
-// publishes on the way then need a base snapshot, and the node is promoted before it can take one.
+// publishes on the way then need a base snapshot, and the node stays closed until it has taken one.
 func (p Planner) uncoveredCopies(plan Plan) []fleet.NodeName {
 	if p.Config.Archive.URL == "" || plan.Forecast == nil {
 		return nil
@@ -82,6 +82,20 @@ func (p Planner) uncoveredCopies(plan Plan) []fleet.NodeName {
 		// A node that is being added has no Way.
 		return slices.ContainsFunc(plan.Ways, func(way Way) bool { return way.Node == node && way.Source != FromSpool })
 	})
+}
+
+// acceptingUnarchived: the operator lets the nodes of an ordinary failover open without the base snapshots that they owe, and whoever
+// began it did not.
+func acceptingUnarchived(s situation) (bool, string) { return s.Request.addsUnarchived(s.Handoff), "" }
+
+func (r Request) addsUnarchived(h fleet.Handoff) bool {
+	return r.AcceptUnarchived && !h.AcceptUnarchived && h.Kind == fleet.Failover && h.Course == fleet.Across && h.Fork == 0
+}
+
+func acceptUnarchived(s situation, m *store.Move) {
+	m.ChangesRole = false // that would start every node's work again
+	m.Handoff.AcceptUnarchived = true
+	note(m, s.By+" accepts sync points that cannot be restored")
 }
 
 // answerPatience is how long a failover asks again a server that has answered for its plan, and has fallen silent since.

@@ -48,6 +48,8 @@ type Archive struct {
 	Refill func(context.Context) error
 	// Preserve sees to it that the published history from a U on reaches the archive, now or later, although the node destroys it.
 	Preserve func(context.Context, fleet.Role, fleet.Timestamp) error
+	// OwedBase gives what takes the base snapshot that published sync points still need of the node, or nil.
+	OwedBase func(context.Context, fleet.Role) (func(context.Context) error, error)
 }
 
 // Open makes the leader of a node of role's primary cluster the primary of role's reign, unless it is already.
@@ -144,6 +146,9 @@ func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, a
 		return err
 	}
 	if err := storeLastMarkers(ctx, env, conn, base); err != nil {
+		return err
+	}
+	if err := storeOwedBase(ctx, env, role, archive); err != nil {
 		return err
 	}
 	if _, err := database.EnsureSlot(ctx, conn); err != nil {

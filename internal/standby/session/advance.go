@@ -58,6 +58,9 @@ func (s *session) applyAll(ctx context.Context, applier *apply.Applier, frames *
 		if target < earliest {
 			continue // the coordinator will start everyone again when it hears of this
 		}
+		if err := s.awaitRoom(ctx); err != nil {
+			return err
+		}
 		sealed, err := s.seal(ctx, applier, frames, target)
 		if err != nil {
 			return err
@@ -100,6 +103,9 @@ func (s *session) advanceAlone(ctx context.Context, applier *apply.Applier, fram
 		// A node that is copied again runs past the ledger's head. If there is a failover meanwhile, the old primary needs
 		// its log from the head on, to list what was lost.
 		books.final(u, s.head.Number == 0)
+		if s.head.Number == 0 {
+			s.Receiver.withHoldback((*holdback).letGo)
+		}
 		seat.moveOn(u)
 		seat.tell(func(r *wire.Report) { r.Copied = u >= s.readyAt && u == received })
 	}

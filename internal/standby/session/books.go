@@ -197,6 +197,11 @@ func (b *books) tidy(ctx context.Context) error {
 		if err := b.Archive.Retention().Enforce(ctx, conn, b.term, finalU); err != nil {
 			return fmt.Errorf("could not prune history: %w", err)
 		}
+		rules, err := b.readHoldRules(ctx, conn) // the server's settings may have changed
+		if err != nil {
+			return err
+		}
+		b.Receiver.withHoldback(func(h *holdback) { h.holdRules = rules })
 		if _, err := database.SkipSlot(ctx, conn); err != nil && ctx.Err() == nil {
 			b.Log.Debug("could not advance the standby's slot", "error", err) // it can be busy; WAL waits a second longer
 		}

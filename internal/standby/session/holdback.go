@@ -1,30 +1,49 @@
 package session
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/archive/archiver"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
-// An archive that is away must not fill the primary's disk or cost it its slot, so a holdback has these bounds.
+// What a holdback keeps without need has these bounds.
 const (
 	heldSegments = 3 // times archive.every
 	longestHeld  = time.Minute
 	mostHeld     = 256 << 20 // bytes of WAL
-	// shareHeld divides max_slot_wal_keep_size. It is large because a slot frees its WAL in steps, each of which waits for a
-	// confirmation, and because an open transaction may be using half of the limit.
-	shareHeld = 64
-	// archivedMargin keeps the slot a little before the archive's last point. A rejoin can then tell from the first record that the
+	// copiedMargin keeps the slot a little before the archive's last point. A rejoin can then tell from the first record that the
 	// slot shows that it has passed no commit above that point.
-	archivedMargin = 2 * time.Second
+	copiedMargin = 2 * time.Second
 )
 
-// holdback delays the word that lets the primary forget its log, until the archive has the commits too.
+// These divide max_slot_wal_keep_size. They are large because a slot frees its WAL in steps, each of which waits for a confirmation,
+// and because an open transaction may be using half of the limit.
+const (
+	shareHeld  = 64 // is kept without need
+	shareHurry = 16 // makes the next segment due at once
+	shareStop  = 4  // makes sync points wait
+)
+
+const (
+	// maxPositions bounds a holdback's memory.
+	maxPositions = 8192
+	// roomEvery is how soon a node that waits for the archive goes on.
+	roomEvery = 50 * time.Millisecond
+)
+
+// holdback delays the word that lets the primary forget its log. The rule: the slot passes no published commit that is on only one
+// other machine. The second may be the archive, the twin's outbox, or the node's synchronous replica.
 //
-// A published commit that is not archived yet is only on the standby node's disks. If those are lost and then the primary's
-// region, the failover goes back to the archive's last point. The old primary's log is then all that can list and undo the commits
-// above that point, and a slot that had followed the sync points could no longer read them.
+// A node that loses its disk salvages those commits from the log. If the primary's region is lost too, the failover goes back to the
+// archive's last point, and the old primary's log is then all that can list and undo the commits above that point. For the sake of
+// a node that loses all its disks, the log is kept for a short while even if a replica has the commits.
 type holdback struct {
 	holdRules
 	held []fleet.Position // final, by rising U
@@ -33,41 +52,94 @@ type holdback struct {
 
 // holdRules say how long a position is held. The zero value holds none.
 type holdRules struct {
-	archived func() fleet.Timestamp // nil if there is no archive
-	span     time.Duration
-	bytes    fleet.LSN
+	copies     func() archiver.Copies // nil if there is no archive
+	replicated bool                   // a seal is on a synchronous replica too
+	span       time.Duration
+	keep       int64 // max_slot_wal_keep_size, which is negative if there is no limit
 }
 
 // readHoldRules takes this server's max_slot_wal_keep_size for its twin's, since either of them may be the primary.
-func (s *session) readHoldRules(ctx context.Context) (holdRules, error) {
-	rules := holdRules{archived: s.Archive.Retention().Archived, span: min(heldSegments*s.Config.Archive.Every, longestHeld), bytes: mostHeld}
-	var keep int64
-	err := s.conn.QueryRow(ctx, `SELECT pg_size_bytes(current_setting('max_slot_wal_keep_size'))`).Scan(&keep)
-	if keep >= 0 {
-		rules.bytes = min(rules.bytes, fleet.LSN(keep/shareHeld))
+func (s *session) readHoldRules(ctx context.Context, q database.Querier) (rules holdRules, err error) {
+	if !s.Archive.Enabled() {
+		return rules, nil
 	}
+	rules.copies, rules.span = s.Archive.Copies, min(heldSegments*s.Config.Archive.Every, longestHeld)
+	err = q.QueryRow(ctx, `SELECT pg_size_bytes(current_setting('max_slot_wal_keep_size')), current_setting('synchronous_standby_names') <> ''`).
+		Scan(&rules.keep, &rules.replicated)
 	return rules, err
 }
 
+// exceeds reports whether some WAL is more than a share of what the slot may keep.
+func (r holdRules) exceeds(bytes, share int64) bool { return r.keep >= 0 && bytes > r.keep/share }
+
 // add takes a position that has become final.
 func (h *holdback) add(at fleet.Position) {
+	if len(h.held) == maxPositions {
+		// Every other one is dropped, so the slot will move in larger steps.
+		for i := range maxPositions / 2 {
+			h.held[i] = h.held[2*i]
+		}
+		h.held = h.held[:maxPositions/2]
+	}
 	h.held = append(h.held, at)
 	h.confirmable()
 }
 
 // confirmable is the LSN before which the primary may forget its commits.
 func (h *holdback) confirmable() fleet.LSN {
-	for len(h.held) > 0 {
-		oldest := h.held[0]
-		newest := h.held[len(h.held)-1]
-		withinBounds := newest.U.Sub(oldest.U) < h.span && newest.Resume < oldest.Resume+h.bytes
-		if h.archived != nil && oldest.U+fleet.Timestamp(archivedMargin.Microseconds()) > h.archived() && withinBounds {
+	if h.copies == nil {
+		h.letGo()
+		return h.free
+	}
+	for copied := h.copies().Through; len(h.held) > 0; h.held = h.held[1:] {
+		oldest, newest := h.held[0], h.held[len(h.held)-1]
+		bytes := int64(newest.Resume - oldest.Resume)
+		needed := oldest.U > copied && !h.replicated
+		useful := copied.Sub(oldest.U) < copiedMargin && newest.U.Sub(oldest.U) < h.span && bytes < mostHeld && !h.exceeds(bytes, shareHeld)
+		if needed || useful {
 			break
 		}
 		h.free = oldest.Resume
-		h.held = h.held[1:]
 	}
 	return h.free
+}
+
+// letGo frees all that is held. It is for commits that no sync point has.
+func (h *holdback) letGo() {
+	if len(h.held) > 0 {
+		h.free, h.held = h.held[len(h.held)-1].Resume, nil
+	}
+}
+
+// strain says whether the next segment is urgent, and why the node must not have a part in another sync point for now.
+func (h *holdback) strain() (urgent bool, why error) {
+	if h.copies == nil || h.replicated {
+		return false, nil
+	}
+	copies := h.copies()
+	var bytes int64
+	if h.confirmable(); len(h.held) > 0 && h.held[len(h.held)-1].U > copies.Through {
+		from := cmp.Or(h.free, h.held[0].Resume)
+		for i := 0; h.held[i].U <= copies.Through; i++ {
+			from = h.held[i].Resume
+		}
+		bytes = int64(h.held[len(h.held)-1].Resume - from)
+	}
+	var fact string
+	switch {
+	case copies.Crowded:
+		fact = "the twin's outbox is nearly full"
+	case h.exceeds(bytes, shareStop):
+		fact = "the twin keeps over a quarter of max_slot_wal_keep_size for it"
+	default:
+		return h.exceeds(bytes, shareHurry), nil
+	}
+	if copies.Trouble != nil {
+		fact += fmt.Sprintf(": %v", copies.Trouble)
+	}
+	return true, problem.New(archiver.Awaited, "sync points wait for the archive, since %s", fact).
+		WithHint("Bring the archive back, or raise archive.outbox_mib on the primary and make room in its state_dir. " +
+			"Meanwhile changes are still received and secured, as far as the spool has room, and a failover keeps them.")
 }
 
 // forget is for a node whose positions no longer count, as when it is copied again.
@@ -82,5 +154,25 @@ func (h *holdback) resume(u fleet.Timestamp) {
 	h.free = 0
 	if len(h.held) > 0 && h.held[len(h.held)-1].U > u {
 		h.held = nil
+	}
+}
+
+// awaitRoom comes before each batch that will be a sync point, and waits while there is no room for a second copy of it. Only what
+// has been published counts, which the archive can take, so no batch waits for itself. A handoff does not wait.
+func (s *session) awaitRoom(ctx context.Context) error {
+	for {
+		var urgent bool
+		var why error
+		s.Receiver.withHoldback(func(h *holdback) { urgent, why = h.strain() })
+		if urgent {
+			s.Archive.Hurry()
+		}
+		if why == nil || s.role.Phase != fleet.Open {
+			return nil
+		}
+		s.Monitor.update(func(p *Progress) { p.Err = why })
+		if err := supervise.Pause(ctx, roomEvery); err != nil {
+			return err
+		}
 	}
 }

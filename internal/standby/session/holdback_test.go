@@ -4,35 +4,95 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/archive/archiver"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
-func TestTheLogIsHeldForTheArchiveWithinBounds(t *testing.T) {
-	const second = fleet.Timestamp(1e6)
-	var archived fleet.Timestamp
-	h := holdback{holdRules: holdRules{span: 15 * time.Second, bytes: mostHeld, archived: func() fleet.Timestamp { return archived }}}
-	expect := func(when string, want fleet.LSN) {
-		t.Helper()
-		if got := h.confirmable(); got != want {
-			t.Fatalf("%s, the primary may forget up to %d, and not %d", when, got, want)
-		}
+const second = fleet.Timestamp(1e6)
+
+// testHoldback is a holdback whose archive the test moves.
+type testHoldback struct {
+	*testing.T
+	holdback
+	archiver.Copies
+}
+
+func newTestHoldback(t *testing.T, keep int64, replicated bool) *testHoldback {
+	h := &testHoldback{T: t}
+	h.holdRules = holdRules{span: 15 * time.Second, keep: keep, replicated: replicated, copies: func() archiver.Copies { return h.Copies }}
+	return h
+}
+
+func (h *testHoldback) expect(when string, want fleet.LSN) {
+	h.Helper()
+	if got := h.confirmable(); got != want {
+		h.Fatalf("%s, the primary may forget up to %d, and not %d", when, got, want)
 	}
+}
+
+func (h *testHoldback) expectStrain(when string, wantUrgent, wantWait bool) {
+	h.Helper()
+	if urgent, why := h.strain(); urgent != wantUrgent || problem.Has(why, archiver.Awaited) != wantWait {
+		h.Fatalf("%s, urgent is %v, and sync points wait for %v", when, urgent, why)
+	}
+}
+
+func TestWithAReplicaTheLogIsHeldForTheArchiveWithinBounds(t *testing.T) {
+	h := newTestHoldback(t, -1, true)
 	for i := range 10 {
 		h.add(fleet.Position{U: fleet.Timestamp(i+1) * second, Resume: fleet.LSN(i + 1)})
 	}
-	expect("with nothing archived", 0)
-	archived = 4 * second
-	expect("with four seconds archived", 2)
+	h.expect("with nothing archived", 0)
+	h.Through = 4 * second
+	h.expect("with four seconds archived", 2)
 	h.resume(10 * second)
 	h.add(fleet.Position{U: 21 * second, Resume: 21})
-	expect("with the archive away for long", 6)
+	h.expect("with the archive away for long", 6)
 	h.add(fleet.Position{U: 22 * second, Resume: 10 + mostHeld})
-	expect("after a bulk load", 10)
+	h.expect("after a bulk load", 10)
+	h.Crowded = true
+	h.expectStrain("with no room on the twin", false, false)
 	h.resume(20 * second)
-	archived = 30 * second
-	expect("on an old disk", 0)
+	h.Through = 30 * second
+	h.expect("on an old disk", 0)
 
-	h = holdback{}
+	h.holdback = holdback{}
 	h.add(fleet.Position{U: second, Resume: 1})
-	expect("with no archive", 1)
+	h.expect("with no archive", 1)
+	h.expectStrain("with no archive", false, false)
+}
+
+func TestTheSlotPassesNoCommitThatHasOnlyOneCopy(t *testing.T) {
+	h := newTestHoldback(t, -1, false)
+	const points = 5 * maxPositions
+	for i := range points {
+		h.add(fleet.Position{U: fleet.Timestamp(i+1) * second, Resume: fleet.LSN(i+1) << 30})
+	}
+	h.expect("with the archive away for hours", 0)
+	h.expectStrain("with no limit on the slot", false, false)
+	for h.Through = 0; h.Through < points*second; h.Through += 997 * second {
+		if free := h.confirmable(); fleet.Timestamp(free>>30)*second > h.Through {
+			t.Fatalf("with copies through %d, the primary may forget up to %d", h.Through, free>>30)
+		}
+	}
+	h.Through = points * second
+	h.expect("with all but the margin archived", (points-1)<<30)
+}
+
+func TestSyncPointsWaitBeforeThereIsNoRoomForTheirSecondCopy(t *testing.T) {
+	h := newTestHoldback(t, 1600, false)
+	h.add(fleet.Position{U: 1, Resume: 1000})
+	h.add(fleet.Position{U: 2, Resume: 1100})
+	h.expectStrain("at a sixteenth of the limit", false, false)
+	h.add(fleet.Position{U: 3, Resume: 1101})
+	h.expectStrain("beyond that", true, false)
+	h.add(fleet.Position{U: 4, Resume: 9000})
+	h.expectStrain("after a transaction that is larger than the limit", true, true)
+	h.Through = 4
+	h.expectStrain("once that is archived", false, false)
+	h.add(fleet.Position{U: 5, Resume: 9001})
+	h.expectStrain("while it is kept only for the margin", false, false)
+	h.Crowded = true
+	h.expectStrain("with little room on the twin", true, true)
 }

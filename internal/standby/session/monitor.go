@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/archive/archiver"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
@@ -114,7 +115,7 @@ func (m *Monitor) Progress() Progress {
 	if p.Stage == Connecting && m.streaming {
 		p.Stage = Streaming
 	}
-	if m.streamErr != nil && p.Stage != Copying && !stopsApply(p.Err) && !problem.Has(p.Err, NeedsRecopy) {
+	if m.streamErr != nil && p.Stage != Copying && !stopsApply(p.Err) && !problem.Has(p.Err, NeedsRecopy) && !problem.Has(p.Err, archiver.Awaited) {
 		p.Err = m.streamErr
 	}
 	return p
@@ -165,6 +166,15 @@ func (m *Monitor) noteFailedSalvage(final bool) int {
 		m.progress.failedSalvages = salvageAttempts
 	}
 	return m.progress.failedSalvages
+}
+
+// archiveAnswered ends a salvage's wait for the archive.
+func (m *Monitor) archiveAnswered() {
+	m.update(func(p *Progress) {
+		if problem.Has(p.Err, archiver.Awaited) {
+			p.Err = nil
+		}
+	})
 }
 
 // heard is called for each frame from the twin.

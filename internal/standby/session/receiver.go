@@ -338,6 +338,12 @@ func (r *Receiver) confirmable() fleet.LSN {
 	return r.confirm.confirmable()
 }
 
+func (r *Receiver) withHoldback(use func(*holdback)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	use(&r.confirm)
+}
+
 // pause leaves the twin's slot to a copy, until the next attach. The spool does not count as secured meanwhile.
 func (r *Receiver) pause() {
 	r.mu.Lock()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/archive"
+	"github.com/tidemark-db/tidemark/internal/archive/archiver"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
@@ -29,13 +30,12 @@ import (
 //  4. It applies the stream, and seals a batch at each later sync point, through the head.
 //  5. It asks for a new copy, which first archives that history. The copy is still needed, since an archive from before version 2.0 has no passwords.
 //
-// The whole fleet's sync points wait for the node meanwhile, so a salvage that cannot succeed is given up.
+// The whole fleet's sync points wait for the node meanwhile, so a salvage that cannot succeed is given up. One that only lacks the archive
+// waits for that, since the copy would destroy what it needs. An operator can end the wait.
 
 const (
 	// salvageAttempts is how often one agent lets a salvage fail for another reason than a peer that is away.
 	salvageAttempts = 3
-	// listingTimeout is what an archive that hangs may cost a copy.
-	listingTimeout = 20 * time.Second
 	// missedTimeout bounds the search in other servers' tables for the markers that etcd no longer has.
 	missedTimeout = 20 * time.Second
 	// maxMissed bounds the sync points at which a node that has fallen back seals a batch. The twin's slot holds far fewer.
@@ -55,8 +55,11 @@ func (s *session) salvage(ctx context.Context) (requested bool, err error) {
 		err = s.trySalvage(ctx)
 	}
 	final := errors.Is(err, errUnsalvageable) || problem.Has(err, problem.StreamGap) || problem.Has(err, ship.Forked)
-	// A copy could not go on without such a peer either. It can without the archive.
-	peerAway := (problem.Has(err, problem.Unreachable) || wire.Unanswered(err)) && !problem.Has(err, archive.Unavailable)
+	if problem.Has(err, archive.Unavailable) && !final {
+		return false, archiver.AwaitedBySalvage(s.Server.Node, err)
+	}
+	// A copy could not go on without such a peer either.
+	peerAway := problem.Has(err, problem.Unreachable) || wire.Unanswered(err) || problem.Has(err, archiver.Awaited)
 	if err != nil {
 		if ctx.Err() != nil || peerAway && !final {
 			return false, err
@@ -102,14 +105,13 @@ func (s *session) restoreLastArchived(ctx context.Context) (bool, error) {
 	if err != nil || head.Number <= s.role.Base.Number {
 		return false, err
 	}
-	listing, cancel := context.WithTimeout(ctx, listingTimeout)
-	defer cancel()
-	last, resume, err := s.Archive.Last(listing)
-	if err != nil && listing.Err() != nil {
-		return false, fmt.Errorf("%w: the archive does not answer: %v", errUnsalvageable, err)
-	}
-	if err != nil || last.Number == 0 {
+	last, resume, err := s.Archive.Last(ctx, s.role)
+	if err != nil {
 		return false, err
+	}
+	s.Monitor.archiveAnswered()
+	if last.Number == 0 {
+		return false, nil
 	}
 	if s.head, err = s.lastHead(ctx); err != nil || last.Number >= s.head.Number {
 		return false, err

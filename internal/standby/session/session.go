@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark-db/tidemark/internal/archive"
+	"github.com/tidemark-db/tidemark/internal/archive/archiver"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -54,7 +55,11 @@ type Env struct {
 
 // Archive is the node's archiver, which reads the history that a session would remove.
 type Archive interface {
+	Enabled() bool
 	Retention() history.Retention
+	// Copies says how far the published history exists on another machine, and Hurry asks for more of that soon.
+	Copies() archiver.Copies
+	Hurry()
 	// AnnounceNeed tells etcd whether the node's history still needs a base snapshot.
 	AnnounceNeed(ctx context.Context, q database.Querier, role fleet.Role) error
 	// Flush waits a little for all that is published to be archived.
@@ -65,8 +70,8 @@ type Archive interface {
 	// that restore on the node's server, under term, in a transaction that it rolls back.
 	Holds(ctx context.Context, term history.Term, u fleet.Timestamp) error
 	// Last gives the newest sync point to which the node can be restored, and where the later commits begin in the log of the primary
-	// that made it. The marker is zero if there is none.
-	Last(ctx context.Context) (fleet.Marker, fleet.LSN, error)
+	// that made it. The marker is zero if there is none. It fails with archiver.Awaited if a later answer may be a newer one.
+	Last(ctx context.Context, role fleet.Role) (fleet.Marker, fleet.LSN, error)
 	// Restore replaces the node's tables with those of a sync point, and opens its books there, for a salvage. conn took the term.
 	Restore(ctx context.Context, conn *pgx.Conn, term history.Term, point fleet.Marker, at fleet.Position) error
 }
@@ -318,7 +323,7 @@ func (s *session) follow(ctx context.Context) error {
 	if err := s.requireSpoolUsable(ctx, state.U); err != nil {
 		return err
 	}
-	rules, err := s.readHoldRules(ctx)
+	rules, err := s.readHoldRules(ctx, s.conn)
 	if err != nil {
 		return err
 	}

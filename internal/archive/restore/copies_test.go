@@ -1,0 +1,59 @@
+package restore_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/lab/objectstore"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/rig"
+)
+
+func TestSyncPointsOutliveTheNodesDiskHoweverLongTheArchiveIsAway(t *testing.T) {
+	bucket := objectstore.Start(t)
+	s := startSite(t, rig.Options{Tune: func(c *config.Config) {
+		c.Archive.URL = bucket.URL
+		c.Archive.OutboxMiB = 8
+	}}, createNotes)
+	ctx := t.Context()
+	s.archived()
+	primary := s.Leaders("east")[0]
+	awaitForgotten := func() {
+		t.Helper()
+		written := ask[string](s, primary, `SELECT pg_current_wal_lsn()::text`)
+		pgtest.Eventually(t, "the slot moves on while the archive is away", func() bool {
+			return ask[bool](s, primary, `SELECT confirmed_flush_lsn > $1::pg_lsn FROM pg_replication_slots WHERE slot_name = 'tidemark'`, written)
+		})
+	}
+
+	bucket.Set(objectstore.Failing)
+	first := s.note("which the log will no longer have")
+	s.write(`ALTER TABLE shard_0000.notes ADD amount int DEFAULT 7`)
+	awaitForgotten()
+	pgtest.Must(t, s.Restart(ctx, "agent:west-n0"))
+	second := s.note("from an agent that has never seen the archive")
+
+	t.Log("sync points wait when the twin's outbox has no room")
+	s.write(`CREATE TABLE shard_0000.noise AS SELECT sha512(n::text::bytea) || sha512((-n)::text::bytea) AS hash FROM generate_series(1, 70000) n`)
+	s.awaitStatus("the twin's outbox is nearly full")
+
+	t.Log("a node that has lost its disk waits for the archive, and is not copied unasked")
+	pgtest.Must(t, s.EmptyDisk(ctx, "server:west-n0"))
+	s.awaitStatus("cannot salvage the sync points that the archive lacks yet")
+	if _, said := s.try(nil, "recopy --node n0 --dry-run"); !strings.Contains(said, "--accept-unarchived") {
+		t.Errorf("recopy said: %s", said)
+	}
+	bucket.Set(objectstore.Well)
+	last := s.note("after the copy")
+	s.archived()
+	s.expect(first, second, last)
+	s.run(nil, "archive check")
+
+	t.Log("an operator can end that wait")
+	bucket.Set(objectstore.Failing)
+	pgtest.Must(t, s.EmptyDisk(ctx, "server:west-n0"))
+	s.awaitStatus("cannot salvage the sync points that the archive lacks yet")
+	s.run(nil, "recopy --node n0 --yes --accept-unarchived")
+	s.note("after the ordered copy")
+}
