@@ -44,7 +44,18 @@ Each of 13 mutants fails, one for each safeguard. A third token made the search 
 
 ## What it costs
 
-It has not been measured on a quiet machine yet.
+These figures are rough. They are from four cores that other tests kept at a load average of 300 to 650, so the medians show mostly the wait for a core. `pgbench` inserted one row at a time,
+on a node with no replica, under a lease with a partner and under one granted by hand, in turn.
+
+| | With a partner | Without |
+|---|---|---|
+| One client: the fastest 5% of commits | 0.36 and 0.51 ms | 0.23 ms |
+| 16 clients: the fastest 5% | 1.29 ms, twice | 1.02 ms |
+| 16 clients: commits a second, over all runs | 1,242 to 3,356 | 1,140 to 2,512 |
+| CPU of the serving backend, for each commit | 110 to 150 µs with one client, and 25 µs with 16 | |
+
+So the exchange adds about 0.1 to 0.3 ms where a core is free, and the region's round trip on real machines. It needs two more processes to be woken, so it costs more where none is. Sync points do not wait
+for it: a commit's flight has ended before its reply is held. After a partner was killed or paused, the next write took at most 46 and 118 ms, in two runs of four faults. A node with a replica makes no exchange, which was not timed.
 
 ## What went wrong
 
@@ -52,6 +63,7 @@ It has not been measured on a quiet machine yet.
 - A call timed out after 3 s. A server that was held up for that long, while etcd was away, lost its partner and could get no other, though its lease still ran. The limit now outlasts a lease.
 - A token notes a replica's clock from its last message, which may be 250 ms old. So the lease ends early by that clock, and the last commits before a lease's end would be cut off instead of refused. New writes now wait for the last 400 ms.
 - A write that changes nothing first stood for the flushed position. That can lie within a record, at the end of a page, and a sound disk would be refused after a crash. Such a write logs a record of its own then.
+- A lease that had lapsed was blamed on the partner, and the one that was replaced kept its connection for 12 s. That took an application's last free one in a test. A partner now leaves 2 s after it is no longer named.
 - A test cut the link to stop renewals. The link delivered one after it healed, and etcd refused the disk before the partner was asked. The test now kills etcd.
 
 ## Slewed clocks

@@ -42,6 +42,9 @@ type lifeEnd struct {
 }
 
 func endOfLife(ctx context.Context, q database.Querier, life string) (end lifeEnd, err error) {
+	if life == "" {
+		return end, nil
+	}
 	err = q.QueryRow(ctx, `SELECT true, ended_at, whole FROM tidemark.lease_life_end($1)`, life).Scan(&end.known, &end.at, &end.whole)
 	if errors.Is(err, pgx.ErrNoRows) {
 		err = nil
@@ -58,6 +61,11 @@ func (e lifeEnd) lack(through fleet.LSN, by string) string {
 		return fmt.Sprintf("its log ended at %v, and %s has heard of commits up to %v", *e.at, by, through)
 	}
 	return ""
+}
+
+// precedes reports whether the disk has this life before another.
+func (e lifeEnd) precedes(other lifeEnd) bool {
+	return e.known && other.known && e.at != nil && (other.at == nil || *e.at < *other.at)
 }
 
 // lacksRecorded compares a disk with the position that etcd has.
@@ -84,6 +92,10 @@ func FormerPrimaryLacks(ctx context.Context, env Env, q database.Querier, role f
 // lacksHeard says how a disk falls short of what its node's partners have heard in role's reign, or gives "" if it does not. It also
 // lists the candidates that are silent. It needs nothing of etcd, which may have been restored: heard only names more whom to ask.
 func lacksHeard(ctx context.Context, env Env, q database.Querier, role fleet.Role, heard store.Heard) (lack string, silent []string, err error) {
+	lastLeased, err := endOfLife(ctx, q, heard.Life)
+	if err != nil {
+		return "", nil, err
+	}
 	for _, said := range recall(ctx, env, role, heard) {
 		if said.Silent {
 			silent = append(silent, said.By)
@@ -97,7 +109,11 @@ func lacksHeard(ctx context.Context, env Env, q database.Querier, role fleet.Rol
 			if err != nil {
 				return "", nil, err
 			}
-			if lack := end.lack(fleet.LSN(note.Through), fmt.Sprintf("its partner %q", said.By)); signed && lack != "" {
+			// A former partner keeps its last note. If a later life has had a lease, an operator may have consented to go on without that.
+			if !signed || end.precedes(lastLeased) {
+				continue
+			}
+			if lack := end.lack(fleet.LSN(note.Through), fmt.Sprintf("its partner %q", said.By)); lack != "" {
 				return lack, nil, nil
 			}
 		}
@@ -180,11 +196,9 @@ func askReplayed(ctx context.Context, server config.Server) (r replayed) {
 // that is silent, if that may have heard of the last commits and the server's own machine cannot tell. confirmed says that no doubt is left.
 func requireAllHeard(ctx context.Context, env Env, q database.Querier, role fleet.Role, candidate Observation, incumbent store.Incumbent) (confirmed bool, err error) {
 	me, heard := candidate.Leader, incumbent.Heard
-	var last lifeEnd
-	if heard.Life != "" {
-		if last, err = endOfLife(ctx, q, heard.Life); err != nil {
-			return false, err
-		}
+	last, err := endOfLife(ctx, q, heard.Life)
+	if err != nil {
+		return false, err
 	}
 	lack, silent, err := lacksHeard(ctx, env, q, role, heard)
 	awaited := slices.DeleteFunc(slices.Clone(silent), func(name string) bool { return !slices.Contains(heard.Partners, name) })

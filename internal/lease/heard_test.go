@@ -84,6 +84,21 @@ func TestADiskThatLacksOnlyWhatThePartnerHeardIsRefused(t *testing.T) {
 	expectAnotherRefusal()
 }
 
+func TestALossThatAnOperatorHasAcceptedIsNotHeldAgainstALaterLife(t *testing.T) {
+	n := startOneNode(t, 0)
+	ctx := t.Context()
+	n.loseLastCommit()
+	pgtest.Must(t, n.Start(ctx, "etcd:all", "agent:all", "coordinator:west"))
+	n.expectRefusal(primary, "disk_unconfirmed")
+	pgtest.Eventually(t, "it is unfenced", func() bool { return n.Tidemark(ctx, "unfence", "--yes").Run() == nil })
+	// The former partner returns while the server is down, so that it still has its note.
+	pgtest.Must(t, n.Kill(ctx, "server:east"))
+	pgtest.Must(t, n.Start(ctx, "coordinator:east"))
+	pgtest.Must(t, trial.Sleep(ctx, time.Second))
+	pgtest.Must(t, n.Start(ctx, "server:east"))
+	n.awaitWritable(primary)
+}
+
 func TestAPartnerTellsOnlyThoseWhoRenewANodesLeaseWhatItHasHeard(t *testing.T) {
 	n := startOneNode(t, 0)
 	ctx := t.Context()

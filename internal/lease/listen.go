@@ -23,7 +23,8 @@ type Hearing struct {
 func (k *keeper) listen(ctx context.Context, token int64, o Observation) (store.Heard, error) {
 	var found partner.Found
 	if !o.Hearing.HasReplica && k.env.Transport != nil {
-		if o.Hearing.Unheard {
+		// Once the lease has ended, nobody could have answered.
+		if o.Hearing.Unheard && o.LeaseLeft > 0 {
 			k.finder.Demote(o.Hearing.Partner)
 		}
 		finding, cancel := context.WithTimeout(ctx, askPatience(k.role))

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -23,6 +24,9 @@ import (
 const (
 	// longestAttendance bounds what one request can ask for.
 	longestAttendance = 10 * time.Minute
+	// unnamedFor is how long after the last request an attendance lasts while the server's lease does not name it. It takes one of
+	// the server's connections.
+	unnamedFor = 2 * time.Second
 	// lastCallTimeout is how long an attendance that has ended waits for a server that hangs.
 	lastCallTimeout = 500 * time.Millisecond
 )
@@ -53,7 +57,8 @@ type ward struct {
 type attendance struct {
 	secret int64
 	// expiry ends it, unless another request comes first.
-	expiry *time.Timer
+	expiry  *time.Timer
+	askedAt atomic.Pointer[time.Time]
 	// settled is closed once it is connected, or has failed to with err.
 	settled chan struct{}
 	err     error
@@ -123,15 +128,18 @@ func (s *Service) prolong(server config.Server, span time.Duration) (*attendance
 		s.wards[server.Name] = w
 		s.running.Go(func() { _ = supervise.Retry(s.life, s.log, "storing the notes of "+string(server.Name), w.notes.store) })
 	}
+	now := time.Now()
 	if w.attendance != nil && w.attendance.expiry.Reset(span) {
+		w.attendance.askedAt.Store(&now)
 		return w.attendance, nil
 	}
 	ctx, cancel := context.WithCancel(s.life)
 	a := &attendance{secret: newSecret(), expiry: time.AfterFunc(span, cancel), settled: make(chan struct{})}
+	a.askedAt.Store(&now)
 	w.attendance = a
 	s.running.Go(func() {
 		defer cancel()
-		if err := a.run(ctx, server.As(s.login), w.notes); ctx.Err() == nil && a.err == nil {
+		if err := a.run(ctx, server.As(s.login), w.notes); err != nil && ctx.Err() == nil && a.err == nil {
 			s.log.Info("no longer hearing commits", "of", server.Name, "error", err)
 		}
 		s.mu.Lock()
@@ -154,7 +162,7 @@ func newSecret() int64 {
 	return int64(binary.BigEndian.Uint64(bits[:]) | 1)
 }
 
-// run answers the server's questions until ctx ends or the connection fails.
+// run answers the server's questions until ctx ends, the connection fails, or the server has another partner.
 func (a *attendance) run(ctx context.Context, server config.Server, notes *notebook) error {
 	var e *exchange
 	conn, err := database.Connect(ctx, server, "partner")
@@ -171,6 +179,8 @@ func (a *attendance) run(ctx context.Context, server config.Server, notes *noteb
 		if next, err = e.answer(heard); next != nil {
 			notes.take(next.Note)
 			heard = next.Number
+		} else if time.Since(*a.askedAt.Load()) > unnamedFor {
+			break
 		}
 	}
 	return err
