@@ -55,7 +55,10 @@ on a node with no replica, under a lease with a partner and under one granted by
 | CPU of the serving backend, for each commit | 110 to 150 µs with one client, and 25 µs with 16 | |
 
 So the exchange adds about 0.1 to 0.3 ms where a core is free, and the region's round trip on real machines. It needs two more processes to be woken, so it costs more where none is. Sync points do not wait
-for it: a commit's flight has ended before its reply is held. After a partner was killed or paused, the next write took at most 46 and 118 ms, in two runs of four faults. A node with a replica makes no exchange, which was not timed.
+for it: a commit's flight has ended before its reply is held. After a partner was killed or paused, the next write took at most 46 and 118 ms, in two runs of four faults.
+
+A node with a replica makes no exchange. There the median was 1.0 to 2.0 ms with one client, against 1.6 to 2.4 ms under a lease by hand. That it seems faster shows a flaw in both comparisons:
+for a lease by hand the node's agent and the coordinators were paused, which slows commits in some other way. So the cost of a partner may be understated, and needs a run of two builds on a quiet machine.
 
 ## What went wrong
 
