@@ -52,6 +52,10 @@ func TestAnEnrolledDatabaseRefusesWritesOnAServerThatLacksItsSettings(t *testing
 		if rows != 2 || !explains {
 			t.Errorf("with %s, a reader sees %d rows, and has the server's own preloaded library: %v", lost, rows, explains)
 		}
+		const parallel = `SET parallel_setup_cost = 0; SET parallel_tuple_cost = 0; SET min_parallel_table_scan_size = 0; SET parallel_leader_participation = off`
+		if _, err := app.Exec(ctx, parallel+`; SELECT * FROM payments`); err != nil {
+			t.Errorf("with %s, a parallel query gave %v", lost, err)
+		}
 		if conn, err := pgx.Connect(ctx, s.Conninfo("app")+" target_session_attrs=read-write"); err == nil {
 			conn.Close(ctx)
 			t.Errorf("with %s, a driver takes the server for the primary", lost)

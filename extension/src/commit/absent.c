@@ -13,6 +13,7 @@
  */
 #include "postgres.h"
 
+#include "access/parallel.h"
 #include "access/xact.h"
 #include "catalog/pg_proc.h"
 #include "executor/executor.h"
@@ -171,9 +172,11 @@ refuse_own_function(Oid function)
 void
 tm_absent_load_late(void)
 {
-	if (!IsInitProcessingMode())
+	if (!IsInitProcessingMode() && !InitializingParallelWorker)
 		tm_refuse_late_load();
 	next_needs_fmgr = needs_fmgr_hook;
 	needs_fmgr_hook = refuse_own_function;
-	refuse_writes();
+	/* A parallel worker loads whatever its leader has, and writes only on that session's behalf. */
+	if (!InitializingParallelWorker)
+		refuse_writes();
 }
