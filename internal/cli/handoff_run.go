@@ -70,12 +70,7 @@ func (o *options) runHandoff(cmd *cobra.Command, flags handoffFlags) error {
 	if machine.Request, err = r.request(ctx, hold); err != nil {
 		return err
 	}
-	if r.wish.Force {
-		if err := o.fenceAllBut(ctx, d, r.plan.Role, r.wish.To); err != nil {
-			return err
-		}
-	}
-	if err := r.planner.GiveWord(ctx, r.wish, r.clock); err != nil {
+	if err := r.giveWord(ctx); err != nil {
 		return err
 	}
 	if past {
@@ -205,6 +200,23 @@ func (r *handoffRun) confirm(ctx context.Context, hold *handoff.Hold) (err error
 		err = r.planner.RequireStillLost(ctx, r.plan)
 	}
 	return err
+}
+
+// giveWord makes the word of --force true with the hook "fence", and stores it. Nothing rests on it once every node of the new
+// primary has opened. A repeat then leaves the other cluster alone, which may be a sound standby again, or the only survivor.
+func (r *handoffRun) giveWord(ctx context.Context) error {
+	if !r.wish.Force {
+		return nil
+	}
+	if !r.plan.Starts() && r.plan.Epoch < r.plan.Role.Epoch {
+		if unopened, err := handoff.Unopened(ctx, r.d.store, r.plan.Role, r.plan.Head); err != nil || len(unopened) == 0 {
+			return err
+		}
+	}
+	if err := r.fenceAllBut(ctx, r.d, r.plan.Role, r.wish.To); err != nil {
+		return err
+	}
+	return r.planner.GiveWord(ctx, r.wish, r.clock)
 }
 
 // repeat is for a command whose handoff had swapped the clusters before it began.

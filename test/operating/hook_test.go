@@ -64,4 +64,10 @@ func TestAForcedFailoverOnAFalseWordHasOneWriterIfTheHookFences(t *testing.T) {
 	if trial.Exec(ctx, east.Conninfo, `INSERT INTO public.payments VALUES (3)`) == nil {
 		t.Error("both clusters have acknowledged a write")
 	}
+
+	// A repeat asks nothing, and the other cluster may be a sound standby by then.
+	d.tidemark(fromWest(force...)...)
+	if got := heard(); got != "" {
+		t.Errorf("a failover that had finished told the hook %q", got)
+	}
 }
