@@ -128,6 +128,9 @@ ca.key, or in the file of one of its agents.`,
 			if !withoutSecrets {
 				r.Keys = func(node fleet.NodeName) sealing.Ring { return identity.FindNodeKeys(cfg.TLS.Dir, node) }
 			}
+			for _, cluster := range cfg.Clusters {
+				r.Members = append(r.Members, cluster.Servers()...)
+			}
 			r.Memory = memoryMiB << 20
 			// The heap is mostly buffers with no pointers. To collect it costs less than to map more pages and give them back.
 			debug.SetGCPercent(50)
@@ -205,6 +208,10 @@ func printRestored(w io.Writer, r restore.Result) {
 	fmt.Fprintf(w, "Restored %s (%s): OK, checksum %s\nHashed %s rows (%s) of %d tables on %d nodes; it took %v\n",
 		what, r.U.Time().Format(stamp), r.Checksum.Short(), humanize.Comma(r.Rows), humanize.IBytes(uint64(r.Bytes)), r.Tables,
 		r.Nodes-r.NodesDoneBefore, time.Duration(r.ElapsedMS)*time.Millisecond)
+	if len(r.Fenced) > 0 {
+		fmt.Fprintf(w, "The target of %s refuses writes, since it may be a server of the deployment. Only if no other cluster can be "+
+			"the primary, turn tidemark.require_enrolment off there with ALTER SYSTEM, and reload.\n", handoff.NameNodes(r.Fenced))
+	}
 	if len(r.WithoutSecrets) > 0 {
 		fmt.Fprintf(w, "The secrets of %s were left out. Passwords, the options of foreign objects and custom settings "+
 			"need the node's key in tls.dir, and an archive that has them.\n", handoff.NameNodes(r.WithoutSecrets))

@@ -30,6 +30,8 @@ const (
 type Options struct {
 	Choice
 	Target config.Cluster
+	// Members are the deployment's own servers. A target that is one of them is not opened for writes.
+	Members []config.Server
 	// Shard, if set, is the only one to restore.
 	Shard  string
 	Jobs   int   // connections to each node
@@ -61,6 +63,8 @@ type Result struct {
 	ElapsedMS       int64 `json:"elapsed_ms"`
 	// WithoutSecrets names the nodes whose secrets were left out, for lack of a key or because the archive is too old to have them.
 	WithoutSecrets []fleet.NodeName `json:"without_secrets,omitempty"`
+	// Fenced names the nodes whose targets still refuse writes, since they may belong to the deployment.
+	Fenced []fleet.NodeName `json:"fenced,omitempty"`
 }
 
 // Run restores a sync point, or goes on with a restore of it.
@@ -95,11 +99,13 @@ func Run(ctx context.Context, o Options) (Result, error) {
 		r.Tables, r.Rows, r.Bytes = r.Tables+n.result.Tables, r.Rows+n.result.Rows, r.Bytes+n.result.Bytes
 		r.ArchiveBytes, r.ResumedLoads = r.ArchiveBytes+n.result.ArchiveBytes, r.ResumedLoads+n.result.ResumedLoads
 		r.NodesDoneBefore += n.result.NodesDoneBefore
+		r.Fenced = append(r.Fenced, n.result.Fenced...)
 		if n.leavesSecretsOut || !n.Manifest.KeepsSecrets() {
 			r.WithoutSecrets = append(r.WithoutSecrets, n.Base.Node)
 		}
 	}
 	slices.Sort(r.WithoutSecrets)
+	slices.Sort(r.Fenced)
 	r.ElapsedMS = time.Since(started).Milliseconds()
 	return r, nil
 }
@@ -189,7 +195,7 @@ func (o Options) restore(ctx context.Context, marker fleet.Marker, nodes map[fle
 	}); err != nil {
 		return err
 	}
-	return each(func(ctx context.Context, _ fleet.NodeName, n *node) error { return n.release(ctx) })
+	return each(func(ctx context.Context, _ fleet.NodeName, n *node) error { return n.release(ctx, o.Members) })
 }
 
 // Interrupted is the code for a restore that can be resumed.

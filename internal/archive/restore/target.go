@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
@@ -119,9 +120,13 @@ func (n *node) claim(ctx context.Context, shard string, memory int64) (err error
 }
 
 // release makes the target an ordinary database.
-func (n *node) release(ctx context.Context) error {
-	if err := database.MakeOrdinary(ctx, n.conn); err != nil {
+func (n *node) release(ctx context.Context, members []config.Server) error {
+	opens, err := n.open(ctx, members)
+	if err != nil {
 		return err
+	}
+	if !opens {
+		n.result.Fenced = []fleet.NodeName{n.Base.Node}
 	}
 	statements := n.term.Statements()
 	statements.Queue(`SELECT tidemark.return_passwords()`) // a role that was there already keeps its own
