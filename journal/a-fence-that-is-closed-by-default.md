@@ -90,3 +90,16 @@ The price is that `target_session_attrs=primary` now believes a pooler's stale r
 
 On PostgreSQL 17 they fired in our own sessions. `event_triggers=off` must be in the startup packet, which version 15 rejects, and the narrow roles may not set it. So the library clears the flag
 that has them fire, in our sessions only. An application's login on the standby still fires them, and fails if they write.
+
+## An independent review
+
+| What was tried | Outcome |
+|---|---|
+| A restore into a standby's server with a new disk and no agent | **Two writers.** The setting was at its default there, so the restore waived it. It now leaves a target fenced that has the address of a configured server, and says so. An address that neither matches nor resolves alike, such as a proxy's, still gets the waiver until the agent ends it. |
+| `failover --force` again, after it had finished | **The hook ran again, with no question.** It would stop a standby that has rejoined, or the survivor if `--to` names a dead primary. Neither the hook nor the word is now given once every node has opened. |
+| A parallel query on a server that has started without the library | **It failed,** since its workers load the library late too. They now may. |
+| `pg_dump --create` into a stock server | **It stops at its `\connect`** (U12b). `PGOPTIONS` gets past it. The setting must travel with a dump to fence it, so this stays. |
+| A disk image from before the first lease | Stays. Only something that is written outside the data directory after that lease can close it, and the command line is the one such place that overrides `ALTER SYSTEM`. Reasoned only. |
+| A role's own `session_preload_libraries` | Stays (N73e). It takes a superuser's setting that `doctor` fails for, a start without the library, and a partition. |
+| Our own readers of `in_hot_standby` | Held, by reading. Our sessions are internal or turn `tidemark.announce_fence` off. |
+| An agent against `remove`; a `--force` that is interrupted | Held, by reading. The hook runs before the first change, and again in each run that still has a node to open. |
