@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
@@ -41,6 +42,7 @@ const (
 type receipts struct {
 	wire.UnimplementedReceiptsServer
 	changed chan struct{} // holds a token while the file is behind
+	shown   atomic.Bool   // since KeepReceipt
 
 	mu     sync.Mutex
 	latest *wire.Receipt
@@ -70,10 +72,10 @@ func (r *receipts) take(receipt *wire.Receipt) {
 	}
 }
 
-// exchangeReceipts sends the latest receipt with a request, for a member that is starting and cannot reach this process. It takes the one
-// from the reply before the caller can act on that reply.
+// exchangeReceipts takes the receipt from a reply before the caller can act on that reply. An agent or a coordinator also sends its latest
+// with each request, for a member that is starting and cannot reach it. So a member hears the same processes whichever side calls.
 func (s *Store) exchangeReceipts(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, call grpc.UnaryInvoker, options ...grpc.CallOption) error {
-	if latest := s.receipts.get(); latest != nil {
+	if latest := s.receipts.get(); latest != nil && s.receipts.shown.Load() {
 		key, value := latest.Pair()
 		ctx = metadata.AppendToOutgoingContext(ctx, key, value)
 	}
@@ -89,6 +91,7 @@ func (s *Store) exchangeReceipts(ctx context.Context, method string, request, re
 // an earlier process left there. Nothing waits for the folder after that, and if it cannot be written, memory has to do.
 func (s *Store) KeepReceipt(ctx context.Context, server *grpc.Server, dir string, log *slog.Logger) error {
 	wire.RegisterReceiptsServer(server, &s.receipts)
+	s.receipts.shown.Store(true)
 	warn := func(err error) {
 		log.Warn("could not store etcd's receipt, so after a restart this process cannot hold back a member of etcd that has an old disk", "error", err)
 	}
