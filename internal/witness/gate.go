@@ -57,30 +57,35 @@ func (g *gate) hear(own founding, receipt *wire.Receipt) {
 	}
 }
 
-// survey is peers.survey with a question to the clients beside it. earlier is what those had seen before the peers were asked.
-func (g *gate) survey(ctx context.Context, others *peers, own founding) (answers map[string]answer, earlier position) {
-	earlier = g.seen()
+// survey asks the clients and the peers, for a member whose own log ends at end.
+//
+// A running etcd goes on committing, and its clients' receipts soon pass what the peers have answered. So a receipt is held against the
+// logs only if it came before they were read.
+func (g *gate) survey(ctx context.Context, others *peers, own founding, end position) lag {
 	var clients sync.WaitGroup
-	defer clients.Wait()
 	clients.Go(func() { g.ask(ctx, own) })
-	return others.survey(ctx, own), earlier
+	l := newLag(end, others.survey(ctx, own))
+	clients.Wait()
+	seen := g.seen()
+	if !l.reaches(seen) {
+		l = newLag(end, others.survey(ctx, own))
+	}
+	l.seen = seen
+	return l
 }
 
 // opens reports whether the member may run etcd, if its log stands to those of its peers as l says. whole says that all of them answered.
-func (g *gate) opens(l lag, whole bool, earlier position) bool {
+func (g *gate) opens(l lag, whole bool) bool {
 	if l.reaches(l.seen) {
 		g.shut.Store(nil)
 		return true
 	}
-	// A running etcd may have committed more since the peers answered, so only a receipt from before that proves anything.
-	if !l.reaches(earlier) {
-		refusal := store.ErrMemberBehind
-		if whole {
-			refusal = store.ErrWentBack
-		}
-		if before := g.shut.Swap(&refusal); before == nil || *before != refusal {
-			g.log.Warn(status.Convert(refusal).Message(), "term", earlier.term, "index", earlier.index)
-		}
+	refusal := store.ErrMemberBehind
+	if whole {
+		refusal = store.ErrWentBack
+	}
+	if before := g.shut.Swap(&refusal); before == nil || *before != refusal {
+		g.log.Warn(status.Convert(refusal).Message(), "term", l.seen.term, "index", l.seen.index)
 	}
 	return false
 }

@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
@@ -106,6 +109,28 @@ func TestTheGateDoesNotStopAnHonestQuorum(t *testing.T) {
 	}
 	r.start(knowing)
 	r.expect(knowing, "third")
+}
+
+// While the member waits for the silent agent, the client keeps showing it receipts that are later than its peers' answers.
+func TestAMemberRejoinsABusyEtcdWhileAnAgentIsDown(t *testing.T) {
+	t.Parallel()
+	r := newTrio(t)
+	c := withClient(r)
+	r.stops[behind]()
+	r.put(knowing, "second")
+	ctx, stop := context.WithCancel(t.Context())
+	var busy sync.WaitGroup
+	defer busy.Wait()
+	defer stop()
+	busy.Go(func() {
+		for supervise.Pause(ctx, 20*time.Millisecond) == nil {
+			_, _ = r.clients[knowing].Put(ctx, "filler", "")
+			_, _ = c.store.Head(ctx)
+		}
+	})
+	r.cfg.Clusters[0].Nodes[0].Servers[0].Address = fmt.Sprint("127.0.0.1:", pgtest.FreePort(t))
+	r.start(behind)
+	r.expect(behind, "second")
 }
 
 func TestARestoredEtcdAnswersNothingUntilItHasItsDiskBack(t *testing.T) {

@@ -139,9 +139,8 @@ func (p *peers) survey(ctx context.Context, own founding) map[string]answer {
 // it. If so, judge also gives the etcd that the member is to run, and how far the member has yet to catch up.
 func (p *peers) judge(ctx context.Context, g *gate, disk counts, end position, waitForAll bool) (verdict, founding, lag, error) {
 	for round, began := 1, time.Now(); ; round++ {
-		answers, seenEarlier := g.survey(ctx, p, disk.Founding)
-		l := newLag(end, answers)
-		l.seen = g.seen()
+		l := g.survey(ctx, p, disk.Founding, end)
+		answers := l.now
 		latest := p.latest()
 		if latest.after(disk.Founding) && (disk.Founding.Token != "" || latest.Forced) || p.moved.Load() {
 			return outdated, latest, l, nil
@@ -159,7 +158,7 @@ func (p *peers) judge(ctx context.Context, g *gate, disk counts, end position, w
 		switch v := judgeDisk(disk.Own, heard, len(p.conns), patienceOver, disk.Alone); {
 		case v == undecided:
 			g.shut.Store(nil) // too few peers answer to tell
-		case v == current && !g.opens(l, len(answers) == len(p.conns), seenEarlier):
+		case v == current && !g.opens(l, len(answers) == len(p.conns)):
 		case v == outdated || disk.Founding.Token != "" || plainEtcd:
 			return v, disk.Founding, l, nil
 		case latest.Token != "":
