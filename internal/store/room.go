@@ -47,16 +47,25 @@ func (r Room) IsShort() bool { return r.InUse > r.Quota/2 }
 
 // KeepRoom is to be called every few seconds, with the revision that the call before it gave. If a member uses over a quarter of its
 // quota, all before that revision is compacted. A watch that is further behind reads its key again.
+//
+// A compaction takes the history of every key, and other programs' data can be that large by itself. So an etcd that has such data is
+// compacted only at three quarters, when its owner has been warned and all its users are about to be stopped.
 func (s *Store) KeepRoom(ctx context.Context, earlier int64) (revision int64, err error) {
 	asking, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	filling := false
+	filling, nearlyFull := false, false
 	for _, m := range s.Members(asking) {
 		revision = max(revision, m.Room.Revision)
 		filling = filling || m.Room.InUse > m.Room.Quota/4
+		nearlyFull = nearlyFull || m.Room.InUse > m.Room.Quota/4*3
 	}
 	if !filling || earlier == 0 || earlier > revision {
 		return revision, nil
+	}
+	if !nearlyFull {
+		if shared, err := s.isShared(ctx); err != nil || shared {
+			return revision, err
+		}
 	}
 	_, err = ask(ctx, s, func(ctx context.Context, c *clientv3.Client) (struct{}, error) {
 		_, err := c.Compact(ctx, earlier)
@@ -66,4 +75,17 @@ func (s *Store) KeepRoom(ctx context.Context, earlier int64) (revision int64, er
 		return struct{}{}, err
 	})
 	return revision, err
+}
+
+// isShared reports whether etcd has a key that belongs to no deployment of Tidemark.
+func (s *Store) isShared(ctx context.Context) (bool, error) {
+	const ours = "/tidemark/"
+	reply, err := s.txn(ctx, nil, []clientv3.Op{
+		clientv3.OpGet("\x00", clientv3.WithRange(ours), clientv3.WithCountOnly()),
+		clientv3.OpGet(clientv3.GetPrefixRangeEnd(ours), clientv3.WithFromKey(), clientv3.WithCountOnly()),
+	})
+	if err != nil {
+		return false, err
+	}
+	return slices.ContainsFunc(reply.Responses, func(r *pb.ResponseOp) bool { return r.GetResponseRange().GetCount() > 0 }), nil
 }

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/url"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
 
@@ -38,15 +40,22 @@ func plainEtcd(t *testing.T, change func(*embed.Config)) (*embed.Etcd, config.Et
 	return etcd, config.EtcdMember{Name: "own", Client: client.Host}
 }
 
-func TestAnEtcdThatNobodyCompactsIsKeptFromFillingUp(t *testing.T) {
-	const quota, recordBytes = 4 << 20, 32 << 10
+const quota, recordBytes = 4 << 20, 32 << 10
+
+// smallEtcd starts a plain etcd with that quota, and connects to it.
+func smallEtcd(t *testing.T) (*embed.Etcd, *store.Store) {
 	etcd, member := plainEtcd(t, func(settings *embed.Config) { settings.QuotaBackendBytes = quota })
 	cfg := &config.Config{Deployment: "d", TLS: config.TLS{Disabled: true}, Etcd: []config.EtcdMember{member}}
 	connections, err := transport.New(cfg, "")
 	pgtest.Must(t, err)
 	s, err := store.Open(cfg, "", connections)
 	pgtest.Must(t, err)
-	defer s.Close()
+	t.Cleanup(s.Close)
+	return etcd, s
+}
+
+func TestAnEtcdThatNobodyCompactsIsKeptFromFillingUp(t *testing.T) {
+	etcd, s := smallEtcd(t)
 	role := fleet.Role{Epoch: 1, Nodes: []fleet.NodeName{fleet.NodeName(strings.Repeat("n", recordBytes))}}
 	write := func(ctx context.Context) error {
 		stored, err := s.SwapRole(ctx, role)
@@ -56,6 +65,7 @@ func TestAnEtcdThatNobodyCompactsIsKeptFromFillingUp(t *testing.T) {
 	}
 
 	var revision int64
+	var err error
 	for range 4 * quota / recordBytes {
 		pgtest.Must(t, write(t.Context()))
 		revision, err = s.KeepRoom(t.Context(), revision)
@@ -75,4 +85,25 @@ func TestAnEtcdThatNobodyCompactsIsKeptFromFillingUp(t *testing.T) {
 	pgtest.Eventually(t, "the alarm is reported", func() bool {
 		return slices.ContainsFunc(s.Members(t.Context()), func(m store.MemberHealth) bool { return m.Room.Full })
 	})
+}
+
+func TestOtherProgramsKeepTheirHistoryUntilEtcdIsNearlyFull(t *testing.T) {
+	for _, key := range []string{"/registry/pods", "/vault/seal"} { // before and after Tidemark's
+		etcd, s := smallEtcd(t)
+		ctx := t.Context()
+		var first, revision int64
+		for compacted := false; !compacted; {
+			written, err := etcd.Server.Put(ctx, &pb.PutRequest{Key: []byte(key), Value: make([]byte, recordBytes)})
+			pgtest.Must(t, err)
+			etcd.Server.KV().Commit()
+			first = cmp.Or(first, written.Header.Revision)
+			room := s.Members(ctx)[0].Room
+			revision, err = s.KeepRoom(ctx, revision)
+			pgtest.Must(t, err)
+			_, err = etcd.Server.Range(ctx, &pb.RangeRequest{Key: []byte(key), Revision: first})
+			if compacted = err != nil; compacted && !room.IsShort() {
+				t.Fatalf("with %d bytes of %d in use, the history of %s gives: %v", room.InUse, room.Quota, key, err)
+			}
+		}
+	}
 }
