@@ -31,3 +31,15 @@ A start waits 1.5 s if any agent or coordinator is silent. A restored etcd now s
 
 **What no rule can do.** If the knowing peer and every holder of a later receipt are silent, the members that start see exactly what they would after a power cut in which a region stays down. A watch carries no receipt, so a process that has only
 watched an entry holds its receipt up to a second later; the writer holds it at once. The servers' own checks remain for both.
+
+## An independent review
+
+**A member never rejoined a busy etcd while an agent was down.** It read its peers' logs at once, and waited 1.5 s for the silent agent. The other clients went on sending receipts meanwhile, which those answers could not reach, and each round went the same way.
+The tests had only idle clients. Now the peers are asked again after the clients, and a receipt is held only against logs that were read after it came. `TestAMemberRejoinsABusyEtcdWhileAnAgentIsDown` gave up after two minutes without that.
+
+**Any client sent its receipt,** though only agents and coordinators are asked for one. A test's own connection thus told the members of a restore that was meant to go unseen, and three tests hung. Now only those two send.
+The price is that a command which is still running holds no member back. The other way was to keep each test's connection quiet, which one of them needs across the restore.
+
+**What held, by reading.** A receipt pairs the applied term with the committed index, and a quorum has stored both, so an honest restart of all members reaches it. A clock that is ahead only makes the terms larger.
+
+**What is left, and was not run.** A member whose clock is behind jumps by 1,000 terms only, and so may meet a term that it has jumped to before and forgotten. etcd also answers its peers for the moment between its start and the shunning of those that lag.

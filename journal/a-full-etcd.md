@@ -12,3 +12,8 @@
 With authentication on, etcd lets only its root compact. So `status` and `doctor` also warn at half, and name the alarm.
 
 **The test.** `TestAnEtcdThatNobodyCompactsIsKeptFromFillingUp` writes four times the quota with the rule, and then fills the same etcd without it. **The cost** is one question to each member from each elected coordinator every 10 s.
+
+## An independent review
+
+An etcd that is looked after does get to a quarter, if other programs keep that much in it. A compaction then frees nothing, and was repeated every 10 s, which left those programs no history to watch or page through. An etcd with such keys is now compacted only at three
+quarters, after the warning. `TestOtherProgramsKeepTheirHistoryUntilEtcdIsNearlyFull` failed at 29% before.
