@@ -46,3 +46,22 @@ Each agent reads the newest base's manifest once. A restore without the key no l
 
 With `log_min_duration_statement`, a standby logged the parameters of apply, which are whole rows. Eight settings can log a statement, a parameter or a plan, and the test turns on each.
 All of Tidemark's sessions as the superuser now turn them off. `csvlog` and `jsonlog` ignore `log_error_verbosity`, so a hook takes an error's detail and context out there. `log_min_messages = log` would have done that too, but would hide the extension's warnings.
+
+## An independent review
+
+What broke:
+
+- **A lost key kept a node closed for ever.** That takes the loss of `ca.key`, of the primary's region, and of the standby's machine. Before secrets were sealed, such a node was refilled.
+  An operator can now waive the secrets of one sync point, as with the rehearsal. A timeout was no choice, since the key is usually only a copy away, and a refill without it drops settings.
+- **A restore without the key failed on an index that reads a custom setting,** although the primary's own hint recommends `ALTER DATABASE ... SET` for such a setting. The index is now left invalid, and named.
+  That holds only if the schema calls `current_setting`, and never for a node of the deployment, which would take writes with a unique index that is not enforced.
+- By reading: a route counted as sealed if its base was, although a later change might be from before the upgrade. A base that closes a gap across the upgrade can be like that.
+
+`TestWithoutTheKeyAPointStillRestoresAndANodeCanBeRefilled` shows the first two.
+
+What is left: with `tls.disabled` the archive has the passwords under a public key, where it had none before (G4b). Twins then share no secret that an auditor lacks, and to leave the
+sealed part out would cost every refill its options and settings. A refill to a sync point from before the upgrade still goes by name (D4l).
+
+What held, by reading: the schema that a node was copied with is sealed before it becomes a base. A replacement reaches history only sealed. The spool and the extension's own tables have secrets in
+clear, as the catalogs beside them do. The rules for tokens cover each form of option and `SET` clause in the grammar. A validator is skipped only for a placeholder, and only in Tidemark's own sessions.
+A setting that only a parallel worker reads is not sent, and was not before.

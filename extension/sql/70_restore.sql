@@ -27,6 +27,9 @@ CREATE TABLE tidemark.refilled (u bigint PRIMARY KEY, resume bigint NOT NULL);
 -- The sync points to which an operator lets a refill take this node without a rehearsal. The end of a refill empties it.
 CREATE TABLE tidemark.waived_rehearsals (point bigint PRIMARY KEY);
 
+-- Likewise without the archive's secrets, if the agent lacks their key.
+CREATE TABLE tidemark.waived_secrets (point bigint PRIMARY KEY);
+
 -- The room on the disk that holds a path, which may be relative to the data directory.
 CREATE FUNCTION tidemark.free_bytes(path text) RETURNS bigint
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_free_bytes';

@@ -84,6 +84,11 @@ func KeepSecrets(changes []*wire.ArchivedChange) bool {
 	return !slices.ContainsFunc(changes, func(c *wire.ArchivedChange) bool { return !history.KeepsSecrets(c.Delta) })
 }
 
+// KeepsSecrets is that of the base snapshot, and of the schema changes after it.
+func (it *Itinerary) KeepsSecrets() bool {
+	return it.Manifest.KeepsSecrets() && !slices.ContainsFunc(it.SchemaChanges, func(text []byte) bool { return !history.KeepsSecrets(text) })
+}
+
 // KeysNeeded gives the ids of the keys that Opened needs.
 func (it *Itinerary) KeysNeeded() []string {
 	ids := []string{sealing.KeyOf(it.Manifest.Schema.Sealed)}

@@ -62,7 +62,7 @@ func (s step) try(attempt func(way) error) error {
 			w.lendSchema = true
 		case slices.Contains(undefinedName, code) && !w.ownersPath && s.Owner != "" && s.Schema != "":
 			w.ownersPath = true
-		case mayComeFromCode(code) && !w.passOverCode:
+		case MayComeFromCode(err) && !w.passOverCode:
 			w = way{passOverCode: true} // With no code to run, it may not need its owner, who may lack the right to create it.
 		default:
 			return err
@@ -70,9 +70,10 @@ func (s step) try(attempt func(way) error) error {
 	}
 }
 
-// mayComeFromCode is false for no error, for a duplicate key, and for the classes of error that are about the server or Tidemark.
+// MayComeFromCode is false for no error, for a duplicate key, and for the classes of error that are about the server or Tidemark.
 // An application's function may raise any other.
-func mayComeFromCode(code string) bool {
+func MayComeFromCode(err error) bool {
+	code := database.ServerError(err).Code
 	return code != "" && code != "23505" && !slices.Contains([]string{"40", "53", "54", "55", "57", "58", "TM", "XX"}, code[:2])
 }
 

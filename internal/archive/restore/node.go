@@ -92,8 +92,9 @@ type node struct {
 	wanted  map[change.TableID]bool
 	result  Result
 	keys    sealing.Ring
-	// leavesSecretsOut is set in a restore that lacks a key. Otherwise the itinerary has its secrets.
+	// leavesSecretsOut is set if a key is lacking. Otherwise the itinerary has its secrets.
 	leavesSecretsOut bool
+	forAgent         bool // the server is one of the deployment's
 	// rehearsal is set if conn is inside its transaction, and is the only worker.
 	rehearsal *initcopy.Rehearsal
 
@@ -189,7 +190,8 @@ func (n *node) seedEnv() initcopy.Env {
 }
 
 // createSchema leaves the indexes until the rows are in. A schema change may name them, however, and so may the statements
-// of another shard, so with either it creates them at once. It does so too if rows could conflict in one, since only a rebuild can allow that.
+// of another shard, so with either it creates them at once. It does so too if rows could conflict in one, or if one may have to stay
+// unbuilt, since only a rebuild can allow that.
 func (n *node) createSchema(ctx context.Context) error {
 	if err := initcopy.Install(ctx, n.seedEnv(), n.workers, n.Manifest.Schema); err != nil {
 		return err
@@ -223,7 +225,7 @@ func (n *node) createSchema(ctx context.Context) error {
 
 // needsWholeSchema reports whether the indexes must be created before the rows. See createSchema.
 func (n *node) needsWholeSchema() bool {
-	return len(n.SchemaChanges) > 0 || n.shard != "" || initcopy.RowsMayConflict(n.Manifest.Schema)
+	return len(n.SchemaChanges) > 0 || n.shard != "" || initcopy.RowsMayConflict(n.Manifest.Schema) || n.mayLackSetting()
 }
 
 // replay runs one of the itinerary's schema changes, and notes that it has.

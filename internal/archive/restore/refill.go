@@ -109,7 +109,7 @@ func Salvage(ctx context.Context, cfg *config.Config, server config.Server, conn
 // replaceTables restores the itinerary in place of what the node holds, or goes on with that. It logs news once the old tables are given up.
 func (n *node) replaceTables(ctx context.Context, cfg *config.Config, news string) (sums checksum.Sums, err error) {
 	n.scratch = scratchOf(cfg, n.server)
-	if err := n.openForAgent(cfg); err != nil {
+	if err := n.openUnlessWaived(ctx, cfg); err != nil {
 		return nil, err
 	}
 	if n.record, err = readRecord(ctx, n.conn); err != nil {
@@ -134,7 +134,7 @@ func (n *node) replaceTables(ctx context.Context, cfg *config.Config, news strin
 			return nil, err
 		}
 		statements := n.term.Statements()
-		if !n.Manifest.KeepsSecrets() {
+		if !n.hasSecrets() {
 			initcopy.QueueKeepSecrets(statements, n.Marker.U)
 		}
 		if err := n.conn.SendBatch(ctx, statements).Close(); err != nil {

@@ -25,12 +25,22 @@ const outOfMemory = "53200"
 //
 // It is one transaction. The old tables keep their files until that ends, and it holds a lock on every object, old and new.
 func Rehearse(ctx context.Context, cfg *config.Config, a *archive.Archive, it *archive.Itinerary, server config.Server, term history.Term) error {
-	n := &node{Itinerary: it, archive: a, server: server, term: term, log: slog.New(slog.DiscardHandler), jobs: 1, scratch: scratchOf(cfg, server)}
+	return (&node{Itinerary: it, archive: a, server: server, term: term}).understudy(cfg).runRehearsal(ctx, cfg)
+}
+
+// understudy gives a node that can rehearse what this one is to do.
+func (n *node) understudy(cfg *config.Config) *node {
+	return &node{Itinerary: n.Itinerary, archive: n.archive, server: n.server, term: n.term, leavesSecretsOut: n.leavesSecretsOut,
+		log: slog.New(slog.DiscardHandler), jobs: 1, scratch: scratchOf(cfg, n.server)}
+}
+
+func (n *node) runRehearsal(ctx context.Context, cfg *config.Config) error {
+	it := n.Itinerary
 	n.plan = plan{Route: it.Route, Salt: rand.Uint64(), SieveRows: sieveRows(refillMemory(cfg)), LoadBytes: loadBytes, Lanes: 1}
 	if err := n.openForAgent(cfg); err != nil {
 		return err
 	}
-	weight, err := weigh(ctx, a, it, n.scratch)
+	weight, err := weigh(ctx, n.archive, it, n.scratch)
 	if err != nil {
 		return err
 	}
@@ -116,7 +126,7 @@ func (n *node) rehearseRefill(ctx context.Context, cfg *config.Config) error {
 		return nil
 	}
 	n.log.Info("rehearsing the refill", "point", n.Point)
-	err := Rehearse(ctx, cfg, n.archive, n.Itinerary, n.server, n.term)
+	err := n.understudy(cfg).runRehearsal(ctx, cfg)
 	if err == nil || problem.Has(err, initcopy.LocalData) {
 		return err
 	}

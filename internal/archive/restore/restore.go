@@ -100,7 +100,7 @@ func Run(ctx context.Context, o Options) (Result, error) {
 		r.ArchiveBytes, r.ResumedLoads = r.ArchiveBytes+n.result.ArchiveBytes, r.ResumedLoads+n.result.ResumedLoads
 		r.NodesDoneBefore += n.result.NodesDoneBefore
 		r.Fenced = append(r.Fenced, n.result.Fenced...)
-		if n.leavesSecretsOut || !n.Manifest.KeepsSecrets() {
+		if !n.hasSecrets() {
 			r.WithoutSecrets = append(r.WithoutSecrets, n.Base.Node)
 		}
 	}

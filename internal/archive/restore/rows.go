@@ -175,6 +175,11 @@ func (n *node) reindex(ctx context.Context, conn *pgx.Conn, i index) error {
 			"node", n.Base.Node, "index", i.Name, "first", database.ServerError(err).Detail)
 		err = build(false)
 	}
+	if i.CallsFunctions && initcopy.MayComeFromCode(err) && n.mayLackSetting() {
+		n.log.Warn("an index is left invalid, since its function may need a custom setting that was left out; set that, and run REINDEX",
+			"node", n.Base.Node, "index", i.Name, "error", err)
+		return nil
+	}
 	if err != nil {
 		return fmt.Errorf("could not build index %s: %w", i.Name, err)
 	}

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
@@ -92,13 +91,7 @@ func TestSecretsAreSealedInABaseSnapshotAndNeedTheNodesKey(t *testing.T) {
 	}
 
 	t.Log("the standby's agent has a file from before there were keys")
-	cfg, err := config.Load(s.ConfigPath())
-	pgtest.Must(t, err)
-	file := identity.File(cfg.TLS.Dir, "west-n0-a")
-	text, err := os.ReadFile(file)
-	pgtest.Must(t, err)
-	withoutKeys, _, _ := strings.Cut(string(text), "-----BEGIN TIDEMARK")
-	pgtest.Must(t, os.WriteFile(file, []byte(withoutKeys), 0o600))
+	s.takeKeysFrom("west-n0-a")
 	s.fails(9, "the agent has no key", "doctor")
 	s.asSuperuser(0, `ALTER ROLE pay1 PASSWORD 'another'`)
 	pgtest.Eventually(t, "the status names the cause", func() bool {
@@ -109,7 +102,7 @@ func TestSecretsAreSealedInABaseSnapshotAndNeedTheNodesKey(t *testing.T) {
 	s.archived()
 
 	t.Log("a refill waits for the key, and keeps the node's tables meanwhile")
-	pgtest.Must(t, os.WriteFile(file, []byte(withoutKeys), 0o600))
+	s.takeKeysFrom("west-n0-a")
 	pgtest.Must(t, s.Kill(t.Context(), "east"))
 	failover := []any{"failover --to west --accept-loss --point", point.Number}
 	if _, plan := s.try(nil, append(failover, "--dry-run")...); !strings.Contains(plan, "The agent of west-n0-a lacks a key") {
@@ -133,4 +126,62 @@ func TestSecretsAreSealedInABaseSnapshotAndNeedTheNodesKey(t *testing.T) {
 	if got := ask[string](s, s.Leaders("west")[0], secrets); got != want {
 		t.Errorf("the refilled node has\n%s, not\n%s", got, want)
 	}
+}
+
+func TestWithoutTheKeyAPointStillRestoresAndANodeCanBeRefilled(t *testing.T) {
+	s := startSite(t, rig.Options{})
+	pgtest.Must(t, s.load.Abort())
+	s.asSuperuser(0, `CREATE ROLE pay LOGIN PASSWORD 'hush'`, `CREATE FOREIGN DATA WRAPPER nowhere`,
+		`CREATE SERVER far FOREIGN DATA WRAPPER nowhere OPTIONS (token 'hush')`, `CREATE TABLE public.cards AS SELECT 'a' AS number`,
+		`ALTER DATABASE postgres SET app.rounds = 3`, `SET app.rounds = 3`,
+		`CREATE FUNCTION public.salted(text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+		 AS $$BEGIN RETURN repeat($1, current_setting('app.rounds')::int); END$$`,
+		`CREATE INDEX salted_cards ON public.cards (public.salted(number))`)
+	s.archived()
+	s.run(nil, "recopy --yes --node n0") // so that a base snapshot has those, and no schema change follows it
+	s.archived()
+
+	code, said := s.try(nil, "restore --without-secrets --point", s.archived().Number, s.into())
+	if code != 0 || !strings.Contains(said, "salted_cards") {
+		t.Errorf("the restore should name the index that needs a setting, and ended with %d:\n%s", code, said)
+	} else if ask[bool](s, s.target(), `SELECT indisvalid FROM pg_index WHERE indexrelid = 'public.salted_cards'::regclass`) {
+		t.Error("the index counts as valid")
+	}
+
+	t.Log("every copy of the key is lost with the primary")
+	s.asSuperuser(0, `DROP INDEX public.salted_cards`)
+	const password = `SELECT rolpassword FROM pg_authid WHERE rolname = 'pay'`
+	want := ask[string](s, s.Leaders("east")[0], password)
+	point := s.archived()
+	s.asSuperuser(0, `DROP TABLE public.cards`)
+	s.archived()
+	pgtest.Must(t, s.Kill(t.Context(), "east"))
+	s.takeKeysFrom("west-n0-a")
+	waiver := fmt.Sprintf(`INSERT INTO tidemark.waived_secrets VALUES (%d)`, point.Number)
+	failover := []any{"failover --yes --to west --accept-loss --point", point.Number, "--deadline"}
+	pgtest.Eventually(t, "the failover names the way out", func() bool {
+		_, said := s.try(nil, append(failover, "5s")...)
+		return strings.Contains(said, waiver)
+	})
+	s.locally("west", waiver)
+	s.run(nil, append(failover, trial.Patience)...)
+	west := s.Leaders("west")[0]
+	if got := ask[string](s, west, password); got != want {
+		t.Errorf("the role has the password %s", got)
+	}
+	const rest = `SELECT concat_ws(' ', (TABLE public.cards), (SELECT secrets FROM tidemark.kept_secrets WHERE u = 0 AND object = 'SERVER far'),
+		(SELECT count(*) FROM tidemark.waived_secrets))`
+	if got := ask[string](s, west, rest); got != "a {token=hush} 0" {
+		t.Errorf("its rows, what it has stored for an operator, and the waivers are %s", got)
+	}
+}
+
+// takeKeysFrom leaves an agent with a file from before there were keys.
+func (s *site) takeKeysFrom(agent string) {
+	s.Helper()
+	file := identity.File(s.TLSDir(), agent)
+	text, err := os.ReadFile(file)
+	pgtest.Must(s.T, err)
+	withoutKeys, _, _ := strings.Cut(string(text), "-----BEGIN TIDEMARK")
+	pgtest.Must(s.T, os.WriteFile(file, []byte(withoutKeys), 0o600))
 }

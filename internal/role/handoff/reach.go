@@ -323,7 +323,7 @@ func (s *scout) byArchive(ctx context.Context, w *Way, m fleet.Marker) {
 	it, err := view.Itinerary(ctx, catalog, m)
 	if err == nil {
 		w.Source, w.nearest, w.digest = FromArchive, m.U, it.Contents.Digest()
-		w.LacksPasswords = !it.Manifest.KeepsSecrets()
+		w.LacksPasswords = !it.KeepsSecrets()
 		w.keysNeeded = it.KeysNeeded()
 		return
 	}
