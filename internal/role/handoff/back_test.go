@@ -143,7 +143,9 @@ func TestThePrimaryIsLostInTheMiddleOfARejoin(t *testing.T) {
 		_, err := o.Output(ctx, "verify", "--archive", "--point", fmt.Sprint(o.role().Base.Number))
 		return err == nil
 	})
-	o.swapRegions("east", "west")
+	// East's second agent starts only once west is gone. Otherwise it may finish its part first, and the rejoin is no longer in its middle.
+	o.swapRegions("etcd:east", "west")
+	pgtest.Must(t, o.Start(ctx, "east"))
 
 	o.expectError("--discard-unreported", "failover --yes --accept-loss --to east")
 	o.expect("east", 3, "failover --yes --accept-loss --discard-unreported --to east")
