@@ -31,6 +31,9 @@ var (
 // ErrNoShard is the cause when no node has a shard.
 var ErrNoShard = errors.New("no node has the shard")
 
+// ErrAmbiguousShard is the cause when several nodes have a shard of that name, so that nothing says which is meant.
+var ErrAmbiguousShard = errors.New("more than one node has the shard")
+
 // errFenced is the cause when a read ran on a server that is not the primary, and so may be stale.
 var errFenced = errors.New("the server is fenced")
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,28 +20,61 @@ const (
 	// neither until an agent finishes the transaction.
 	longestMove = 3 * time.Second
 	relistEvery = 20 * time.Millisecond
+	// secondOpinion is how long a new client waits for a second node's shards, once it has the first one's.
+	secondOpinion = time.Second
 )
 
 // shardMap remembers which node has each shard. It may be stale: then a statement finds no table, and we look again.
 type shardMap struct {
 	owners atomic.Pointer[map[string]*node]
+	// contested has the nodes of each shard that several list. Either a list is stale, or the name does not say where its rows are.
+	contested atomic.Pointer[map[string][]*node]
+	// compared ends once two nodes have listed their shards, or the second is late. One alone cannot show that all have the same schema.
+	compared      context.Context
+	endCompared   context.CancelFunc
+	secondOpinion time.Duration
 
 	listing singleflight.Group
 	mu      sync.Mutex
 	listed  [][]string // by node
+	first   *node      // to list its shards
 }
 
 func (m *shardMap) init(nodes int) {
 	m.listed = make([][]string, nodes)
 	m.owners.Store(&map[string]*node{})
+	m.contested.Store(&map[string][]*node{})
+	m.secondOpinion = secondOpinion
+	m.compared, m.endCompared = context.WithCancel(context.Background())
 }
 
 func (m *shardMap) owner(shard string) *node { return (*m.owners.Load())[shard] }
+
+func (m *shardMap) claimants(shard string) []*node { return (*m.contested.Load())[shard] }
 
 // record replaces what we know of one node. A shard that two nodes list goes to the one that did not have it before.
 func (m *shardMap) record(nodes []*node, n *node, shards []string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.replace(nodes, n, shards)
+	switch {
+	case len(nodes) == 1 || m.first != nil && m.first != n:
+		m.endCompared()
+	case m.first == nil:
+		m.first = n
+		time.AfterFunc(m.secondOpinion, m.endCompared)
+	}
+}
+
+// forget drops one node's claim to a shard, until it lists that again.
+func (m *shardMap) forget(nodes []*node, n *node, shard string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.replace(nodes, n, slices.DeleteFunc(slices.Clone(m.listed[n.index]), func(listed string) bool { return listed == shard }))
+}
+
+// replace is called with mu held.
+func (m *shardMap) replace(nodes []*node, n *node, shards []string) {
 	before := m.listed[n.index]
 	if slices.Equal(before, shards) {
 		return
@@ -60,6 +94,14 @@ func (m *shardMap) record(nodes []*node, n *node, shards []string) {
 			owners[shard] = n
 		}
 	}
+	contested := map[string][]*node{}
+	for i, list := range m.listed {
+		for _, shard := range list {
+			contested[shard] = append(contested[shard], nodes[i])
+		}
+	}
+	maps.DeleteFunc(contested, func(_ string, claimants []*node) bool { return len(claimants) == 1 })
+	m.contested.Store(&contested) // first, so that whoever sees the new owner sees its rivals
 	m.owners.Store(&owners)
 }
 
@@ -136,7 +178,72 @@ func (c *Client) NodeOf(ctx context.Context, shard string) (string, error) {
 	return n.name, nil
 }
 
+// locate gives the one node that has a shard.
 func (c *Client) locate(ctx context.Context, shard string) (*node, error) {
+	if _, err := c.find(ctx, shard); err != nil {
+		return nil, err
+	}
+	if c.shards.compared.Err() == nil {
+		select {
+		case <-c.shards.compared.Done():
+		case <-ctx.Done():
+			return nil, fmt.Errorf("could not find shard %q: %w", shard, ctx.Err())
+		}
+	}
+	n, err := c.find(ctx, shard)
+	if err != nil || len(c.shards.claimants(shard)) == 0 {
+		return n, err
+	}
+	if err := c.settle(ctx, shard); err != nil {
+		return nil, err
+	}
+	return c.find(ctx, shard)
+}
+
+// settle asks the nodes that claim a shard again, until only one does, or for as long as a move can take. A claim then lapses if its
+// node has been silent, unless that is the newest claim.
+func (c *Client) settle(ctx context.Context, shard string) error {
+	asking, cancel := context.WithTimeout(ctx, min(longestMove, c.patience))
+	defer cancel()
+	answered, answers := map[*node]bool{}, map[*node]<-chan singleflight.Result{}
+	for pause := relistEvery; asking.Err() == nil; pause = min(2*pause, longestMove/10) {
+		for _, n := range c.shards.claimants(shard) {
+			if answers[n] == nil {
+				answers[n] = c.list(n)
+			}
+		}
+		sleep(asking, pause)
+		if len(c.shards.claimants(shard)) == 0 {
+			return nil
+		}
+		for n, answer := range answers {
+			select {
+			case result := <-answer:
+				answered[n] = answered[n] || result.Err == nil
+				delete(answers, n)
+			default:
+			}
+		}
+	}
+	if ctx.Err() != nil {
+		return fmt.Errorf("could not find shard %q: %w", shard, ctx.Err())
+	}
+	var names []string
+	for _, n := range c.shards.claimants(shard) {
+		if answered[n] || n == c.shards.owner(shard) {
+			names = append(names, n.name)
+		} else {
+			c.shards.forget(c.nodes, n, shard)
+		}
+	}
+	if len(names) > 1 {
+		return fmt.Errorf("%w %q: it is on %s", ErrAmbiguousShard, shard, strings.Join(names, ", "))
+	}
+	return nil
+}
+
+// find gives the node that has last begun to list a shard.
+func (c *Client) find(ctx context.Context, shard string) (*node, error) {
 	if n := c.shards.owner(shard); n != nil {
 		return n, nil
 	}
