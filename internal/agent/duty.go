@@ -165,11 +165,7 @@ func (d duty) takeSide(ctx context.Context, conn *pgx.Conn, side fleet.Side) err
 			if err := d.preserveHistory(ctx); err != nil && !d.role.AcceptUnarchived {
 				return err
 			}
-			if err := restore.Refill(ctx, d.config, d.server, conn, d.role, d.log); err != nil {
-				return err
-			}
-			promote.TryRestored(ctx, d.leaseEnv())
-			return nil
+			return restore.Refill(ctx, d.config, d.server, conn, d.role, d.log)
 		}
 		if err := rejoin.Retract(ctx, d.leaseEnv(), conn, d.role, refill); err != nil {
 			return err

@@ -85,7 +85,9 @@ func (o *options) makeQuorum(cmd *cobra.Command) (goOn bool, err error) {
 	describeRebuild(o.commentary(), plan)
 	if c.dryRun {
 		told := handoffResult{Primary: plan.Role.Primary, Epoch: plan.Role.Epoch, Point: plan.Head.Number, SyncPoint: plan.Head, Kind: fleet.Failover, DryRun: true}
-		return false, o.print(told, func(w io.Writer) { fmt.Fprintf(w, "The failover to %s would follow. Nothing was changed.\n", to) })
+		return false, o.print(told, func(w io.Writer) {
+			fmt.Fprintf(w, "The failover to %s would follow. Its checks need etcd, so it may still be refused then. Nothing was changed.\n", to)
+		})
 	}
 	if err := c.ask(cmd); err != nil {
 		return false, err

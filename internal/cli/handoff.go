@@ -319,7 +319,7 @@ func (o *options) driveHandoff(ctx context.Context, d *deployment, m *handoff.Ma
 	warnOfPasswords(ctx, o.commentary(), d, h)
 	if h.Kind == fleet.Failover {
 		if untried := (handoff.Planner{Config: d.config}).Untried(ctx, v.Role); untried != "" {
-			fmt.Fprintf(o.commentary(), "The last schema changes came too late to be tried out, so these sequences can repeat lost values: %s. "+
+			fmt.Fprintf(o.commentary(), "These sequences could not be tried out in time, so they can repeat lost values: %s. "+
 				"Move them on with setval, if that matters.\n", untried)
 		}
 	}

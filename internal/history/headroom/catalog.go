@@ -27,8 +27,13 @@ type column struct {
 	Siblings map[int16]sibling
 	// Partitioning is set if the column is in the table's partition key, and a row may find no partition.
 	Partitioning *partitioning
-	// Triggers are the bodies of those that can change a row before it is inserted, and have the column's name in them.
-	Triggers []string
+	// Triggers are those that run for each inserted row, and have the column's name in them.
+	Triggers []trigger
+}
+
+type trigger struct {
+	Body   string
+	Before bool
 }
 
 type sibling struct {
@@ -88,8 +93,8 @@ const columnsSQL = `
 			FROM pg_attribute JOIN pg_type y ON y.oid = atttypid, LATERAL (SELECT atttypmod) modifier (m) WHERE attrelid = class) END,
 		'Partitioning', partitioning,
 		'Triggers', CASE WHEN c.relhastriggers THEN (
-			SELECT json_agg(prosrc) FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
-			WHERE tgrelid = class AND tgtype & 7 = 7 AND tgenabled <> 'D' AND strpos(lower(prosrc), lower(a.attname)) > 0) END)
+			SELECT json_agg(json_build_object('Body', prosrc, 'Before', tgtype & 2 = 2)) FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+			WHERE tgrelid = class AND tgtype & 5 = 5 AND tgenabled <> 'D' AND strpos(lower(prosrc), lower(a.attname)) > 0) END)
 	FROM unnest($1::oid[], $2::smallint[]) wanted (class, number) JOIN pg_class c ON c.oid = class
 	JOIN pg_attribute a ON a.attrelid = class AND a.attnum = number JOIN pg_type y ON y.oid = a.atttypid, LATERAL (SELECT a.atttypmod) modifier (m),
 	LATERAL (

@@ -240,15 +240,26 @@ var (
 	// fieldOfNew matches a use of the new row's field in a trigger. The first group is its name, and the second says what is done with it.
 	fieldOfNew = regexp.MustCompile(`(?i)\bNEW\s*\.\s*("[^"]+"|\w+)\s*(:=|=|IS\s+(?:NOT\s+)?NULL)?`)
 	intoNew    = regexp.MustCompile(`(?i)\bINTO\s+(?:STRICT\s+)?NEW\b`)
+	// fixedWidth matches a call that loses the digits of the new row's field without an error. The group is the field's name.
+	fixedWidth = regexp.MustCompile(`(?i)\b(?:lpad|to_char|right)\s*\([^,;]*?\bNEW\s*\.\s*("[^"]+"|\w+)`)
 )
 
-// isRemadeBy reports whether a trigger reads the column and sets another, which it may well make of the value.
-func (col *column) isRemadeBy(body string) bool {
+func (col *column) isNamed(field string) bool {
+	return strings.EqualFold(strings.Trim(field, `"`), strings.Trim(col.Name, `"`))
+}
+
+// isRemadeBy reports whether a trigger gives the column's value a fixed width, wherever it stores that. It also counts one that reads the column
+// and sets another, which it may well make of the value.
+func (col *column) isRemadeBy(t trigger) bool {
+	body := t.Body
+	if slices.ContainsFunc(fixedWidth.FindAllStringSubmatch(body, -1), func(call []string) bool { return col.isNamed(call[1]) }) {
+		return true
+	}
 	reads, sets := false, intoNew.MatchString(body)
 	for _, use := range fieldOfNew.FindAllStringSubmatch(body, -1) {
-		own := strings.EqualFold(strings.Trim(use[1], `"`), strings.Trim(col.Name, `"`))
+		own := col.isNamed(use[1])
 		reads = reads || own && use[2] == ""
 		sets = sets || !own && strings.HasSuffix(use[2], "=")
 	}
-	return reads && sets
+	return t.Before && reads && sets
 }

@@ -101,33 +101,26 @@ const (
 const lockNotAvailable, deadlockDetected = "55P03", "40P01"
 
 // Try runs the trials that have not passed lately, and forgets the outcomes for which nothing asks any more. It runs the
-// application's code, so conn must be one for which no promotion waits. What it has stored stays if it is interrupted.
+// application's code, so a promotion must be able to abandon conn. What it has stored stays if it is interrupted.
 func Try(ctx context.Context, conn *pgx.Conn, sequences []Sequence) error {
 	all, known, err := survey(ctx, conn, sequences)
 	if err != nil {
 		return err
 	}
 	asked := map[[sha256.Size]byte]bool{}
-	for _, u := range all {
-		for _, t := range u.trials {
-			asked[t.key] = true
-			before := known[t.key]
-			if _, ahead := u.stepsTo(before.Last); before.Verdict == passed && ahead && before.Age < renewAfter {
-				continue
-			}
-			o, err := t.run(ctx, conn, u.Sequence)
-			if code := database.ServerError(err).Code; code == lockNotAvailable || code == deadlockDetected {
-				continue // a schema change is under way
-			} else if err != nil {
-				return err
-			}
-			if o.Verdict != passed && o.Verdict == before.Verdict {
-				continue
-			}
-			if _, err := conn.Exec(ctx, `
-				INSERT INTO tidemark.sequence_trials VALUES ($1, $2, $3, now())
-				ON CONFLICT (trial) DO UPDATE SET verdict = $2, last_value = $3, tried_at = now()`, t.key[:], o.Verdict, o.Last); err != nil {
-				return err
+	// Those without an outcome come first, so that a slow one which keeps failing cannot use up the caller's time before them.
+	for _, renewing := range []bool{false, true} {
+		for _, u := range all {
+			for _, t := range u.trials {
+				asked[t.key] = true
+				before, found := known[t.key]
+				_, ahead := u.stepsTo(before.Last)
+				if stands := found && (before.Verdict != passed || ahead); stands != renewing || stands && before.Verdict == passed && before.Age < renewAfter {
+					continue
+				}
+				if err := t.runAndStore(ctx, conn, u.Sequence, before); err != nil {
+					return err
+				}
 			}
 		}
 	}
@@ -140,6 +133,20 @@ func Try(ctx context.Context, conn *pgx.Conn, sequences []Sequence) error {
 	if len(obsolete) > 0 {
 		_, err = conn.Exec(ctx, `DELETE FROM tidemark.sequence_trials WHERE trial = ANY ($1)`, obsolete)
 	}
+	return err
+}
+
+func (t trial) runAndStore(ctx context.Context, conn *pgx.Conn, s Sequence, before outcome) error {
+	o, err := t.run(ctx, conn, s)
+	if code := database.ServerError(err).Code; code == lockNotAvailable || code == deadlockDetected {
+		return nil // a schema change is under way
+	}
+	if err != nil || o.Verdict != passed && o.Verdict == before.Verdict {
+		return err
+	}
+	_, err = conn.Exec(ctx, `
+		INSERT INTO tidemark.sequence_trials VALUES ($1, $2, $3, now())
+		ON CONFLICT (trial) DO UPDATE SET verdict = $2, last_value = $3, tried_at = now()`, t.key[:], o.Verdict, o.Last)
 	return err
 }
 

@@ -56,7 +56,7 @@ func (p Planner) gaps(ctx context.Context, plan Plan) Gaps {
 	})
 }
 
-// Untried lists the sequences that a failover has moved by no gap, because it met a constraint or a default only after its first fence.
+// Untried lists the sequences that a failover has moved by no gap, with consent, because their trials did not end in time.
 func (p Planner) Untried(ctx context.Context, role fleet.Role) string {
 	gaps := p.askForGaps(role.Primary, role.Nodes, func(node config.Node) ([]history.ShortGap, bool) { return readShortGaps(ctx, node, 1) })
 	return nameGaps(slices.DeleteFunc(gaps.Short, func(gap ShortGap) bool { return !gap.Untried() }))

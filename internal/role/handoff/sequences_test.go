@@ -73,3 +73,34 @@ func TestAFailoverNamesShortGapsAndTakesNoGuessUnasked(t *testing.T) {
 		t.Errorf("the new primary goes on with %d", next)
 	}
 }
+
+// The node has no outcomes and the plan cannot reach it. That is how it stands after a schema change which it applied only while it caught up.
+func TestASequenceWhoseTrialComesAfterTheFenceSkipsItsGapOrAsksForConsent(t *testing.T) {
+	o := start(t, rig.Options{Nodes: 1, Shards: 1})
+	ctx := t.Context()
+	pgtest.Must(t, trial.Exec(ctx, o.Leaders("east")[0].Conninfo,
+		"CREATE TABLE public.orders (id bigserial CHECK (id > 0))", "INSERT INTO public.orders DEFAULT VALUES",
+		"CREATE SEQUENCE public.s", "CREATE TABLE public.tickets (n text DEFAULT current_setting('app.prefix') || nextval('public.s'))"))
+	o.awaitPoint("east")
+	o.awaitPoint("east")
+	pgtest.Must(t, o.Kill(ctx, "east", "agent:west"))
+	pgtest.Must(t, trial.Exec(ctx, o.Leaders("west")[0].AdminConninfo, "SET tidemark.internal = on", "DELETE FROM tidemark.sequence_trials"))
+	pgtest.Must(t, o.Kill(ctx, "server:west-n0"))
+	says := func(words string) string {
+		var out []byte
+		pgtest.Eventually(t, "the failover says "+words, func() bool {
+			out, _ = o.Tidemark(ctx, strings.Fields("failover --yes --to west --deadline 1s --accept-loss --accept-unarchived")...).CombinedOutput()
+			return strings.Contains(string(out), words) || strings.Contains(string(out), "west is the primary in epoch")
+		})
+		return string(out)
+	}
+	says("(unfinished)")
+	pgtest.Must(t, o.Start(ctx, "west"))
+	if out := says("cannot open server"); !strings.Contains(out, "So they skip only this many: [public.s (0 values)]") {
+		t.Errorf("the node should stay closed, for just the sequence whose trial fails:\n%s", out)
+	}
+	o.expect("west", 2, "failover --yes --to west --accept-short-gaps")
+	if next := o.ask("west", 0, "SELECT nextval('public.orders_id_seq')"); next < 1_000_000 {
+		t.Errorf("the new primary goes on with %d, which a lost transaction may have had", next)
+	}
+}

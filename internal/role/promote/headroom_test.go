@@ -2,6 +2,7 @@ package promote
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/history"
@@ -37,6 +38,9 @@ func TestASequenceSkipsOnlyWhatIsKnownToFitWhereverItsValuesGo(t *testing.T) {
 	trigger := func(body string) string {
 		return `CREATE TABLE t (` + id + `, code text); CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ` + body + ` RETURN NEW; END $$;
 			CREATE TRIGGER f BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION f()`
+	}
+	after := func(body string) string {
+		return `CREATE TABLE u (receipt text);` + strings.Replace(trigger(body), "BEFORE", "AFTER", 1)
 	}
 	n.run(`CREATE ROLE app; CREATE FOREIGN DATA WRAPPER none; CREATE SERVER nowhere FOREIGN DATA WRAPPER none`)
 	for tables, want := range map[string]history.ShortGap{
@@ -77,6 +81,10 @@ func TestASequenceSkipsOnlyWhatIsKnownToFitWhereverItsValuesGo(t *testing.T) {
 		trigger(`NEW.code := lpad(NEW.id::text, 3, '0');`):                                                                      hidden,
 		`CREATE FUNCTION make(regclass) RETURNS bigint RETURN nextval($1) * 1000; CREATE TABLE t (id bigint DEFAULT make('s'))`: hidden,
 		`CREATE VIEW v AS SELECT lpad(nextval('s')::text, 3, '0')`:                                                              hidden,
+
+		after(`INSERT INTO u VALUES ('R-' || lpad(NEW.id::text, 6, '0'));`): hidden,
+		after(`INSERT INTO u VALUES (right('00000' || NEW."id", 6));`):      hidden,
+		after(`INSERT INTO u VALUES (NEW.id || lpad(NEW.code, 6, '0'));`):   whole,
 	} {
 		n.run(`CREATE SEQUENCE s; SELECT setval('s', 15);` + tables)
 		n.failOver(n.sawOnly(1, seen), gap)

@@ -199,8 +199,10 @@ func moveSequences(ctx context.Context, env lease.Env, conn *pgx.Conn, term hist
 		return contents.MoveSequences(ctx, conn, term, history.Move{Exact: true})
 	}
 	contents.NarrowSequences(role.Base.U)
-	var short shortGaps
-	if err := contents.MoveSequences(ctx, conn, term, history.Move{Gap: gapSince(env, role, role.Origin()), Gaps: 1, Short: short.add}); err != nil {
+	short, err := skipGaps(ctx, env, func(tell func(history.ShortGap)) error {
+		return contents.MoveSequences(ctx, conn, term, history.Move{Gap: gapSince(env, role, role.Origin()), Gaps: 1, Short: tell})
+	})
+	if err != nil {
 		return err
 	}
 	if role.Forked() {

@@ -75,8 +75,10 @@ func resume(ctx context.Context, env lease.Env, conn *pgx.Conn, term history.Ter
 	if err := awaitResolved(ctx, conn, term, env.Server.Name, resolvedWithinLeases*role.Lease); err != nil {
 		return err
 	}
-	var short shortGaps
-	if err := resumeSequences(ctx, conn, term, role.Reign, history.Move{Gap: gapSince(env, role, role.Origin()), Gaps: 2, Short: short.add}); err != nil {
+	short, err := skipGaps(ctx, env, func(tell func(history.ShortGap)) error {
+		return resumeSequences(ctx, conn, term, role.Reign, history.Move{Gap: gapSince(env, role, role.Origin()), Gaps: 2, Short: tell})
+	})
+	if err != nil {
 		return err
 	}
 	if err := short.requireConsent(ctx, env, role); err != nil {

@@ -23,22 +23,38 @@ const GuessAdvice = "To end the guess for good, give each its true MAXVALUE, if 
 const ChooseGaps = "If the lost transactions can have drawn more, move each far enough with setval, on the node's leader and with tidemark.internal on. " +
 	"A failover moves no sequence back."
 
-// restoredTrialsTake bounds TryRestored.
-const restoredTrialsTake = 5 * time.Second
+// lateTrialsTake bounds tryLate, since nobody can write meanwhile.
+const lateTrialsTake = 5 * time.Second
 
-// TryRestored is the last part of a refill. The tables are new, so what was found out about the sequences of the old ones is of no use.
-// The node does not wait long for this, and opens whatever comes of it.
-func TryRestored(ctx context.Context, env lease.Env) {
-	ctx, cancel := context.WithTimeout(ctx, restoredTrialsTake)
+// skipGaps makes a move, which must be repeatable, and gives the gaps that fell short.
+//
+// The trials have nearly always been run ahead of time. Some are missing after a refill, or a schema change that was applied only after
+// the first fence. Their sequences would skip nothing, so those trials are run now, and the move is made again.
+func skipGaps(ctx context.Context, env lease.Env, move func(short func(history.ShortGap)) error) (short shortGaps, err error) {
+	if err := move(short.add); err != nil || !slices.ContainsFunc(short, history.ShortGap.Untried) {
+		return short, err
+	}
+	if err := tryLate(ctx, env); err != nil {
+		env.Log.Warn("could not try out all of the sequences", "error", err)
+	}
+	short = nil
+	err = move(short.add)
+	return short, err
+}
+
+// tryLate runs the application's code, so it has a connection of its own, which it can abandon.
+func tryLate(ctx context.Context, env lease.Env) error {
+	ctx, cancel := context.WithTimeout(ctx, lateTrialsTake)
 	defer cancel()
 	conn, err := database.Connect(ctx, env.Server, "inspect")
-	if err == nil {
-		defer database.Close(conn)
-		err = history.TrySequences(ctx, conn)
-	}
 	if err != nil {
-		env.Log.Warn("could not try out all of the restored sequences", "error", err)
+		return err
 	}
+	defer database.Close(conn)
+	if _, err := conn.Exec(ctx, `SET client_connection_check_interval = 100`); err != nil {
+		return err
+	}
+	return history.TrySequences(ctx, conn)
 }
 
 // shortGaps are the sequences that an opening has moved by less than their whole gap.
@@ -51,11 +67,8 @@ func (s shortGaps) first() []history.ShortGap { return s[:min(len(s), 10)] }
 
 // requireConsent keeps the node closed if a guess has cut a gap short, unless the handoff's operator has accepted that. The plan has
 // asked already, but this server may have been silent or slow then, or may have applied a schema change since.
-//
-// A sequence whose trial came only with such a change has skipped nothing, which cannot harm a row. Nobody could have been asked about it
-// before the primary was fenced, so it is named and keeps no node closed.
 func (s shortGaps) requireConsent(ctx context.Context, env lease.Env, role fleet.Role) error {
-	guessed := slices.DeleteFunc(slices.Clone(s), func(gap history.ShortGap) bool { return !gap.NeedsConsent() || gap.Untried() })
+	guessed := slices.DeleteFunc(slices.Clone(s), func(gap history.ShortGap) bool { return !gap.NeedsConsent() })
 	if len(guessed) > 0 {
 		began, err := env.Store.Standing(ctx, role.Reign-1)
 		if err != nil {
