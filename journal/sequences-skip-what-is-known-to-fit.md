@@ -47,3 +47,18 @@ The agent rests fifty times as long as a look took, from 2 s to a minute, and ho
 A failover now asks for `--accept-short-gaps` in cases where it used to go ahead blindly. `status` says so beforehand.
 
 **Tests.** `TestASequenceSkipsOnlyWhatIsKnownToFitWhereverItsValuesGo`, `TestAnOpeningRunsNoTrialAndTrustsNoOutcomeOfAnotherSchema`, and the scenario `objections`.
+
+## An independent review
+
+**A late trial gave out lost values unasked.** A `bigserial` with `CHECK (id > 0)` whose trial was missing at the opening went on with 2, and the failover exited 0. Before this change it skipped its whole gap. Any new
+function has the same effect on every trial that calls one, since it changes their keys. The opening now runs the missing trials on a connection that it abandons after 5 s, and moves the sequences again. What is still untried
+needs consent, as a failed trial does. That replaces the refill's own trials. An opening with no missing trial does no more than before. Missing trials now run before renewals, so that a slow one cannot starve them.
+
+**A trigger that formats the value for another table** got the whole gap, and `lpad` then made duplicates. A row trigger that passes the column to `lpad`, `to_char` or `right` now makes the room a guess. Counting every trigger
+that stores the value was rejected: each audited table would skip a handful of values, and need consent.
+
+**Left open,** each with a script: a limit for rows outside the sample (V2b), a narrower column behind a trigger (V2c), and a guess of a million or more (V4b).
+
+**What held.** A trial that slept for 10 s under its table's lock kept a replayed schema change waiting for about 2 s. Apply then ended its session, as it does any reader's.
+
+**Tests.** `TestASequenceWhoseTrialComesAfterTheFenceSkipsItsGapOrAsksForConsent`, and three more shapes in `TestASequenceSkipsOnlyWhatIsKnownToFitWhereverItsValuesGo`.
