@@ -98,7 +98,7 @@ func onlyCopy(ctx context.Context, r *Run) error {
 		return err
 	}
 	var plan struct{ Ways []struct{ Source string } }
-	if _, err := r.dryRun(ctx, &plan); err != nil || len(plan.Ways) == 0 || plan.Ways[0].Source != "tables" {
+	if err := r.planFailover(ctx, &plan); err != nil || len(plan.Ways) == 0 || plan.Ways[0].Source != "tables" {
 		return errors.Join(err, fmt.Errorf("a failover could not use the node's tables: %+v", plan))
 	}
 	if err := forgotten.Close(ctx); err != nil {

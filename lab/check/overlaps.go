@@ -211,7 +211,7 @@ func unhealedFailover(ctx context.Context, r *Run) error {
 	var flags []string
 	if r.Points.Newest().Number <= r.Reign().Point {
 		var plan struct{ Course string }
-		_, err := r.dryRun(ctx, &plan)
+		err := r.planFailover(ctx, &plan)
 		if err == nil && plan.Course == "back" {
 			flags = []string{"--accept-loss"}
 		}

@@ -2,6 +2,7 @@ package check
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os/exec"
@@ -72,6 +73,26 @@ func (r *Run) dryRun(ctx context.Context, plan any) (refused bool, err error) {
 		return true, nil
 	}
 	return false, err
+}
+
+// planFailover is dryRun for a scenario that reads the plan. Only the objections that its faults can cause are no error.
+func (r *Run) planFailover(ctx context.Context, plan any) error {
+	var text json.RawMessage
+	if _, err := r.dryRun(ctx, &text); err != nil {
+		return err
+	}
+	var told struct {
+		Objections []struct{ Code, Reason string }
+	}
+	if err := json.Unmarshal(text, &told); err != nil {
+		return err
+	}
+	for _, o := range told.Objections {
+		if !slices.Contains([]string{"loss", "short_gaps", "no_replica", "uncovered_copy", "no_base_snapshot"}, o.Code) {
+			return fmt.Errorf("a dry run objects: %s", o.Reason)
+		}
+	}
+	return json.Unmarshal(text, plan)
 }
 
 // expectForetold waits until status names just these flags, which takes a look in the background. A dry run must then agree at once.

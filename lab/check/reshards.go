@@ -199,8 +199,7 @@ func failoverWhileAdding(ctx context.Context, r *Run) error {
 		Forecast forecast
 	}
 	if err := trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
-		_, err := r.dryRun(ctx, &plan)
-		return err
+		return r.planFailover(ctx, &plan)
 	}); err != nil {
 		return err
 	}
