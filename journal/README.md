@@ -478,3 +478,5 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [Q6, Q1: the standby's own vacuum and limits stopped the stream](Q6-the-standbys-own-vacuum.md)
 - [Files that could be lost, and objects that could be replaced](files-that-are-written-once.md)
 - [The console said false things in an outage](the-console-in-an-outage.md)
+- [Folders in one order](the-layout.md)
+- [One queue for the tests](one-queue-for-the-tests.md)

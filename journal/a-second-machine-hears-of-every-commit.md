@@ -81,3 +81,13 @@ and whoever waits takes away what its own clock has gained on that. The long wai
 - A machine that is taken back together with its memory is the same life, and is not admitted anew. A failover meanwhile fences it, but without one its lost commits are not noticed here.
 - Nothing checks that a partner is really on another machine.
 - An empty disk cannot check a signature, so a stolen partner can keep an empty node from being refilled.
+
+## Alternating runs against d7e65c0c
+
+[The figures](../docs/performance.md#the-cost-of-hearing-every-commit) are of all the round's rules together, and the exchange was not measured alone. With a replica there is no exchange, and the median
+moved from 2.74 to 2.88 ms, inside the spread. So most of the 0.66 ms without one is the exchange, and the goal of 0.5 is missed.
+
+We had expected one exchange to serve many commits. At 2,000 a second on a node it serves about one, and each costs four wake-ups of a sleeping process: about 200 µs of the primary's CPU and 80 of the agent's.
+At 5,000 a second it was 120 and 17. That was enough to tip `local`, which already filled the machine, into queueing in all three runs.
+
+Not tried yet: waking only the commits that an answer covers, letting the committing backend write to the partner's socket itself, and a least gap between exchanges under load.
