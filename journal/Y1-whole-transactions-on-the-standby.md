@@ -42,3 +42,8 @@ Giving the function a snapshot of its own was rejected: parallel workers and `at
 
 What held, over 40 s of transfers of 60,000 rows and of `TRUNCATE` with a refill: plain and parallel queries over partitions, stable functions, `REPEATABLE READ` and `pg_dump`, about 600 reads in all.
 A replica of the standby waits as its leader does. Left as it is: a stream that stops within a batch refuses all plain reads of its node until it goes on.
+
+## What the check from outside found
+
+One plain read in 2,601 was torn, with seed 14101, as `recopy` began on a node that had stopped in the middle of a batch. A copy begins by truncating history and batches, and
+`TRUNCATE` is not MVCC-safe: the waiting reader's older snapshot found both empty, and so looked whole. A snapshot that is older than the present file of `batches` now counts as torn.

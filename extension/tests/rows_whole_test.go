@@ -221,3 +221,12 @@ func TestAReplicaOfTheStandbyShowsWholeBatchesToo(t *testing.T) {
 		t.Fatalf("the read gave %q, error %v", got, err)
 	}
 }
+
+func TestASnapshotFromBeforeACopyIsNotTakenForAWholeOne(t *testing.T) {
+	t.Parallel()
+	s, _ := wholeStart(t)
+	reader := s.as(pgserver.Superuser)
+	reader.run(`BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT`)
+	s.run(`TRUNCATE tidemark.batches, tidemark.history; INSERT INTO tidemark.copy (stage) VALUES ('clear')`)
+	reader.refuses("40001", wholeSums)
+}

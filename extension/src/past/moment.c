@@ -195,16 +195,22 @@ tm_batch_of_marker(int64 d)
 	return marker->u;
 }
 
+/* Has the table been rewritten, truncated, altered or dropped since the snapshot was taken? */
+bool
+tm_altered_after(Snapshot snapshot, Oid relid)
+{
+	HeapTuple	class = SearchSysCacheCopy1(RELOID, ObjectIdGetDatum(relid));
+
+	return class == NULL || XidInMVCCSnapshot(HeapTupleHeaderGetXmin(class->t_data), snapshot);
+}
+
 /* After a rewrite, or with a new column, an older snapshot sees other rows. */
 static bool
 changed_after(Snapshot snapshot, Oid relid)
 {
-	HeapTuple	class = SearchSysCacheCopy1(RELOID, ObjectIdGetDatum(relid));
 	TmIdentity *identity = tm_identity_of(relid);
 
-	return class == NULL || identity == NULL ||
-		XidInMVCCSnapshot(HeapTupleHeaderGetXmin(class->t_data), snapshot) ||
-		XidInMVCCSnapshot(identity->xmin, snapshot);
+	return identity == NULL || tm_altered_after(snapshot, relid) || XidInMVCCSnapshot(identity->xmin, snapshot);
 }
 
 /* Can these tables, which are locked, be worked out at u in this snapshot? */

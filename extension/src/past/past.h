@@ -36,6 +36,7 @@ extern void tm_check_bound_type(Oid relid);
 extern bool tm_collations_outdated(void);
 
 /* moment.c */
+extern bool tm_altered_after(Snapshot snapshot, Oid relid);
 
 /* Each raises an error if the past cannot be shown. */
 extern int64 tm_batch_of_marker(int64 d);

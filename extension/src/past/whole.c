@@ -141,10 +141,12 @@ newest_batch(Snapshot snapshot)
 	return newest_u("batches", "batches_pkey", snapshot);
 }
 
+/* A copy or a refill begins by truncating history and batches.  An older snapshot then finds them empty too, and cannot tell. */
 static bool
 is_torn(Snapshot snapshot)
 {
-	return newest_u("history", "history_order", snapshot) > newest_batch(snapshot);
+	return newest_u("history", "history_order", snapshot) > newest_batch(snapshot) ||
+		tm_altered_after(snapshot, tm_own_relid("batches"));
 }
 
 static bool
