@@ -71,7 +71,7 @@ func TestWhatStopsAPrimaryIsNamedAndWhatNeedNotDoesNot(t *testing.T) {
 	t.Parallel()
 	layout := payments.Layout{Nodes: 1, Shards: 2, Accounts: 20, Seed: 1}
 	d, ctx := &deployment{labtest.Start(t, rig.Options{Nodes: 1, Shards: 2, RTT: 10 * time.Millisecond, Populate: trial.Populate(layout),
-		Settings: []string{"max_connections = 62"}}), t, layout}, t.Context()
+		Settings: []string{"max_connections = 70"}}), t, layout}, t.Context()
 	east := d.Leaders("east")[0]
 	admin, app := d.connect(east.AdminConninfo), d.connect(east.Conninfo)
 	const write = `UPDATE shard_0000.accounts SET balance = balance`
