@@ -62,3 +62,11 @@ A segment that takes the archive longer than 2 s beyond its turn, as after a bul
 2. **A disk that is lost before the node's first base snapshot is complete.** No log can stand in for the rows. We thought of letting sync points wait for the snapshot, but it is taken *at* a published point,
    and the wait would add hours to every copy. The copy should write its rows to the archive as they arrive, and they should be the base.
 3. **A node that no longer follows its twin** has no salvage: one that is retired, or promoted. It deposits what the archive is late for, so only its last seconds are exposed.
+
+## The shares were too large, and of the wrong limit
+
+`forgotten-transaction` lost its slot in a run of the whole suite, with seed 3413670182. The primary's limit was 512 MB and the standby's 8 GB, and the standby took its own for its twin's. So it
+never hurried a segment, and the slot waited the archive's whole 5 s while 224 MB were written. The shares could not have held either: the guard ends a transaction at over half of the limit, the slot
+then needs two confirmations, and each could lag by a quarter.
+
+The primary's heartbeats now carry its limit. A segment is hurried at a 64th, and sync points wait at a sixteenth, in place of the figures above. The scenario is unchanged.

@@ -19,7 +19,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/primary/resolver"
-	"github.com/tidemark-db/tidemark/internal/primary/ship"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/enrol"
 	"github.com/tidemark-db/tidemark/internal/role/promote"
@@ -273,7 +272,7 @@ func (d duty) startPrimary(ctx context.Context, group *errgroup.Group) {
 	})
 	if !d.config.Agent.KeepIdleTransactions {
 		group.Go(func() error {
-			return supervise.Retry(ctx, d.log, "guarding the slot", func(ctx context.Context) error { return ship.EndForgottenTransactions(ctx, d.server, d.log) })
+			return supervise.Retry(ctx, d.log, "guarding the slot", func(ctx context.Context) error { return d.feed.EndForgottenTransactions(ctx, d.log) })
 		})
 	}
 	gossip := func(ctx context.Context) error { return d.clocks.Run(ctx, d.role.Nodes) }

@@ -432,6 +432,8 @@ type Frame struct {
 	SchemaChanges uint32 `protobuf:"varint,9,opt,name=schema_changes,json=schemaChanges,proto3" json:"schema_changes,omitempty"`
 	// Samples of sequences that came before this frame in its stream, and that a spool which got it from another may lack.
 	EarlierSamples []*SignedSample `protobuf:"bytes,10,rep,name=earlier_samples,json=earlierSamples,proto3" json:"earlier_samples,omitempty"`
+	// On a heartbeat: the primary's max_slot_wal_keep_size in bytes, or 0 if that is not known or has no limit. It is only advice.
+	SlotLimit int64 `protobuf:"varint,11,opt,name=slot_limit,json=slotLimit,proto3" json:"slot_limit,omitempty"`
 	// On every frame but a heartbeat. It is outside the checksum, being its own.
 	Word          *Word `protobuf:"bytes,15,opt,name=word,proto3" json:"word,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -536,6 +538,13 @@ func (x *Frame) GetEarlierSamples() []*SignedSample {
 		return x.EarlierSamples
 	}
 	return nil
+}
+
+func (x *Frame) GetSlotLimit() int64 {
+	if x != nil {
+		return x.SlotLimit
+	}
+	return 0
 }
 
 func (x *Frame) GetWord() *Word {
@@ -939,7 +948,7 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"\tsnapshots\x18\x02 \x03(\v2\x19.tidemark.v1.CopySnapshotR\tsnapshots\"B\n" +
 	"\fCopySnapshot\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x16\n" +
-	"\x06tables\x18\x02 \x03(\x03R\x06tables\"\xf4\x02\n" +
+	"\x06tables\x18\x02 \x03(\x03R\x06tables\"\x93\x03\n" +
 	"\x05Frame\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12!\n" +
@@ -951,7 +960,9 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"\bchecksum\x18\b \x01(\aR\bchecksum\x12%\n" +
 	"\x0eschema_changes\x18\t \x01(\rR\rschemaChanges\x12B\n" +
 	"\x0fearlier_samples\x18\n" +
-	" \x03(\v2\x19.tidemark.v1.SignedSampleR\x0eearlierSamples\x12%\n" +
+	" \x03(\v2\x19.tidemark.v1.SignedSampleR\x0eearlierSamples\x12\x1d\n" +
+	"\n" +
+	"slot_limit\x18\v \x01(\x03R\tslotLimit\x12%\n" +
 	"\x04word\x18\x0f \x01(\v2\x11.tidemark.v1.WordR\x04word\"_\n" +
 	"\fSignedSample\x12(\n" +
 	"\x06sample\x18\x01 \x01(\v2\x10.tidemark.v1.CutR\x06sample\x12%\n" +

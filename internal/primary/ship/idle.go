@@ -8,7 +8,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
@@ -26,8 +25,10 @@ const (
 // copied again. So once half of that has been written since a transaction was first seen, and it sits idle, its session is
 // ended, as idle_in_transaction_session_timeout would. It has not committed, so nothing that was acknowledged is lost. The other
 // half is room for the slot to move on, which can take half a minute. A transaction that is at work is never ended.
-func EndForgottenTransactions(ctx context.Context, server config.Server, log *slog.Logger) error {
-	conn, err := database.Connect(ctx, server, "slot guard")
+//
+// It also keeps the limit current for the heartbeats, since the twin decides by it how long the slot may wait for the archive.
+func (s *Service) EndForgottenTransactions(ctx context.Context, log *slog.Logger) error {
+	conn, err := database.Connect(ctx, s.server, "slot guard")
 	if err != nil {
 		return err
 	}
@@ -38,6 +39,10 @@ func EndForgottenTransactions(ctx context.Context, server config.Server, log *sl
 		var pid int
 		var idle bool
 		var end, limit int64
+		if err := conn.QueryRow(ctx, `SELECT greatest(pg_size_bytes(current_setting('max_slot_wal_keep_size')), 0)`).Scan(&limit); err != nil {
+			return err
+		}
+		s.counters.slotLimit.Store(limit)
 		seen := map[string]int64{}
 		type forgotten struct {
 			xid, who string

@@ -82,7 +82,7 @@ func (s *sender) heartbeats(ctx context.Context) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-tick:
-			if err := s.sendFrame(&wire.Frame{}); err != nil {
+			if err := s.sendFrame(&wire.Frame{SlotLimit: s.counters.slotLimit.Load()}); err != nil {
 				return err
 			}
 		}

@@ -47,7 +47,7 @@ type Service struct {
 	lastErrAt int64
 }
 
-type counters struct{ streams, shipped, decodedBytes, sentBytes atomic.Int64 }
+type counters struct{ streams, shipped, decodedBytes, sentBytes, slotLimit atomic.Int64 }
 
 // Progress is how far shipping has come.
 type Progress struct {

@@ -23,12 +23,12 @@ const (
 	copiedMargin = 2 * time.Second
 )
 
-// These divide max_slot_wal_keep_size. They are large because a slot frees its WAL in steps, each of which waits for a confirmation,
-// and because an open transaction may be using half of the limit.
+// These divide max_slot_wal_keep_size. They are large because a slot frees its WAL in two steps, each of which waits for a confirmation,
+// and because an open transaction may be using over half of the limit.
 const (
 	shareHeld  = 64 // is kept without need
-	shareHurry = 16 // makes the next segment due at once
-	shareStop  = 4  // makes sync points wait
+	shareHurry = 64 // makes the next segment due at once
+	shareStop  = 16 // makes sync points wait
 )
 
 const (
@@ -46,8 +46,10 @@ const (
 // a node that loses all its disks, the log is kept for a short while even if a replica has the commits.
 type holdback struct {
 	holdRules
-	held []fleet.Position // final, by rising U
-	free fleet.LSN        // the twin may forget the commits before this
+	// twinsKeep is the max_slot_wal_keep_size that the twin has last named, or 0.
+	twinsKeep int64
+	held      []fleet.Position // final, by rising U
+	free      fleet.LSN        // the twin may forget the commits before this
 }
 
 // holdRules say how long a position is held. The zero value holds none.
@@ -58,7 +60,7 @@ type holdRules struct {
 	keep       int64 // max_slot_wal_keep_size, which is negative if there is no limit
 }
 
-// readHoldRules takes this server's max_slot_wal_keep_size for its twin's, since either of them may be the primary.
+// readHoldRules takes this server's max_slot_wal_keep_size for its twin's, until that has named its own.
 func (s *session) readHoldRules(ctx context.Context, q database.Querier) (rules holdRules, err error) {
 	if !s.Archive.Enabled() {
 		return rules, nil
@@ -70,7 +72,10 @@ func (s *session) readHoldRules(ctx context.Context, q database.Querier) (rules 
 }
 
 // exceeds reports whether some WAL is more than a share of what the slot may keep.
-func (r holdRules) exceeds(bytes, share int64) bool { return r.keep >= 0 && bytes > r.keep/share }
+func (h *holdback) exceeds(bytes, share int64) bool {
+	keep := cmp.Or(h.twinsKeep, h.keep)
+	return keep >= 0 && bytes > keep/share
+}
 
 // add takes a position that has become final.
 func (h *holdback) add(at fleet.Position) {
@@ -130,7 +135,7 @@ func (h *holdback) strain() (urgent bool, why error) {
 	case copies.Crowded:
 		fact = "the twin's outbox is nearly full"
 	case h.exceeds(bytes, shareStop):
-		fact = "the twin keeps over a quarter of max_slot_wal_keep_size for it"
+		fact = "the twin keeps over a sixteenth of max_slot_wal_keep_size for it"
 	default:
 		return h.exceeds(bytes, shareHurry), nil
 	}

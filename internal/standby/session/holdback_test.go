@@ -81,10 +81,11 @@ func TestTheSlotPassesNoCommitThatHasOnlyOneCopy(t *testing.T) {
 }
 
 func TestSyncPointsWaitBeforeThereIsNoRoomForTheirSecondCopy(t *testing.T) {
-	h := newTestHoldback(t, 1600, false)
+	h := newTestHoldback(t, 1<<30, false)
+	h.twinsKeep = 6400 // which is the one that counts
 	h.add(fleet.Position{U: 1, Resume: 1000})
 	h.add(fleet.Position{U: 2, Resume: 1100})
-	h.expectStrain("at a sixteenth of the limit", false, false)
+	h.expectStrain("at a 64th of the limit", false, false)
 	h.add(fleet.Position{U: 3, Resume: 1101})
 	h.expectStrain("beyond that", true, false)
 	h.add(fleet.Position{U: 4, Resume: 9000})

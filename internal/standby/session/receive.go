@@ -82,6 +82,9 @@ func (r *Receiver) receiveFromTwin(ctx context.Context, cfg *config.Config, role
 		if err == nil {
 			r.monitor.heard()
 		}
+		if limit := frame.GetSlotLimit(); limit > 0 {
+			r.withHoldback(func(h *holdback) { h.twinsKeep = limit })
+		}
 		return frame, err
 	})
 }
