@@ -1,0 +1,23 @@
+# One queue for the tests
+
+**The problem.** The suite took 25 to 50 minutes. Each lab reserved three cores, so ten ran at once. Three phases ran in a row. Hundreds of tests on single servers took no turn at all.
+
+| Option | Verdict |
+|---|---|
+| Keep `go test ./...`, and give each lab one core | It cannot start the longest first, and a package's sequential tests wait behind each other for turns. |
+| A server of tokens that tests ask | The same chain of sequential tests. |
+| A process for each test, in one queue | Chosen. |
+
+A subtest that needs a lab is not known until its parent runs. Listing them in a file would let a new one be dropped. So the subtest skips itself and says so, and the runner queues it. A job fails unless its own name is reported as passed or skipped.
+
+**Wrong guesses.**
+- That a lab uses one core. Measured with all its servers, a scenario uses 1.3 to 2.9. The first run gave every test one core and started thirty scenarios at once. Beside other work the load passed 1,000.
+  So each job's CPU is now measured, through a subreaper, and none starts while over three threads for each core want to run.
+- That overload only stretches a run. A lab's load and timers go by the clock, so a starved lab uses more CPU in all: about 180 s for a scenario against 140.
+- That the Go programs waste CPU by spinning on 32 cores. With `GOMAXPROCS` at 32, 4 and 2, one scenario took 420, 428 and 402 s of CPU. That run had hung on a bug, so it measured an idle lab.
+
+**What it found.** A test needed `pg_partman`, which `make test` did not install. The race detector, which now sees the agents in three scenarios, found nothing in them.
+
+**What it costs.** Labs are kept in memory unless the test's name speaks of a disk or a spool, so most no longer wait for a real sync. A test that has no line in `costs.txt` starts early and is charged 1.5 cores.
+
+Not tried: copying one `initdb` for all single servers, which looks like the next largest saving.
