@@ -91,3 +91,10 @@ We had expected one exchange to serve many commits. At 2,000 a second on a node 
 At 5,000 a second it was 120 and 17. That was enough to tip `local`, which already filled the machine, into queueing in all three runs.
 
 Not tried yet: waking only the commits that an answer covers, letting the committing backend write to the partner's socket itself, and a least gap between exchanges under load.
+
+## What the check from outside found
+
+With seed 14105 two leaders came back with old disks. Their agents refused them at once, but their replicas were ahead and could not follow, and `status` put that first: "make a new one. That loses nothing."
+The check did as it was told, and erased the only disks of the region that had the commits. `status` now names the disk first, and no advice for a primary's missing replica says to replace one that is ahead.
+
+With seed 14106 a server that had been frozen with its clocks said for 4.6 s that it was the primary, though it acknowledged nothing. Only a commit asks the partner. That is open, as N58f.

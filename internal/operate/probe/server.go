@@ -50,6 +50,10 @@ type look struct {
 	alone atomic.Bool
 }
 
+// HintNoReplica is the advice for a leader whose commits wait for a replica. The leader may be the one that has gone back.
+const HintNoReplica = "Start or resume a replica of this node, and do not fail over. If one is ahead of its leader and cannot follow, " +
+	"it has commits that the leader lacks: keep its disk. Make a new one only in place of one that is behind or lost."
+
 // NewServer connects when it is first asked.
 func NewServer(server config.Server) *Server { return &Server{server: server} }
 
@@ -68,7 +72,7 @@ func (s *Server) Describe(ctx context.Context, status *wire.ProcessStatus) {
 	if status.Database == nil && l.alone.Load() {
 		status.Database = &wire.Database{Shards: shards, LacksReplica: true, Failure: Failure(
 			problem.New(NoReplica, "the server is up, but commits nothing until it has a synchronous replica").
-				WithHint("Start a replica of this node, or make a new one. That loses nothing, so do not fail over."))}
+				WithHint("%s", HintNoReplica))}
 	} else if status.Database == nil {
 		status.Database = &wire.Database{Shards: shards, Failure: Failure(
 			problem.New(problem.Unreachable, "server %q has not answered for %v", s.server.Name, time.Since(l.began).Round(100*time.Millisecond)).

@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
+	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/operate/probe"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/standby/apply"
@@ -95,6 +96,9 @@ func (p pair) down(s side, agentStage, serverStage Stage) (Holdup, bool) {
 	case f.GetCode() == string(problem.Unreachable):
 		return p.holdup(s, serverStage, "server_down", "PostgreSQL does not answer its agent: "+Reason(errors.New(f.Fact)),
 			"Look at that server and its log. If it is down or paused, start or resume it."), true
+	case s.Status.GetDutyFailure().GetCode() == string(lease.OldDisk) || s.Status.GetDutyFailure().GetCode() == string(lease.Unconfirmed):
+		// Its replica is ahead and cannot follow, so it lacks one too. The advice for that would replace the only disk that has the commits.
+		return p.failed(s, serverStage, s.Status.DutyFailure), true
 	case f.GetCode() == string(database.NotEnrolled) && s.Status.GetDutyFailure() != nil:
 		return p.failed(s, serverStage, s.Status.DutyFailure), true // the agent knows why it has not enrolled the server
 	case f != nil:
@@ -217,7 +221,7 @@ func (p pair) lacksReplica(s side, stage Stage) Holdup {
 	}
 	hint := "Start or resume a replica of this node. If it runs and cannot follow, its log says why: after a new or an old disk of its leader, it needs a new base backup."
 	if stage == StageMark {
-		hint += " Until then its shards commit nothing."
+		hint = probe.HintNoReplica + " Until then its shards commit nothing."
 	}
 	return p.holdup(s, stage, string(probe.NoReplica), cause, hint)
 }

@@ -73,6 +73,11 @@ func faults() []fault {
 		}},
 		{StageMark, "prepared", "x", func(p, s *Answer) { unmarked(p, s); p.Status.Database.Prepared = &wire.Hold{Shards: []string{"x"}} }},
 		{StageMark, "no_replica", "", func(p, s *Answer) { starve(p, s); p.Status.Database.LacksReplica = true }},
+		{StageMark, "old_disk", "", func(p, s *Answer) {
+			starve(p, s)
+			p.Status.Database = &wire.Database{LacksReplica: true, Failure: &wire.Failure{Code: "no_replica"}}
+			p.Status.DutyFailure = &wire.Failure{Code: "old_disk"}
+		}},
 		{StageMark, "marks_late", "", unmarked},
 		{StageMark, "mark_stall", "", func(p, s *Answer) { unmarked(p, s); p.Status.Database.MarkStall = "the worker is not running" }},
 		{StageShip, "failing", "", func(p, s *Answer) {
