@@ -70,3 +70,26 @@ never hurried a segment, and the slot waited the archive's whole 5 s while 224 M
 then needs two confirmations, and each could lag by a quarter.
 
 The primary's heartbeats now carry its limit. A segment is hurried at a 64th, and sync points wait at a sixteenth, in place of the figures above. The scenario is unchanged.
+
+## An independent review
+
+This was done by reading, apart from the mend and its tests.
+
+**What broke.** The twin took a deposit with any numbers, and would deliver it with its own credentials. An archiver skips what the archive's names claim, and then prunes. So with an agent's key alone, one
+segment that claimed the far future could keep all of a node's later sync points out of the archive. The twin now refuses a segment whose end the ledger denies (`TestADepositMustEndAtAPublishedSyncPoint`).
+
+**What is left.**
+
+- The twin cannot judge a segment's contents, and it takes any numbers while etcd is silent. A stolen key can still spoil those sync points. A restore checks the ledger's checksums, so it refuses them.
+  The whole mend is for an archiver to trust no segment that it has neither written nor checked.
+- One segment that contradicts the archive stops the delivery of all that follow it in the outbox, until an operator moves it away.
+- The slot's guard reads the primary's limit, and `agent.keep_idle_transactions` turns the guard off. The standby then goes by its own limit, as in the failure above.
+- Waiting at a sixteenth may raise the age after a bulk load, while the archive is well. That has not been measured.
+
+**What held.**
+
+- Pruning, and the outbox of a fork or a new copy, go by what the archive has and never by what was deposited. So a twin that loses its deposits, or its lead, costs only the second copy.
+- A switchover never takes a base snapshot before it opens. A failover does so only for a copy that has none, decides that without asking the archive, and a consent cancels the attempt. After a rebuild the
+  consent must be given again, and can be.
+- Segments are deposited whether or not there is a replica. So a `synchronous_standby_names` that names something else costs only the seconds before a deposit, and the wait when the outbox is full.
+- The outbox is bounded in bytes, in files, and by a quarter of its disk.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -22,6 +23,8 @@ const (
 	leastCharge = 64 << 10
 	// diskShare divides the free room on the disk, which may also be the primary server's.
 	diskShare = 4
+	// ledgerPatience is what a silent etcd costs a deposit.
+	ledgerPatience = time.Second
 )
 
 // keeper takes the twin's deposits into this agent's outbox, from which EmptyOutbox delivers them. See deposit.go.
@@ -92,6 +95,9 @@ func (k *keeper) Put(stream wire.Deposits_PutServer) error {
 		return problem.New(archive.NoOutbox, "cannot keep a segment on %q: its agent was started without archive.url", k.server.Name).
 			WithHint("Give it this configuration, and restart it.")
 	}
+	if err := k.requirePublished(ctx, segment.To); err != nil {
+		return err
+	}
 	if !k.putting.TryLock() {
 		return problem.New(problem.Unreachable, "cannot keep a segment on %q: another is still arriving", k.server.Name)
 	}
@@ -113,6 +119,20 @@ func (k *keeper) Put(stream wire.Deposits_PutServer) error {
 		return err
 	}
 	return stream.SendAndClose(state)
+}
+
+// requirePublished refuses a deposit whose end the ledger denies. An archiver writes nothing that the archive's names already
+// claim, so one segment that claimed future sync points would keep them all out of the archive. A second copy must not depend on
+// etcd, so its silence is no objection.
+func (k *keeper) requirePublished(ctx context.Context, end archive.Point) error {
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
+	defer cancel()
+	markers, err := k.ledger.Markers(ctx, end.Number, 1)
+	// A later marker means that etcd has trimmed this one.
+	if err != nil || len(markers) > 0 && (markers[0].Number > end.Number || markers[0].U == end.U) {
+		return nil
+	}
+	return problem.New(problem.NoSuchPoint, "cannot keep a segment on %q: the ledger has no sync point %d at its end", k.server.Name, end.Number)
 }
 
 // arriving reads a segment's object from a stream, and fails unless it has the size that was announced.

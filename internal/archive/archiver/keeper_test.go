@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -34,9 +35,46 @@ func (p *fakePut) SendAndClose(state *wire.OutboxState) error {
 	return nil
 }
 
-func TestAnOutboxKeepsOnlyWholeDepositsWithinItsBound(t *testing.T) {
+// fakeLedger has the sync points through head, all at U 0, or fails.
+type fakeLedger struct {
+	Ledger
+	head uint64
+	err  error
+}
+
+func (l fakeLedger) Markers(_ context.Context, from uint64, _ int) ([]fleet.Marker, error) {
+	if l.err != nil || from > l.head {
+		return nil, l.err
+	}
+	return []fleet.Marker{{Number: from}}, nil
+}
+
+func newKeeper(t *testing.T, ledger Ledger) *keeper {
 	cfg := &config.Config{Deployment: "payments", StateDir: t.TempDir(), Archive: config.Archive{URL: "file:///nowhere", OutboxMiB: 1}}
-	k := &keeper{Archiver: New(cfg, config.Server{Name: "east-n0-a", Node: "n0"}, nil, slog.Default())}
+	return &keeper{Archiver: New(cfg, config.Server{Name: "east-n0-a", Node: "n0"}, ledger, slog.Default())}
+}
+
+func TestADepositMustEndAtAPublishedSyncPoint(t *testing.T) {
+	for name, c := range map[string]struct {
+		ledger fakeLedger
+		to     uint64
+		toU    int64
+		taken  bool
+	}{
+		"at the head":     {fakeLedger{head: 5}, 5, 0, true},
+		"beyond the head": {fakeLedger{head: 5}, 6, 0, false},
+		"at another U":    {fakeLedger{head: 5}, 5, 1, false},
+		"with etcd away":  {fakeLedger{err: io.ErrUnexpectedEOF}, 5, 0, true},
+	} {
+		stream := &fakePut{pieces: []*wire.SegmentPiece{{From: 1, To: c.to, ToU: c.toU, Size: 1}, {Data: []byte{0}}}}
+		if err := newKeeper(t, c.ledger).Put(stream); (err == nil) != c.taken {
+			t.Errorf("a segment that ends %s gave %v", name, err)
+		}
+	}
+}
+
+func TestAnOutboxKeepsOnlyWholeDepositsWithinItsBound(t *testing.T) {
+	k := newKeeper(t, fakeLedger{head: 100})
 	put := func(to uint64, announced, sent int64) (*wire.OutboxState, error) {
 		stream := &fakePut{pieces: []*wire.SegmentPiece{{From: 1, To: to, Size: announced}, {Data: make([]byte, sent)}}}
 		err := k.Put(stream)
