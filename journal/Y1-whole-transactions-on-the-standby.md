@@ -47,3 +47,6 @@ A replica of the standby waits as its leader does. Left as it is: a stream that 
 
 One plain read in 2,601 was torn, with seed 14101, as `recopy` began on a node that had stopped in the middle of a batch. A copy begins by truncating history and batches, and
 `TRUNCATE` is not MVCC-safe: the waiting reader's older snapshot found both empty, and so looked whole. A snapshot that is older than the present file of `batches` now counts as torn.
+
+An older case, H2, found the opposite mistake. A rejoin saves the lost writes as history before it undoes anything, so a former primary looked torn. When the rejoin then stopped and advised `pg_dump`, every read
+failed. The stages before the undo, and the one that asks, are now exempt. If the undo itself had failed half way, that read is of a part, which is still better than none.

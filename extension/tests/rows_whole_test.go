@@ -230,3 +230,14 @@ func TestASnapshotFromBeforeACopyIsNotTakenForAWholeOne(t *testing.T) {
 	s.run(`TRUNCATE tidemark.batches, tidemark.history; INSERT INTO tidemark.copy (stage) VALUES ('clear')`)
 	reader.refuses("40001", wholeSums)
 }
+
+func TestAFormerPrimaryCanBeReadUntilItsRejoinUndoesRows(t *testing.T) {
+	t.Parallel()
+	s, _ := wholeStart(t) // its history above the last batch stands for the lost writes that a rejoin has saved
+	reader := s.as(pgserver.Superuser)
+	s.run(`INSERT INTO tidemark.reigns (reign, base_u, todo) VALUES (2, 100, 'ask')`)
+	reader.expect("-5/0", wholeSums)
+	s.run(`UPDATE tidemark.reigns SET todo = 'rewind'`)
+	reader.run(`BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT`)
+	reader.refuses("40001", wholeSums)
+}

@@ -49,6 +49,7 @@
 #include "utils/inval.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
+#include "utils/rel.h"
 #include "utils/snapmgr.h"
 #include "utils/syscache.h"
 #include "utils/wait_event.h"
@@ -119,20 +120,45 @@ is_reader_on_standby(void)
 	return OidIsValid(tm_own_schema()) && tm_node_column("side", &side) && strcmp(TextDatumGetCString(side), "standby") == 0;
 }
 
-/* The highest u in history or in batches, which both begin with that column.  0 if there is none. */
-static int64
-newest_u(const char *table, const char *index_name, Snapshot snapshot)
+/* A column of the last row in the order of an index.  False if there is no row, or it is NULL. */
+static bool
+newest_value(const char *table, const char *index_name, const char *column, Snapshot snapshot, Datum *value)
 {
 	Relation	rel = table_open(tm_own_relid(table), AccessShareLock);
 	Relation	index = index_open(tm_own_relid(index_name), AccessShareLock);
 	SysScanDesc scan = systable_beginscan_ordered(rel, index, snapshot, 0, NULL);
-	HeapTuple	tuple = systable_getnext_ordered(scan, BackwardScanDirection);
-	int64		u = tuple ? *(int64 *) GETSTRUCT(tuple) : 0;
+	HeapTuple	tuple = heap_copytuple(systable_getnext_ordered(scan, BackwardScanDirection));
+	bool		isnull = true;
 
+	if (tuple != NULL)
+		*value = heap_getattr(tuple, get_attnum(RelationGetRelid(rel), column), RelationGetDescr(rel), &isnull);
 	systable_endscan_ordered(scan);
 	index_close(index, AccessShareLock);
 	table_close(rel, AccessShareLock);
-	return u;
+	return !isnull;
+}
+
+/* The highest u in history or in batches, or 0. */
+static int64
+newest_u(const char *table, const char *index_name, Snapshot snapshot)
+{
+	Datum		u;
+
+	return newest_value(table, index_name, "u", snapshot, &u) ? DatumGetInt64(u) : 0;
+}
+
+/*
+ * A rejoin saves a former primary's lost writes as history, and changes no row
+ * before its stage "rewind".  If it stops to ask instead, the tables may be the
+ * only record of those writes, and the operator is told to dump them.
+ */
+static bool
+keeps_lost_writes(Snapshot snapshot)
+{
+	Datum		todo;
+	const char *stage = newest_value("reigns", "reigns_pkey", "todo", snapshot, &todo) ? TextDatumGetCString(todo) : "";
+
+	return strcmp(stage, "save") == 0 || strcmp(stage, "compare") == 0 || strcmp(stage, "ask") == 0;
 }
 
 static int64
@@ -145,7 +171,7 @@ newest_batch(Snapshot snapshot)
 static bool
 is_torn(Snapshot snapshot)
 {
-	return newest_u("history", "history_order", snapshot) > newest_batch(snapshot) ||
+	return (newest_u("history", "history_order", snapshot) > newest_batch(snapshot) && !keeps_lost_writes(snapshot)) ||
 		tm_altered_after(snapshot, tm_own_relid("batches"));
 }
 
