@@ -16,6 +16,8 @@ A subtest that needs a lab is not known until its parent runs. Listing them in a
 - That overload only stretches a run. A lab's load and timers go by the clock, so a starved lab uses more CPU in all: about 180 s for a scenario against 140.
 - That the Go programs waste CPU by spinning on 32 cores. With `GOMAXPROCS` at 32, 4 and 2, one scenario took 420, 428 and 402 s of CPU. That run had hung on a bug, so it measured an idle lab.
 
+**The result.** 1,294 tests took 18 min 13 s on 32 cores that up to four other labs shared, and 424 minutes of CPU. That is 13 minutes of all cores, so the goal of 15 leaves little room.
+
 **What it found.** A test needed `pg_partman`, which `make test` did not install. The race detector, which now sees the agents in three scenarios, found nothing in them.
 
 **What it costs.** Labs are kept in memory unless the test's name speaks of a disk or a spool, so most no longer wait for a real sync. A test that has no line in `costs.txt` starts early and is charged 1.5 cores.
