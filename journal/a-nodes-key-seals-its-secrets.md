@@ -65,3 +65,13 @@ sealed part out would cost every refill its options and settings. A refill to a 
 What held, by reading: the schema that a node was copied with is sealed before it becomes a base. A replacement reaches history only sealed. The spool and the extension's own tables have secrets in
 clear, as the catalogs beside them do. The rules for tokens cover each form of option and `SET` clause in the grammar. A validator is skipped only for a placeholder, and only in Tidemark's own sessions.
 A setting that only a parallel worker reads is not sent, and was not before.
+
+## The two remainders
+
+**G4b.** The review's claim that twins without TLS share no secret was wrong: they share etcd, which a reader of the archive need not reach. The agents now make a random master there, and each
+keeps a copy in `state_dir`, so a new disk gets it from etcd and a rebuilt etcd gets it from any agent. Sealing with a key that nobody keeps was the other option. It would have stopped every refill.
+The cost is one read of etcd every 5 s for each agent, only without TLS.
+
+**D4l.** The upgrade now lists the foreign servers and user mappings by OID, and a refill to an earlier point gives each name the secrets of the object that had it then. Storing the secrets themselves
+was simpler, but would have kept revoked ones for ever. A node that was behind the point cannot know of a swap, and neither can the old archive tell it before its base, so it gives no foreign secret back.
+They go to `tidemark.kept_secrets`. Its roles do keep their passwords by name, since the alternative locks every application out during a failover.

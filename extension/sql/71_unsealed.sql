@@ -29,6 +29,9 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     UNION ALL SELECT tidemark.user_mapping_name(oid), coalesce(umoptions, '{}') FROM pg_user_mapping
 $$;
 
+-- A standby has noted no drops and renames since the upgrade, which therefore lists the foreign servers and user mappings that it found.
+CREATE TABLE tidemark.names_at_upgrade (object text PRIMARY KEY, server oid, mapping oid);
+
 -- Sets aside the secrets that the objects had at u, as far as the node knows. What an unfinished refill has set aside stays as it is.
 CREATE FUNCTION tidemark.keep_secrets(u bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -41,6 +44,12 @@ BEGIN
     SELECT -1, 0, object, secrets, EXISTS (SELECT FROM tidemark.batches b WHERE b.u >= $1)
                                    AND object NOT IN (SELECT 'ROLE ' || pg_get_userbyid(role) FROM tidemark.doubtful_roles() role)
     FROM tidemark.present_secrets() ON CONFLICT DO NOTHING;
+
+    -- Since the upgrade a name may have passed to another object. It gets the secrets of the one that had it then, or none.
+    INSERT INTO tidemark.kept_secrets
+    SELECT -1, 0, object, coalesce(srvoptions, umoptions), EXISTS (SELECT FROM tidemark.batches b WHERE b.u >= $1)
+    FROM tidemark.names_at_upgrade LEFT JOIN pg_foreign_server s ON s.oid = server LEFT JOIN pg_user_mapping m ON m.oid = mapping
+    WHERE intact ON CONFLICT ON CONSTRAINT kept_secrets_pkey DO UPDATE SET secrets = excluded.secrets;
 
     -- Undoes each later drop, and each rename of a role that history shows, newest first.
     FOR event IN
@@ -62,11 +71,12 @@ BEGIN
     END LOOP;
 END $$;
 
--- An object's options, and those that were kept for it which the archive left out.
+-- An object's options, and those that were kept for it which the archive left out. A node that had fallen behind gives none back:
+-- it may have missed a swap of names, and would send one server's secret to another.
 CREATE FUNCTION tidemark.with_kept_options(options text[], object text) RETURNS text[] LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT nullif(options || ARRAY(
         SELECT option FROM tidemark.kept_secrets k, unnest(secrets) option, split_part(option, '=', 1) name
-        WHERE k.u = -1 AND k.object = $2 AND name ~* 'pass|pwd|secret|token|credential' AND name <> 'password_required'
+        WHERE k.u = -1 AND k.object = $2 AND k.current AND name ~* 'pass|pwd|secret|token|credential' AND name <> 'password_required'
           AND name NOT IN (SELECT option_name FROM pg_options_to_table(options))), '{}')
 $$;
 

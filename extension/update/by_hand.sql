@@ -35,6 +35,9 @@ SELECT u, step, 'ROLE ' || role, array_remove(ARRAY[password], NULL), current FR
 UNION ALL SELECT u, step, object, options, true FROM tidemark.former_options
 UNION ALL SELECT -1, 0, 'ROLE ' || role, array_remove(ARRAY[password], NULL), current FROM tidemark.kept_passwords
 UNION ALL SELECT -1, 0, object, options, true FROM tidemark.kept_options;
+INSERT INTO tidemark.names_at_upgrade
+SELECT 'SERVER ' || srvname, oid, NULL FROM pg_catalog.pg_foreign_server
+UNION ALL SELECT tidemark.user_mapping_name(oid), NULL, oid FROM pg_catalog.pg_user_mapping;
 INSERT INTO tidemark.passwords_in_doubt SELECT role, password FROM tidemark.doubtful_passwords;
 DROP TABLE tidemark.dropped_passwords, tidemark.former_options, tidemark.kept_passwords, tidemark.kept_options, tidemark.doubtful_options,
     tidemark.doubtful_passwords, tidemark.former_role_names, tidemark.former_server_names;

@@ -133,6 +133,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	group.Go(func() error { return status.Run(ctx, a.store) })
 	group.Go(func() error { return primaryPage.letShutDown(ctx) })
 	group.Go(func() error { return a.time.Run(ctx) })
+	group.Go(func() error { return a.shareMasters(ctx) })
 	group.Go(func() error { return a.time.KeepTelling(ctx, a.server) })
 	group.Go(func() error { return transport.Serve(ctx, server, a.server.Listen) })
 	group.Go(func() error { return transport.ServeHTTP(ctx, pages, a.server.HTTP) })

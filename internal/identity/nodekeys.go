@@ -24,20 +24,19 @@ const masterLabel = "master"
 
 func nodeLabel(node fleet.NodeName) string { return "node " + string(node) }
 
-// Without TLS there is no file of keys, and anybody may ask an agent for the secrets. A key that everyone knows then takes the masters' place.
-var publicMasters = sealing.Ring{sealing.MasterFrom([]byte("tls.disabled"))}
-
 // NodeKeys reads the keys that a server's agent has now. There are none if its file is from before they were added.
 func NodeKeys(cfg *config.Config, server config.Server) (sealing.Ring, error) {
 	if cfg.TLS.Disabled {
-		return publicMasters.Derive(nodeLabel(server.Node)), nil
+		masters, err := readSharedMasters(cfg, server)
+		return masters.Derive(nodeLabel(server.Node)), err
 	}
 	return readRing(File(cfg.TLS.Dir, string(server.Name)), nodeLabel(server.Node))
 }
 
 // FindNodeKeys gathers a node's keys from those files of a folder that the caller may read: ca.key, and those of the node's agents.
 func FindNodeKeys(dir string, node fleet.NodeName) sealing.Ring {
-	found := publicMasters.Derive(nodeLabel(node))
+	shared, _ := readRing(filepath.Join(dir, sharedFile), masterLabel)
+	found := shared.Derive(nodeLabel(node))
 	entries, _ := os.ReadDir(dir)
 	for _, entry := range entries {
 		if filepath.Ext(entry.Name()) == ".pem" {

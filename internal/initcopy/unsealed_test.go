@@ -60,6 +60,32 @@ func TestARefillWithoutSecretsGivesTheNodeItsOwnBack(t *testing.T) {
 	}
 }
 
+func TestARefillWithoutSecretsSendsNoneToAnotherServer(t *testing.T) {
+	t.Parallel()
+	const (
+		create = `CREATE SERVER bank FOREIGN DATA WRAPPER nowhere; CREATE SERVER mint FOREIGN DATA WRAPPER nowhere;`
+		noted  = `INSERT INTO tidemark.names_at_upgrade SELECT 'SERVER ' || srvname, oid FROM pg_foreign_server;`
+	)
+	w := startTwins(t, `CREATE TABLE t ()`)
+	w.finish()
+	w.onStandby(`CREATE FOREIGN DATA WRAPPER nowhere; ` + create)
+	for _, c := range []struct{ name, before, inPlace, stored string }{
+		{"since the upgrade", noted + `UPDATE tidemark.batches SET u = 9;`, "SERVER bank token=of bank, SERVER mint token=of mint", ""},
+		{"on a node that is behind", `UPDATE tidemark.batches SET u = 4;`, "", "SERVER bank token=of mint, SERVER mint token=of bank"},
+	} {
+		w.onStandby(`UPDATE pg_foreign_server SET srvoptions = ARRAY['token=of ' || srvname]; DELETE FROM tidemark.names_at_upgrade;` + c.before + `
+			ALTER SERVER bank RENAME TO aside; ALTER SERVER mint RENAME TO bank; ALTER SERVER aside RENAME TO mint`)
+		statements := &pgx.Batch{}
+		initcopy.QueueKeepSecrets(statements, 5)
+		statements.Queue(`DO $$ BEGIN DROP SERVER bank, mint; ` + create + ` END $$`)
+		initcopy.QueueReturnSecrets(statements, slog.New(slog.DiscardHandler))
+		pgtest.Must(t, w.admin.SendBatch(t.Context(), statements).Close())
+		if inPlace, stored := w.ask(secretsInPlace), w.ask(secretsStored); inPlace != c.inPlace || stored != c.stored {
+			t.Errorf("after a swap %s, the node has %q, and has stored %q", c.name, inPlace, stored)
+		}
+	}
+}
+
 func TestACopyFromANodeThatLacksSecretsErasesNoneAndGivesNoneToAnotherObject(t *testing.T) {
 	t.Parallel()
 	w := startTwins(t, `

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
@@ -184,4 +185,23 @@ func (s *site) takeKeysFrom(agent string) {
 	pgtest.Must(s.T, err)
 	withoutKeys, _, _ := strings.Cut(string(text), "-----BEGIN TIDEMARK")
 	pgtest.Must(s.T, os.WriteFile(file, []byte(withoutKeys), 0o600))
+}
+
+func TestWithoutTLSTheArchiveKeepsItsSecretsAndANewDiskGetsThem(t *testing.T) {
+	s := startSite(t, rig.Options{Tune: func(c *config.Config) { c.TLS.Disabled = true }})
+	pgtest.Must(t, s.load.Abort())
+	s.asSuperuser(0, `CREATE FOREIGN DATA WRAPPER nowhere`, `CREATE SERVER bank FOREIGN DATA WRAPPER nowhere OPTIONS (password 'swordfish')`)
+	const options = `SELECT srvoptions::text FROM pg_foreign_server`
+	point := s.archived()
+	s.restore(point)
+	if got := ask[string](s, s.target(), options); got != "{password=<sealed>}" {
+		t.Errorf("a restore with no agent's file gives %s", got)
+	}
+
+	pgtest.Must(t, s.Kill(t.Context(), "east"))
+	pgtest.Must(t, s.EmptyDisk(t.Context(), "west-n0"))
+	s.run(nil, "failover --yes --to west --accept-loss --point", point.Number, "--deadline", trial.Patience)
+	if got := ask[string](s, s.Leaders("west")[0], options); got != "{password=swordfish}" {
+		t.Errorf("the refilled node has %s", got)
+	}
 }

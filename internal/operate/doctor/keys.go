@@ -19,7 +19,7 @@ func (r *Report) checkNodeKeys(cfg *config.Config, agents map[fleet.ServerName]s
 	for _, server := range servers {
 		if answer := agents[server.Name].Status; answer != nil {
 			heldBy[server.Name] = answer.NodeKeys
-		} else if keys, err := identity.NodeKeys(cfg, server); err == nil { // its file may be here, as before it first starts
+		} else if keys, err := identity.NodeKeys(cfg, server); err == nil && !cfg.TLS.Disabled { // its file may be here, as before it first starts
 			heldBy[server.Name] = keys.IDs()
 		}
 		inUse[server.Node] = append(inUse[server.Node], heldBy[server.Name]...)
