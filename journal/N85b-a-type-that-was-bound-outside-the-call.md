@@ -7,10 +7,13 @@ A new connection is right.
 
 **The cause.** PostgreSQL binds the type of a variable, a parameter or a wrapper's argument once, and does not look its name up again after a rename. The call is given only that type, and not the name that was written.
 
-**The fix, on 2027-01-08.** Such a call is refused if its table has had a name during this connection that now means another relation (`past/bound.c`). The names come from
-`tidemark.former_definitions`, by the transaction that wrote each row, and from the session's own memory of its first read, since those rows are pruned with history.
+**The fix, on 2027-01-08.** Such a call is refused if its table has had a name during this connection that now means another relation (`past/bound.c`). Every server, the primary too, lists a table's former names in
+`tidemark.former_names` until the table is dropped, each with the transaction that took it away.
+
+**A first fix that fell short.** It took the names from `tidemark.former_definitions`, and from the session's memory of its first read. But those rows are pruned with history, and only a standby writes them.
+A connection that had bound the type, and first reached the call after the pruning or after a handoff, still read the old table. `TestSchemaPastRefusesATypeThatWasBoundBeforeAllHistory` shows that.
 
 **Options.** Refusing after any rename, or after any change to the type's or schema's row, needs no names, but would break a pool's wrappers after every `GRANT ON SCHEMA`. Having every `NULL::table`
 parsed again mends a prepared wrapper and not a variable.
 
-**What is left.** A connection that bound the type, never reached the call, and first does so after history has been pruned past the swap. **The cost** is one small query each time such a call is parsed.
+**The cost** is one small query each time such a call is parsed, and one row for each name that a table has had.

@@ -4,6 +4,14 @@ CREATE VIEW tidemark.sync_points AS
     FROM tidemark.markers WHERE number >= (SELECT coalesce(max(below), 0) FROM tidemark.marker_gaps); -- so it never shows a gap
 GRANT SELECT ON tidemark.sync_points TO PUBLIC;
 
+-- The names that a table has had on this server: see src/past/bound.c. The C code knows the order of the columns.
+CREATE TABLE tidemark.former_names (
+    relid      oid    NOT NULL,
+    name       text   NOT NULL,
+    renamed_by bigint NOT NULL -- the last transaction that took this name away
+);
+CREATE INDEX former_names_relid ON tidemark.former_names (relid);
+
 CREATE FUNCTION tidemark.at(some_table anyelement, d bigint) RETURNS SETOF anyelement
     LANGUAGE c STABLE AS 'MODULE_PATHNAME', 'tidemark_at';
 

@@ -2,6 +2,7 @@ package extension_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -226,4 +227,30 @@ func TestSchemaPastRefusesATypeThatWasBoundUnderANameThatHasPassedOn(t *testing.
 
 	w.exec(w.applier, `DELETE FROM tidemark.former_definitions`) // as when history has been pruned
 	w.fails(forgetful, fmt.Sprintf(`EXECUTE q(%d)`, d), "55000")
+}
+
+func TestSchemaPastRefusesATypeThatWasBoundBeforeAllHistory(t *testing.T) {
+	w := startSchemaTwins(t)
+	for i, swap := range []string{
+		`ALTER TABLE x{n}.t RENAME TO old; CREATE TABLE x{n}.t AS SELECT 'new' v`,
+		`CREATE SCHEMA attic; ALTER TABLE x{n}.t SET SCHEMA attic; CREATE TABLE x{n}.t AS SELECT 'new' v`,
+		`ALTER SCHEMA x{n} RENAME TO cellar; CREATE SCHEMA x{n}; CREATE TABLE x{n}.t AS SELECT 'new' v`,
+	} {
+		numbered := strings.NewReplacer("{n}", fmt.Sprint(i)).Replace
+		w.replicates(numbered(`CREATE SCHEMA x{n}; CREATE TABLE x{n}.t AS SELECT 'old' v;
+			CREATE FUNCTION read{n}(d bigint) RETURNS text LANGUAGE plpgsql AS $$ DECLARE r x{n}.t%ROWTYPE;
+			BEGIN IF d IS NULL THEN RETURN NULL; END IF; RETURN (SELECT v FROM tidemark.at(r, d)); END $$`))
+		old := w.standby.Connect(pgserver.Superuser)
+		w.exec(old, numbered(`SELECT s.read{n}(NULL)`)) // it binds the type, and does not reach the call
+		read := fmt.Sprintf(`SELECT s.read%d(%d)`, i, w.replicates(numbered(swap)))
+		w.exec(w.applier, `DELETE FROM tidemark.former_definitions`) // as when history has been pruned
+		w.fails(old, read, "55000")
+		w.expect(w.standby.Connect(pgserver.Superuser), read, "new")
+	}
+
+	// A connection to the primary may outlive a handoff, so the primary has the names too. They go with their tables.
+	const names = `SELECT string_agg(name, ' ' ORDER BY name) FROM tidemark.former_names`
+	w.expect(w.admin, names, "x0.t x1.t x2.t")
+	w.replicates(`DROP SCHEMA attic, cellar CASCADE`)
+	w.expect(w.reader, names, "x0.t")
 }

@@ -27,6 +27,7 @@ typedef struct TmPastScan
 } TmPastScan;
 
 /* bound.c */
+extern void tm_bound_init(void);
 extern void tm_note_session_start(void);
 extern void tm_check_bound_type(Oid relid);
 
