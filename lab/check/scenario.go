@@ -71,6 +71,7 @@ func Scenarios() []Scenario {
 		clockScenarios(),
 		overlapScenarios(),
 		migrationScenarios(),
+		choreScenarios(),
 		leaderScenarios(),
 		patroniScenarios(),
 		diskScenarios(),

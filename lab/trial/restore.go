@@ -67,6 +67,11 @@ func (t *Trial) CaptureRestored(ctx context.Context, at oracle.Sighting) error {
 	if err != nil {
 		return err
 	}
+	return t.RecordRestored(ctx, at, restored)
+}
+
+// RecordRestored is CaptureRestored for a sync point that has just been restored.
+func (t *Trial) RecordRestored(ctx context.Context, at oracle.Sighting, restored Restored) error {
 	cluster := oracle.Cluster{}
 	for _, server := range restored.Into.Leaders(topology.East) {
 		cluster[server.Node] = server.AdminConninfo

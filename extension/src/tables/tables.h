@@ -109,4 +109,8 @@ extern bool tm_present_position(Oid relid, int64 *value, bool *called);
 /* setval.c */
 extern void tm_setval_init(void);
 
+/* size.c */
+extern void tm_size_init(void);
+extern bool tm_is_small_table(Oid relid);
+
 #endif							/* TIDEMARK_TABLES_H */
