@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark-db/tidemark/lab/oracle"
 	"github.com/tidemark-db/tidemark/lab/payments"
 	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/topology"
 	"github.com/tidemark-db/tidemark/lab/trial"
 )
 
@@ -66,10 +67,21 @@ type Options struct {
 	Commit      string        // of this build
 	Log         io.Writer
 	Tune        func(*config.Config)
-	Replicas    int // of each node
-	Documents   int // in each shard, as in payments.Layout
+	Replicas    int         // of each node
+	ReplicasOf  map[int]int // as in rig.Options
+	Documents   int         // in each shard, as in payments.Layout
 	// Populate, if there is one, adds to the payments data before Tidemark is set up.
 	Populate func(context.Context, *rig.Lab) error
+
+	// switches says that either region may be the standby, so that both are watched.
+	switches bool
+}
+
+func (o Options) standbys() []string {
+	if o.switches {
+		return topology.Clusters()
+	}
+	return []string{topology.West}
 }
 
 // run is a lab with something that replicates it.
@@ -89,7 +101,7 @@ func start(ctx context.Context, o Options) (*run, error) {
 			enrolled = time.Now()
 		}
 	}}
-	lab.Replicas = o.Replicas
+	lab.Replicas, lab.ReplicasOf = o.Replicas, o.ReplicasOf
 	lab.Populate = o.Populate
 	lab.Mode, lab.Settings = o.Peer.needs()
 	lab.Settings = append(lab.Settings, o.Settings...)
@@ -106,7 +118,7 @@ func start(ctx context.Context, o Options) (*run, error) {
 	}
 	r.firstCopy = time.Since(enrolled)
 	r.peakMemory = trial.WatchAgentMemory(r.Lab)
-	r.replicator = o.Peer.replicator(r.Trial)
+	r.replicator = o.Peer.replicator(r.Trial, o.standbys())
 	if err = r.replicator.start(ctx); err == nil {
 		err = r.replicator.catchUp(ctx)
 	}

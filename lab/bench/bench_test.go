@@ -47,6 +47,25 @@ func TestAWeekDoesAndMeasuresEveryChore(t *testing.T) {
 	}
 }
 
+func TestABadHourPlaysAndMeasuresEveryEvent(t *testing.T) {
+	t.Parallel()
+	labtest.TakeTurn(t)
+	o := options(t, bench.Tidemark)
+	o.For = 30 * time.Second
+	report, err := bench.BadHour(t.Context(), o, bench.WeekOptions{Rows: 20_000, Stock: true}, nil)
+	pgtest.Must(t, err)
+	if wrong(report.Findings) > 0 || report.RowsChecked == 0 || len(report.Events) != 13 || len(report.Chores) != 12 ||
+		min(report.Stock.Move, report.Stock.BulkUpdate, report.Stock.CommitP99) == 0 {
+		t.Fatalf("%v", report)
+	}
+	for _, event := range report.Events {
+		// No node commits between its leader's death and the promotion.
+		if event.Age < floor*0.9 || event.Secured < floor*0.9 || event.Secured > event.Age || event.Name == "primary-leader-dies" && event.Gap < 1900 {
+			t.Errorf("%s was not measured: %+v", event.Name, event)
+		}
+	}
+}
+
 func TestMeasuresAndChecksEachReplicator(t *testing.T) {
 	for _, peer := range []bench.Peer{bench.Tidemark, bench.Logical, bench.Physical} {
 		t.Run(string(peer), func(t *testing.T) {

@@ -51,10 +51,10 @@ func (p Peer) needs() (rig.Mode, []string) {
 	}
 }
 
-func (p Peer) replicator(t *trial.Trial) replicator {
+func (p Peer) replicator(t *trial.Trial, standbys []string) replicator {
 	switch p {
 	case Tidemark:
-		return tidemark{t}
+		return tidemark{t, standbys}
 	case Logical:
 		return &builtIn{Trial: t, method: logical{t}}
 	case Physical:
@@ -74,10 +74,13 @@ func onEach(ctx context.Context, servers []rig.Server, do func(ctx context.Conte
 	return group.Wait()
 }
 
-type tidemark struct{ *trial.Trial }
+type tidemark struct {
+	*trial.Trial
+	standbys []string // the sites from which sync points are followed
+}
 
 func (t tidemark) start(ctx context.Context) error {
-	t.Follow(ctx, topology.West)
+	t.Follow(ctx, t.standbys...)
 	return nil
 }
 
@@ -102,9 +105,10 @@ func (t tidemark) conclude(ctx context.Context, from, to int64) error {
 	if err := t.Conclude(ctx); err != nil {
 		return err
 	}
+	from = max(from, t.Reign().Finished) // the standby has no history of the time in which it was the primary
 	next := from
 	for _, point := range t.Points.Sightings() {
-		if point.Seen >= next && point.Seen < to {
+		if point.Seen >= next && point.Seen < to && point.Number > t.Reign().Point {
 			if err := t.Capture(ctx, point); err != nil {
 				return err
 			}

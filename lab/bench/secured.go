@@ -2,14 +2,15 @@ package bench
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/lab/measure"
-	"github.com/tidemark-db/tidemark/lab/topology"
 	"github.com/tidemark-db/tidemark/lab/trial"
 )
 
@@ -22,35 +23,48 @@ func (r *run) watchSecured(ctx context.Context) (finish func() []measure.Progres
 	if r.Peer != Tidemark {
 		return func() []measure.Progress { return nil }, nil
 	}
-	cfg, err := config.Load(r.Lab.SiteConfigPath(topology.West))
+	ctx, stop := context.WithCancel(ctx)
+	seen := make([][]measure.Progress, len(r.standbys()))
+	var watchers sync.WaitGroup
+	finish = func() []measure.Progress {
+		stop()
+		watchers.Wait()
+		return slices.Concat(seen...)
+	}
+	for i, site := range r.standbys() {
+		etcd, disconnect, err := r.openEtcd(site)
+		if err != nil {
+			finish()
+			return nil, err
+		}
+		watchers.Go(func() {
+			defer disconnect()
+			for trial.Sleep(ctx, securedPause) == nil {
+				// A read that fails leaves the age to grow, as it would for an operator.
+				if secured, err := etcd.Secured(ctx); err == nil {
+					seen[i] = append(seen[i], measure.Progress{Seen: trial.Now(), Through: int64(secured.Through)})
+				}
+			}
+		})
+	}
+	return finish, nil
+}
+
+func (r *run) openEtcd(site string) (etcd *store.Store, disconnect func(), err error) {
+	cfg, err := config.Load(r.Lab.SiteConfigPath(site))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	connections, err := transport.New(cfg, "")
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	etcd, err := store.Open(cfg, topology.West, connections)
-	if err != nil {
+	if etcd, err = store.Open(cfg, fleet.ClusterName(site), connections); err != nil {
 		connections.Close()
-		return nil, err
+		return nil, nil, err
 	}
-	ctx, stop := context.WithCancel(ctx)
-	var seen []measure.Progress
-	var watcher sync.WaitGroup
-	watcher.Go(func() {
-		for trial.Sleep(ctx, securedPause) == nil {
-			// A read that fails leaves the age to grow, as it would for an operator.
-			if secured, err := etcd.Secured(ctx); err == nil {
-				seen = append(seen, measure.Progress{Seen: trial.Now(), Through: int64(secured.Through)})
-			}
-		}
-	})
-	return sync.OnceValue(func() []measure.Progress {
-		stop()
-		watcher.Wait()
+	return etcd, func() {
 		etcd.Close()
 		connections.Close()
-		return seen
-	}), nil
+	}, nil
 }

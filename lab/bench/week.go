@@ -172,41 +172,63 @@ func playWeek(ctx context.Context, o Options, w WeekOptions) (report WeekReport,
 		return report, errors.Join(err, failure)
 	}
 
-	report.Report, err = r.score(ctx, window, func(verdict *oracle.Verdict) {
-		if failure == nil {
-			failure = r.compareWeekTables(ctx)
-		}
-		if failure != nil {
-			verdict.Add(Unfinished, "%v", failure)
-		}
-	})
+	report.Report, err = r.score(ctx, window, func(verdict *oracle.Verdict) { r.judgeWeek(ctx, verdict, failure) })
 	report.Workload = WeekWorkload
 	report.Rows = w.Rows
-	return report, errors.Join(err, r.addAges(&report, whole, securedSoFar()))
+	ages, securedAges, unread := r.ages(whole, securedSoFar())
+	report.addAges(ages, securedAges)
+	return report, errors.Join(err, unread)
 }
 
-// doChores spreads the chores evenly over a length of time. It takes longer if they do, or if the standby needs longer.
-func (r *run) doChores(ctx context.Context, list []chore, rows int, length time.Duration) (done []ChoreReport, err error) {
+func (r *run) judgeWeek(ctx context.Context, verdict *oracle.Verdict, failure error) {
+	if failure == nil {
+		failure = r.compareWeekTables(ctx)
+	}
+	if failure != nil {
+		verdict.Add(Unfinished, "%v", failure)
+	}
+}
+
+// spreadOver starts the steps at even distances over a length of time. It takes longer if they do.
+func spreadOver(ctx context.Context, length time.Duration, steps []func(context.Context) error) error {
 	began := time.Now()
-	for i, c := range list {
-		r.logf("chore: %s", c.name)
-		report, err := r.doChore(ctx, c, rows)
-		done = append(done, report)
-		if err != nil {
-			return done, fmt.Errorf("%s: %w", c.name, err)
+	for i, step := range steps {
+		if err := step(ctx); err != nil {
+			return err
 		}
-		if err := trial.Sleep(ctx, time.Until(began.Add(length*time.Duration(i+1)/time.Duration(len(list))))); err != nil {
-			return done, err
+		if err := trial.Sleep(ctx, time.Until(began.Add(length*time.Duration(i+1)/time.Duration(len(steps))))); err != nil {
+			return err
 		}
 	}
-	return done, nil
+	return nil
+}
+
+func (r *run) doChores(ctx context.Context, list []chore, rows int, length time.Duration) (done []ChoreReport, err error) {
+	var steps []func(context.Context) error
+	for _, c := range list {
+		steps = append(steps, r.choreStep(c, rows, &done))
+	}
+	err = spreadOver(ctx, length, steps)
+	return done, err
+}
+
+func (r *run) choreStep(c chore, rows int, done *[]ChoreReport) func(context.Context) error {
+	return func(ctx context.Context) error {
+		r.logf("chore: %s", c.name)
+		report, err := r.doChore(ctx, c, rows)
+		*done = append(*done, report)
+		if err != nil {
+			return fmt.Errorf("%s: %w", c.name, err)
+		}
+		return nil
+	}
 }
 
 // doChore does it on every node that has the large table at once, and reports the worst of each figure.
 func (r *run) doChore(ctx context.Context, c chore, rows int) (report ChoreReport, err error) {
 	report = ChoreReport{Name: c.name, Bulk: c.bulk, from: trial.Now()}
 	defer func() { report.to = trial.Now() }()
-	servers := withLargeTable(r.Lab.Leaders(topology.East))
+	servers := withLargeTable(r.Lab.Leaders(r.Primary()))
 	costs := make([]ChoreCost, len(servers))
 	err = onEach(ctx, servers, func(ctx context.Context, i int, server rig.Server) (err error) {
 		costs[i], err = timeChore(ctx, server, withRows(c.sql, rows))
@@ -243,46 +265,42 @@ func timeChore(ctx context.Context, server rig.Server, sql []string) (ChoreCost,
 	return ChoreCost{Seconds: measure.Milliseconds(took) / 1000, WALMiB: float64((after-before)*10>>20) / 10, LongestWait: measure.Milliseconds(longest)}, err
 }
 
-// addAges fills in the ages that need the whole run, bulk work included.
-func (r *run) addAges(report *WeekReport, whole measure.Tally, secured []measure.Progress) error {
+// ages gives the age of the sync points and of the secured watermark over a window.
+func (r *run) ages(window measure.Tally, secured []measure.Progress) (ages, securedAges measure.Series, err error) {
 	ageOf := func(progress map[string][]measure.Progress) (measure.Series, error) {
-		tally := whole
+		tally := window
 		return trial.Measure(r.Record.TransferFiles(), &tally, progress)
 	}
 	progress := r.replicator.progress()
-	ages, err := ageOf(progress)
-	if err != nil {
-		return err
+	if ages, err = ageOf(progress); err != nil || r.Peer != Tidemark {
+		return ages, ages, err
 	}
-	securedAges := ages
-	if r.Peer == Tidemark {
-		// A sync point is secured too, and the observer may hear of that first.
-		secured = append(secured, progress[trial.WholeFleet]...)
-		slices.SortFunc(secured, func(a, b measure.Progress) int { return cmp.Compare(a.Seen, b.Seen) })
-		if securedAges, err = ageOf(map[string][]measure.Progress{trial.WholeFleet: secured}); err != nil {
-			return err
-		}
-	}
-	report.SecuredP99 = securedAges.Summary().P99
-	for i := range report.Chores {
-		c := &report.Chores[i]
+	// A sync point is secured too, and the observer may hear of that first.
+	secured = append(secured, progress[trial.WholeFleet]...)
+	slices.SortFunc(secured, func(a, b measure.Progress) int { return cmp.Compare(a.Seen, b.Seen) })
+	securedAges, err = ageOf(map[string][]measure.Progress{trial.WholeFleet: secured})
+	return ages, securedAges, err
+}
+
+// addAges takes those of the whole run, bulk work included.
+func (r *WeekReport) addAges(ages, securedAges measure.Series) {
+	r.SecuredP99 = securedAges.Summary().P99
+	for i := range r.Chores {
+		c := &r.Chores[i]
 		c.MaxAge = ages.Between(c.from, c.to).Summary().Max
 		c.MaxSecuredAge = securedAges.Between(c.from, c.to).Summary().Max
 	}
-	return nil
 }
 
 // compareWeekTables checks the tables that the oracle cannot work out from the transfers. It uses PostgreSQL's hash of
 // the rows and none of Tidemark's checksums. The load must have ended, and the standby caught up.
 func (r *run) compareWeekTables(ctx context.Context) error {
-	primaries, standbys := r.Lab.Leaders(topology.East), r.Lab.Leaders(topology.West)
+	primaries, standbys := r.Lab.Leaders(r.Primary()), r.Lab.Leaders(r.Standby())
 	return onEach(ctx, primaries, func(ctx context.Context, node int, primary rig.Server) error {
-		var tables []string
-		if node%nodesPerLargeTable == 0 {
-			tables = []string{"books.statements", "books.month5"}
-		}
-		for shard, end := r.Layout.ShardsOf(node); shard < end; shard++ {
-			tables = append(tables, payments.ShardName(shard)+".documents")
+		tables, err := trial.Ask[[]string](ctx, primary.Conninfo, `SELECT ARRAY(SELECT schemaname || '.' || tablename FROM pg_tables
+			WHERE schemaname = 'books' OR tablename = 'documents')`)
+		if err != nil {
+			return err
 		}
 		for _, table := range tables {
 			query := "SELECT ARRAY[count(*), coalesce(sum(hashtextextended(t::text, 0)), 0)]::text FROM " + table + " t"

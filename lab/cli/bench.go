@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,6 +18,7 @@ func benchCommand() *cobra.Command {
 	var judged judgedFlags
 	var o bench.Options
 	var week bench.WeekOptions
+	var events []string
 	var workload string
 	var drain, cost, audit, growth bool
 	var backlog, memoryMiB int64
@@ -32,6 +34,9 @@ func benchCommand() *cobra.Command {
   tidemark-lab bench --size local --nodes 2 --cost`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if workload == bench.BadHourWorkload && o.Name == "local" {
+				o.Rate = cmp.Or(o.Rate, bench.BadHourRate)
+			}
 			if err := completeBench(&o); err != nil {
 				return err
 			}
@@ -41,7 +46,18 @@ func benchCommand() *cobra.Command {
 			if o.PrimaryDir != "" && !cost {
 				return problem.New(problem.BadConfig, "cannot use --primary-dir without --cost").WithHint("Use --dir.")
 			}
-			if workload == bench.WeekWorkload {
+			if len(events) > 0 && workload != bench.BadHourWorkload {
+				return problem.New(problem.BadConfig, "cannot use --events with the workload %s", workload).WithHint("Add --workload bad-hour.")
+			}
+			if workload == bench.BadHourWorkload {
+				if drain || cost || audit || growth || o.Name == bench.LargeSize || o.Peer != bench.Tidemark || o.Replicas > 0 {
+					return problem.New(problem.BadConfig, "cannot measure the workload bad-hour in that way").
+						WithHint("It measures Tidemark's age, and chooses the replicas itself.")
+				}
+				if !cmd.Flags().Changed("for") {
+					o.For = bench.ShortestBadHour
+				}
+			} else if workload == bench.WeekWorkload {
 				if drain || cost || audit || growth || o.Name == bench.LargeSize || o.Peer == bench.Logical {
 					return problem.New(problem.BadConfig, "cannot measure the workload week in that way").
 						WithHint("It measures age, with Tidemark or --peer physical. Logical replication carries no schema changes.")
@@ -58,6 +74,9 @@ func benchCommand() *cobra.Command {
 				switch {
 				case workload == bench.WeekWorkload:
 					report, err := bench.Week(cmd.Context(), o, week)
+					return report, report.Violations, err
+				case workload == bench.BadHourWorkload:
+					report, err := bench.BadHour(cmd.Context(), o, week, events)
 					return report, report.Violations, err
 				case o.Name == bench.LargeSize:
 					report, err := bench.Large(cmd.Context(), o, memoryMiB<<20)
@@ -88,11 +107,12 @@ func benchCommand() *cobra.Command {
 	flags.IntVar(&o.Accounts, "accounts", 0, "accounts in each shard (default: the size's)")
 	flags.Int64Var(&o.Rate, "rate", 0, "transfers offered a second (default: the size's)")
 	workloadFlag(cmd, &workload)
-	flags.Lookup("workload").Usage += "; or week, which adds documents, slow clients and a DBA's chores"
+	flags.Lookup("workload").Usage += "; week, which adds documents, slow clients and a DBA's chores; or bad-hour, which adds failing machines too"
+	flags.StringSliceVar(&events, "events", nil, "with --workload bad-hour: only these of "+strings.Join(bench.EventNames(), ", "))
 	flags.IntVar(&o.Replicas, "replicas", 0, "synchronous replicas of each node")
-	flags.IntVar(&week.Rows, "rows", 5_000_000, "with --workload week: rows in the large table")
+	flags.IntVar(&week.Rows, "rows", 5_000_000, "with --workload week or bad-hour: rows in the large table")
 	flags.BoolVar(&week.Bulk, "bulk", true, "with --workload week: do the bulk work too, after the window")
-	flags.BoolVar(&week.Stock, "stock", true, "with --workload week: first do the chores on PostgreSQL alone, for comparison")
+	flags.BoolVar(&week.Stock, "stock", true, "with --workload week or bad-hour: first measure PostgreSQL alone, for comparison")
 	flags.DurationVar(&o.For, "for", time.Minute, "length of the measured window (10m for the workload week)")
 	flags.DurationVar(&o.Warmup, "warmup", 10*time.Second, "load before the window")
 	flags.StringVar((*string)(&o.Peer), "peer", "", "measure PostgreSQL's own replication instead: logical or physical")

@@ -17,19 +17,25 @@ const (
 // Tally counts the transfers of a window of time.
 type Tally struct {
 	From, To int64
+	// Except lists parts of the window that do not count. They must not overlap.
+	Except []Span
 
 	offered, committed, rows, refused, unknown int64
 	latencies                                  [buckets]int64
 }
 
+func (c *Tally) counts(time int64) bool {
+	return Span{c.From, c.To}.Holds(time) && !within(c.Except, time)
+}
+
 // Add takes a transfer, in any order. The committed rate counts what was acknowledged inside the window. Latency counts
 // what was due inside it, from the time at which it was due, so a queue in the generator cannot hide a slow server.
 func (c *Tally) Add(t *payments.Transfer) {
-	if t.Outcome == payments.Acknowledged && c.From <= t.Ended && t.Ended < c.To {
+	if t.Outcome == payments.Acknowledged && c.counts(t.Ended) {
 		c.committed++
 		c.rows += int64(2 + len(t.Entries()))
 	}
-	if t.Due < c.From || t.Due >= c.To {
+	if !c.counts(t.Due) {
 		return
 	}
 	c.offered++
@@ -62,7 +68,11 @@ func (t Traffic) String() string {
 
 // Traffic gives the figures. The percentiles are of acknowledged transfers, and at most 0.5% too high.
 func (c *Tally) Traffic() Traffic {
-	perSecond := func(n int64) float64 { return math.Round(float64(n)*1e7/float64(max(1, c.To-c.From))) / 10 }
+	length := c.To - c.From
+	for _, span := range c.Except {
+		length -= span.To - span.From
+	}
+	perSecond := func(n int64) float64 { return math.Round(float64(n)*1e7/float64(max(1, length))) / 10 }
 	percentile := func(q float64) float64 {
 		left := int64(math.Ceil(q * float64(c.offered-c.refused-c.unknown)))
 		for i, n := range c.latencies {

@@ -25,6 +25,8 @@ type Load struct {
 	Count  int64 // if not 0, the generator stops after this many
 	Hot    bool  // half of all transfers stay on the first shard
 	Seed   uint64
+	// From, if set, lists the only nodes on which transfers start.
+	From []int
 	// Cluster, if set, is the only one that the generator is told of, as if it were cut off with it.
 	Cluster string
 	// Unreplicated says that nothing replicates the servers, so nobody needs to know where a commit lies in the WAL.
@@ -100,6 +102,7 @@ func Start(ctx context.Context, bank *Bank, load Load, record func(Transfer)) *G
 
 func (g *Generator) schedule(ctx context.Context, lanes []chan Transfer) {
 	mix := newMixer(g.load.Layout, g.load.Hot, g.load.Seed)
+	mix.from = g.load.From
 	id := FreshID()
 	due := time.Now()
 	for ctx.Err() == nil && (g.load.Count == 0 || g.offered.Load() < g.load.Count) {

@@ -33,6 +33,7 @@ func (z zipf) draw(r *rand.Rand) int { return sort.SearchFloat64s(z, r.Float64()
 type mixer struct {
 	layout   Layout
 	hot      bool
+	from     []int // as in Load
 	random   *rand.Rand
 	shards   []zipf // for each node
 	accounts zipf
@@ -63,6 +64,9 @@ func (m *mixer) draw() (t Transfer, node int) {
 		share /= 1 - hotShare
 	}
 	node = m.random.IntN(m.layout.Nodes)
+	if len(m.from) > 0 {
+		node = m.from[m.random.IntN(len(m.from))]
+	}
 	other := node
 	if t.Cross = m.layout.Nodes > 1 && m.random.Float64() < share; t.Cross {
 		other = (node + 1 + m.random.IntN(m.layout.Nodes-1)) % m.layout.Nodes

@@ -99,6 +99,7 @@ type relocation struct {
 	source, target   *pgx.Conn // the same, within a node
 	first, end       int64     // the accounts that go
 	entries          []int64   // the ledger rows that are copied
+	documents        []int64   // likewise
 }
 
 // lockPatience breaks a deadlock with transfers that span nodes, which no server can see.
@@ -156,6 +157,32 @@ func (m *relocation) copyRows(ctx context.Context) error {
 	}
 	_, err = m.target.CopyFrom(ctx, pgx.Identifier{m.staging, "ledger"},
 		[]string{"id", "account", "counterparty", "amount", "created_at", "memo"}, pgx.CopyFromRows(entries))
+	if err != nil {
+		return err
+	}
+	return m.copyDocuments(ctx)
+}
+
+// copyDocuments does the same for a shard that has documents, of which only the status changes. Both halves of a split get all.
+func (m *relocation) copyDocuments(ctx context.Context) error {
+	var present bool
+	if err := m.source.QueryRow(ctx, `SELECT to_regclass($1) IS NOT NULL`, m.shard+".documents").Scan(&present); err != nil || !present {
+		return err
+	}
+	var ids, statuses []int64
+	var bodies []string
+	if err := m.source.QueryRow(ctx, `SELECT array_agg(id), array_agg(status), array_agg(CASE WHEN id = ANY ($1) THEN '{}' ELSE body::text END)
+		FROM `+m.shard+".documents", m.documents).Scan(&ids, &statuses, &bodies); err != nil {
+		return err
+	}
+	if m.documents == nil {
+		if _, err := m.target.Exec(ctx, fmt.Sprintf(documentsTable, m.staging)); err != nil {
+			return err
+		}
+	}
+	m.documents = ids
+	_, err := m.target.Exec(ctx, "INSERT INTO "+m.staging+`.documents AS d SELECT id, status, body::jsonb FROM unnest($1::bigint[], $2::bigint[], $3::text[]) u (id, status, body)
+		ON CONFLICT (id) DO UPDATE SET status = excluded.status WHERE d.status <> excluded.status`, ids, statuses, bodies)
 	return err
 }
 

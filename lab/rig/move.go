@@ -37,6 +37,8 @@ const (
 // Move describes a leader move.
 type Move struct {
 	How Departure
+	// Unnoticed is the time from the departure to the promotion.
+	Unnoticed time.Duration
 	// Away is how long after the promotion the old leader stays down or frozen.
 	Away time.Duration
 	// Deluded is how long a Frozen leader runs after it wakes, before it is stopped and rewound.
@@ -58,7 +60,7 @@ func (l *Lab) MoveLeader(ctx context.Context, node string, move Move) error {
 	}
 	err := l.locked(ctx, node, func() error {
 		// A move that has begun is seen through, since half of one would leave two leaders or none.
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), movePatience+move.Away+move.Deluded)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), movePatience+move.Unnoticed+move.Away+move.Deluded)
 		defer cancel()
 		return l.move(ctx, l.leader(node), slices.DeleteFunc(slices.Clone(members), l.leads), move)
 	})
@@ -81,6 +83,9 @@ func (l *Lab) move(ctx context.Context, old topology.Process, replicas []topolog
 	}
 	machine, _ := l.Select(old.Name)
 	slowShutdown, err := l.depart(ctx, old, machine, move.How)
+	if err == nil {
+		err = sleep(ctx, move.Unnoticed)
+	}
 	if err != nil {
 		return err
 	}

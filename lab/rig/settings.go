@@ -2,6 +2,7 @@ package rig
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -56,8 +57,10 @@ func serverSettings(t *topology.Topology, host string) []string {
 	return settings
 }
 
-// replicated reports whether nodes have replicas. All nodes of a topology have the same number.
-func replicated(t *topology.Topology) bool { return len(t.Members(t.Processes[0].Place())) > 1 }
+// replicated reports whether any node has a replica.
+func replicated(t *topology.Topology) bool {
+	return slices.ContainsFunc(t.Processes, func(p topology.Process) bool { return p.Kind == topology.Server && len(t.Members(p.Place())) > 1 })
+}
 
 // ownSettings are those of one server. It follows upstream, if that is given.
 func (l *Lab) ownSettings(server topology.Process, upstream *topology.Process) []string {

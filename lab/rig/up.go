@@ -33,6 +33,8 @@ type Options struct {
 	Nodes    int
 	Shards   int
 	Replicas int
+	// ReplicasOf overrides Replicas for the nodes with these numbers.
+	ReplicasOf map[int]int
 	// Reserve is how many further nodes AddNode can add.
 	Reserve int
 
@@ -72,7 +74,7 @@ func (o Options) say(step string) {
 // Up starts a lab on this machine. In the mode Replicated it returns once a sync point is published and archived. If it
 // fails, nothing is left running, and the logs stay in the folder.
 func Up(ctx context.Context, o Options) (*Lab, error) {
-	t, err := topology.OneMachine(topology.Shape{Nodes: o.Nodes + o.Reserve, Shards: o.Shards, Replicas: o.Replicas})
+	t, err := topology.OneMachine(topology.Shape{Nodes: o.Nodes + o.Reserve, Shards: o.Shards, Replicas: o.Replicas, ReplicasOf: o.ReplicasOf})
 	if err != nil {
 		return nil, err
 	}

@@ -25,6 +25,15 @@ type Shape struct {
 	Nodes    int
 	Shards   int
 	Replicas int // of each node, beside its leader
+	// ReplicasOf overrides Replicas for the nodes with these numbers.
+	ReplicasOf map[int]int
+}
+
+func (s Shape) replicas(node int) int {
+	if n, listed := s.ReplicasOf[node]; listed {
+		return n
+	}
+	return s.Replicas
 }
 
 // Hosts lists the machines of one region.
@@ -106,12 +115,14 @@ func plan(shape Shape, east, west Hosts, witness string) (*Topology, error) {
 }
 
 func (t *Topology) planCluster(site string, shape Shape, hosts Hosts) {
+	placed := 0
 	for n := range shape.Nodes {
-		for r := range shape.Replicas + 1 {
+		for r := range shape.replicas(n) + 1 {
 			server := Process{
 				Kind: Server, Name: fmt.Sprintf("%s-n%d-%c", site, n, 'a'+r), Site: site, Node: fmt.Sprintf("n%d", n),
-				Host: hosts.Servers[(n*(shape.Replicas+1)+r)%len(hosts.Servers)],
+				Host: hosts.Servers[placed%len(hosts.Servers)],
 			}
+			placed++
 			agent := server
 			agent.Kind = Agent
 			t.Processes = append(t.Processes, server, agent)
