@@ -5,6 +5,8 @@
 **Open by default, and mended by `tidemark.commit_awaits_renewal = on`.** The case in `test/known-bugs` pauses the primary, fails over, sets all the old server's clocks back by the length of the pause, and wakes it. It acknowledges a write. The rejoin lists such writes as lost.
 A pause during which the monotonic clock runs on, as of a process or of a suspended machine, is safe. So is one that the wall clock shows, from the moment at which it does ([N58b](N58b-a-pause-that-only-the-wall-clock-shows.md)).
 
+A partner went by its raw clock alone, so it missed a pause that its own wall clock showed. It now adds such steps (`TestAPartnerCountsAPauseThatOnlyItsWallClockShows`). So all clocks of both machines must stand.
+
 **What any fix needs.** Take two runs that are the same until a client's write arrives. In one the machine was frozen just before, with its memory and clocks, and a failover has passed. In the other nothing happened.
 The server is in the same state in both, so it does the same until another machine answers a message that it sent after that moment. Its own region cannot give that answer, because a failover needs nobody there: a replica
 may have been frozen too, or cut off. So a server that refuses in the first run must, in the second, hold every write for a round trip to another site. It cannot do so only after a pause, since it does not know of one.
@@ -43,6 +45,6 @@ All else that was run passed: the extension's tests; those of `enrol`, `gossip`,
 the short forms of 19 scenarios; and three minutes of the outside check.
 
 **What the setting leaves.** A machine that is frozen between the renewal and its reply still sends that reply, for a write that was durable before the failover. A value that `nextval` gives inside a transaction that has not ended is not covered.
-A frozen server still answers reads, and passes for the primary, until its lease ends. And after a forced failover the old etcd allows the renewal, which is [N58d](N58d-frozen-clocks-hide-a-forced-failover.md).
+A frozen server still answers reads. And after a forced failover the old etcd allows the renewal, which is [N58d](N58d-frozen-clocks-hide-a-forced-failover.md).
 
 **What an application can do without it.** A session that has learned of the new epoch, and states it in `tidemark.epoch`, is refused by the old primary whatever the clocks say.

@@ -440,6 +440,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N58c: a region that woke after a forced failover renewed its leases, although its wall clocks showed the pause](N58c-a-lapse-that-only-the-wall-clock-shows.md)
 - [N58d: a region whose clocks were all frozen renews its leases after a forced failover](N58d-frozen-clocks-hide-a-forced-failover.md)
 - [N58e: a deposed server whose lease was in doubt still reported that it takes writes](N58e-a-lease-in-doubt-is-reported-as-writable.md)
+- [N58f: a server that was frozen with its clocks passed for the primary](N58f-a-frozen-server-passed-for-the-primary.md)
 - [N59: a member of etcd with an old disk voted, if the only peer that knew better was down](N59-a-member-of-etcd-with-an-old-disk.md)
 - [N70: a rebuild that woke after another had finished took published rows off the primary](N70-a-woken-rebuild-undid-rows.md)
 - [N71: a `retire` that was frozen kept its node's lock on schema changes](N71-a-frozen-retirement.md)

@@ -55,7 +55,7 @@ init_shared(TmShared *s)
 	pg_atomic_init_u64(&s->resolved, 0);
 	pg_atomic_init_u64(&s->marking, 0);
 	pg_atomic_init_u32(&s->mode, TM_UNENROLLED);
-	pg_atomic_init_u32(&s->enrolment_required, tm_require_enrolment);
+	pg_atomic_init_u32(&s->enrolment_required, true);
 	pg_atomic_init_u64(&s->reign, 0);
 	pg_atomic_init_u64(&s->released_reign, 0);
 	pg_atomic_init_u64(&s->epoch, 0);
@@ -97,6 +97,7 @@ attach_memory(void)
 	if (!found)
 	{
 		init_shared(tm_shared);
+		tm_waiver_share();
 		tm_acknowledged_attach();
 		for (int i = 0; i < MaxBackends; i++)
 		{

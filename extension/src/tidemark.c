@@ -73,6 +73,7 @@ static void (*const parts[]) (void) = {
 	tm_shared_init,				/* shmem_request, shmem_startup, settings */
 	tm_statement_init,			/* ExecutorStart, ProcessUtility, object_access, Xact, settings */
 	tm_absent_init,				/* Xact */
+	tm_preloads_init,			/* object_access */
 	tm_nextval_init,			/* ExecutorRun */
 	tm_stamp_init,				/* Xact */
 	tm_durable_init,			/* emit_log */

@@ -51,3 +51,42 @@ func TestAServerWhoseLeaseIsInDoubtDoesNotPassForThePrimary(t *testing.T) {
 	commitExpect(t, app, `INSERT INTO t VALUES (1); COMMIT`, "")
 	reported("off")
 }
+
+// A server that was frozen with all its clocks has no doubt of its own.
+func TestAServerPassesForThePrimaryOnlyOnAnotherMachinesWord(t *testing.T) {
+	s, admin, app := commitPrimary(t)
+	peer := hearingPeer(s)
+	var note hearingNote
+	for _, question := range []struct{ sql, deposed, confirmed string }{
+		{`SHOW transaction_read_only`, "on", "off"},
+		{`SHOW default_transaction_read_only`, "on", "off"},
+		{`SELECT coalesce(tidemark.current_epoch(), -1)`, "-1", "1"},
+	} {
+		for clock, want := range map[int64]string{hearingEnd - 1: question.confirmed, hearingEnd: question.deposed} {
+			hearingGrant(t, admin, "p", hearingSecret)
+			answer := frozenSend(t, app, question.sql)
+			frozenAwaitWait(t, admin, app, "Extension", answer)
+			note = hearingNext(t, peer, note)
+			if hearingCall(t, peer, hearingSecret, note.Question, clock); clock == hearingEnd {
+				s.Exec(`SELECT tidemark.void_lease(false)`)
+			}
+			hearingExpect(t, answer, want)
+		}
+	}
+
+	// Some drivers go by what is reported at the login.
+	hearingGrant(t, admin, "p", hearingSecret)
+	if got := s.Connect("app").PgConn().ParameterStatus("in_hot_standby"); got != "on" {
+		t.Errorf("with a silent partner, the server reports in_hot_standby as %q", got)
+	}
+
+	s.Exec(fmt.Sprintf(commitGrant, 1, 600_000))
+	setClock := commitReplica(t, s, admin).FakeWallClock()
+	commitAwait(t, admin, `EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync' AND reply_time IS NOT NULL)`)
+	hearingGrant(t, admin, "", 0)
+	commitExpect(t, app, `SHOW transaction_read_only`, "off")
+	setClock(time.Hour)
+	answer := renewalSend(t, admin, app, `SHOW transaction_read_only`)
+	s.Exec(`SELECT tidemark.void_lease(false)`)
+	hearingExpect(t, answer, "on")
+}

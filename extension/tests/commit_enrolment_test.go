@@ -2,6 +2,9 @@ package extension_test
 
 import (
 	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -69,4 +72,44 @@ func TestAServerThatHasLostItsEnrolmentRefusesWrites(t *testing.T) {
 	expectFenced("a restart")
 	s.Exec("CREATE TABLE elsewhere (a int)") // other databases are not ours to fence
 	open()
+}
+
+func TestAnOldDiskDoesNotBringTheWaiverBack(t *testing.T) {
+	t.Parallel()
+	s := pgtest.Start(t)
+	s.Exec(`CREATE TABLE t (a int)`)
+	s.WaiveAsTheGuideDoes()
+	expect := func(want, when string) {
+		t.Helper()
+		if got := commitAsk(t, s.Connect("postgres"), `INSERT INTO t VALUES (1)`); got != want {
+			t.Errorf("%s, a write gave %q, want %q", when, got, want)
+		}
+	}
+	images := t.TempDir()
+	copyDisk := func(from, to string) {
+		s.Stop()
+		pgtest.Must(t, os.RemoveAll(to))
+		pgtest.Must(t, exec.Command("cp", "-a", from, to).Run())
+		s.Boot()
+	}
+	installed, enrolled := filepath.Join(images, "installed"), filepath.Join(images, "enrolled")
+
+	copyDisk(s.Dir, installed)
+	expect("", "after installing")
+	s.Exec(`SELECT tidemark.enrol('d', 'east', 'n0', 'primary', 1, 'shard_*', '{public}')`)
+	expect("", "after enrolling")
+	copyDisk(s.Dir, enrolled)
+	expect("25006", "on a disk that is enrolled and has had no lease, on a machine that knows no more")
+	s.Exec(fmt.Sprintf(commitGrant, 1, 600_000))
+	expect("", "under the first lease")
+	s.Exec(`ALTER SYSTEM SET tidemark.require_enrolment = on`) // as the agent does
+
+	copyDisk(enrolled, s.Dir)
+	expect("25006", "on the disk from before the first lease")
+	copyDisk(installed, s.Dir)
+	expect("25006", "on the disk from before enrolling")
+	s.Exec(`ALTER SYSTEM SET tidemark.require_enrolment = off`)
+	s.Stop()
+	s.Boot()
+	expect("", "with a waiver that was given again")
 }

@@ -75,8 +75,11 @@ func (h *health) read(ctx context.Context) (state database.State, stall string, 
 //
 // The clock's ceiling is committed four times a second. If it is overdue and the fence has not closed for that, then its commit
 // is waiting for a synchronous replica.
+//
+// If it was frozen with all its clocks, only another machine can tell, and current_epoch() asks one.
 const openStall = `
 SELECT CASE WHEN $2 AND tidemark.lease_wall_ms() = 0 THEN 'the lease has ended by the wall clock, and writes are waiting for a renewal'
             WHEN tidemark.next_ceiling() - $1 > 1000 * setting::bigint THEN 'commits are waiting for a synchronous replica'
+            WHEN tidemark.current_epoch() IS NULL THEN 'no other machine confirms the lease'
             ELSE '' END
 FROM pg_settings WHERE name = 'tidemark.stall_timeout'`

@@ -102,30 +102,37 @@ func MakeOrdinary(ctx context.Context, conn *pgx.Conn) error {
 	return Waive(ctx, conn)
 }
 
-// preloadStatement gives the statement that puts the library into the database's session_preload_libraries ($1) or takes it out,
-// or no row if that is so already. The database's list replaces the server's, so it starts as a copy of that.
-const preloadStatement = `
+// preloadStatements gives the statements that put the library into the database's session_preload_libraries ($1) or take it out,
+// or NULL if that is so already. The database's list replaces the server's, so it starts as a copy of that. A role's own list
+// replaces both, so it gets the library too.
+const preloadStatements = `
 	WITH own AS (
-		SELECT option_value AS list FROM pg_db_role_setting, pg_options_to_table(setconfig)
-		WHERE setrole = 0 AND setdatabase = (SELECT oid FROM pg_database WHERE datname = current_database())
-		  AND option_name = 'session_preload_libraries'
-	), due AS (
-		SELECT coalesce((TABLE own), (SELECT setting FROM pg_file_settings WHERE name = 'session_preload_libraries' ORDER BY seqno DESC LIMIT 1), '') AS list
-		WHERE EXISTS (SELECT FROM own WHERE list ~ '(^|[ ,"])tidemark([ ,"]|$)') <> $1
+		SELECT setrole, setdatabase, option_value AS list FROM pg_db_role_setting, pg_options_to_table(setconfig)
+		WHERE option_name = 'session_preload_libraries'
+		  AND (setdatabase = (SELECT oid FROM pg_database WHERE datname = current_database()) OR setdatabase = 0 AND setrole <> 0)
+	), named AS (
+		SELECT *, list ~ '(^|[ ,"/])tidemark([ ,"]|$)' AS named FROM own
+	), due (owner, list) AS (
+		SELECT format('DATABASE %I', current_database()), coalesce((SELECT list FROM own WHERE setrole = 0),
+		       (SELECT setting FROM pg_file_settings WHERE name = 'session_preload_libraries' ORDER BY seqno DESC LIMIT 1), '')
+		WHERE EXISTS (SELECT FROM named WHERE setrole = 0 AND named) <> $1
+		UNION ALL
+		SELECT concat('ROLE ', setrole::regrole, CASE WHEN setdatabase <> 0 THEN format(' IN DATABASE %I', current_database()) END), list
+		FROM named WHERE setrole <> 0 AND named <> $1
 	)
-	SELECT format('ALTER DATABASE %I %s', current_database(), coalesce('SET session_preload_libraries = ' || (
+	SELECT string_agg(format('ALTER %s %s', owner, coalesce('SET session_preload_libraries = ' || (
 		SELECT string_agg(quote_literal(name), ', ')
-		FROM unnest(ARRAY(SELECT name FROM string_to_table(list, ',') part, btrim(part, ' "') name WHERE name NOT IN ('', 'tidemark'))
-		            || CASE WHEN $1 THEN '{tidemark}'::text[] END) name), 'RESET session_preload_libraries'))
+		FROM unnest(ARRAY(SELECT name FROM string_to_table(list, ',') part, btrim(part, ' "') name WHERE name !~ '^$|(^|/)tidemark$')
+		            || CASE WHEN $1 THEN '{tidemark}'::text[] END) name), 'RESET session_preload_libraries')), '; ')
 	FROM due`
 
 // PreloadInSessions says whether a leader's database refuses writes when its server runs without the library. Each twin does
-// this for itself, so the statement is not replicated.
+// this for itself, so the statements are not replicated.
 func PreloadInSessions(ctx context.Context, q Querier, preload bool) error {
-	var statement *string
-	if err := q.QueryRow(ctx, `SELECT (`+preloadStatement+`)`, preload).Scan(&statement); err != nil || statement == nil {
+	var statements *string
+	if err := q.QueryRow(ctx, preloadStatements, preload).Scan(&statements); err != nil || statements == nil {
 		return err
 	}
-	_, err := q.Exec(ctx, *statement)
+	_, err := q.Exec(ctx, *statements)
 	return err
 }

@@ -66,6 +66,43 @@ func TestAnEnrolledDatabaseRefusesWritesOnAServerThatLacksItsSettings(t *testing
 	s.Exec(`INSERT INTO payments DEFAULT VALUES`)
 }
 
+func TestARolesOwnLibrariesDoNotHideTheFence(t *testing.T) {
+	t.Parallel()
+	s, ctx := pgtest.Start(t), t.Context()
+	s.Exec(`CREATE DATABASE other`)
+	s.Exec(`CREATE TABLE payments (); GRANT ALL ON payments TO PUBLIC; CREATE ROLE early LOGIN; CREATE ROLE late LOGIN; CREATE ROLE here LOGIN;
+		ALTER ROLE early SET session_preload_libraries = '$libdir/auto_explain'`)
+	admin := connectInternal(t, s)
+	s.Exec(`SELECT tidemark.enrol('d', 'east', 'n0', 'primary', 1, 'shard_*', '{public}')`)
+	pgtest.Must(t, database.PreloadInSessions(ctx, admin, true))
+	s.Exec(`ALTER ROLE late SET session_preload_libraries = 'auto_explain'; ALTER ROLE here IN DATABASE postgres SET session_preload_libraries = ''`)
+
+	for _, lost := range []string{"tidemark.database = 'template1'", "shared_preload_libraries = ''"} {
+		s.Stop()
+		pgtest.Must(t, s.Configure(lost))
+		s.Boot()
+		for _, role := range []string{"early", "late", "here"} {
+			if _, err := s.Connect(role).Exec(ctx, `INSERT INTO payments DEFAULT VALUES`); database.ServerError(err).Code != "25006" {
+				t.Errorf("with %s, a write of %q gave %v", lost, role, err)
+			}
+			other, err := pgx.Connect(ctx, s.Conninfo(role)+" dbname=other")
+			pgtest.Must(t, err)
+			if _, err := other.Exec(ctx, `SELECT lo_create(0)`); err != nil {
+				t.Errorf("with %s, a write of %q in another database gave %v", lost, role, err)
+			}
+			other.Close(ctx)
+		}
+	}
+
+	admin = connectInternal(t, s)
+	pgtest.Must(t, database.PreloadInSessions(ctx, admin, false))
+	var left string
+	pgtest.Must(t, admin.QueryRow(ctx, `SELECT string_agg(setconfig[1], ' ' ORDER BY setrole) FROM pg_db_role_setting`).Scan(&left))
+	if want := `session_preload_libraries="$libdir/auto_explain" session_preload_libraries=auto_explain`; left != want {
+		t.Errorf("a removal leaves %s", left)
+	}
+}
+
 func TestTheTargetOfARestoreTakesWritesUnlessItsEnrolmentWasAskedFor(t *testing.T) {
 	t.Parallel()
 	for setting, want := range map[string]string{"": "", "tidemark.require_enrolment = on": "25006"} {

@@ -9,21 +9,11 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
-	"golang.org/x/sys/unix"
 )
 
 // callTimeout bounds one call of the server, which returns five times a second even if nothing is committed. It outlasts a lease, so
 // that a server which was held up for a moment still has its partner, though etcd be away.
 const callTimeout = 15 * time.Second
-
-// clock is the partner's, in microseconds. It is the raw monotonic clock, which NTP does not slow.
-func clock() int64 {
-	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &now); err != nil {
-		panic(err) // every Linux since 2.6.28 has it
-	}
-	return now.Nano() / 1000
-}
 
 // question is what tidemark.peer_hear returns: see extension/src/node/partner.c.
 type question struct {

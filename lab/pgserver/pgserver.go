@@ -131,8 +131,16 @@ func (in *Install) MakeDir(dir string) error {
 	if err := os.MkdirAll(filepath.Dir(dir), 0o755); err != nil {
 		return err
 	}
-	if err := os.Mkdir(dir, 0o700); err != nil || in.owner == nil {
+	if err := os.Mkdir(dir, 0o700); err != nil {
 		return err
+	}
+	return in.Own(dir)
+}
+
+// Own gives a folder to the servers' user, as packages do with the folders around a data directory.
+func (in *Install) Own(dir string) error {
+	if in.owner == nil {
+		return nil
 	}
 	return os.Chown(dir, int(in.owner.Uid), int(in.owner.Gid))
 }

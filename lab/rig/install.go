@@ -12,6 +12,9 @@ import (
 // installLibrary puts the lines that load the extension into a file of their own, and gives the line that reads it. The file
 // stands for one in /etc: it lies outside every data folder, so it outlives an empty disk and is not part of an old one.
 func installLibrary(postgres *pgserver.Install, serversDir string) (include string, err error) {
+	if err := postgres.Own(serversDir); err != nil {
+		return "", err
+	}
 	path := filepath.Join(serversDir, "library.conf")
 	return "include " + pgserver.Quote(path), postgres.WriteFile(path, []byte(strings.Join(postgres.Settings, "\n")+"\n"))
 }

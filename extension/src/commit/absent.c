@@ -25,7 +25,6 @@
 #include "utils/builtins.h"
 #include "utils/guc.h"
 #include "utils/syscache.h"
-#include "utils/varlena.h"
 
 #include "commit/commit.h"
 #include "node/node.h"
@@ -36,14 +35,6 @@ static needs_fmgr_hook_type next_needs_fmgr;
 static emit_log_hook_type next_emit_log;
 
 static bool logged_in_as_superuser;
-
-static bool
-is_our_library(const char *path)
-{
-	const char *slash = last_dir_separator(path);
-
-	return strcmp(slash != NULL ? slash + 1 : path, "tidemark") == 0;
-}
 
 /* Without the library any role can set tidemark.internal. */
 static bool
@@ -116,23 +107,13 @@ refuse_writes(void)
 	RegisterXactCallback(before_commit, NULL);
 }
 
-/* The transaction in which a backend starts has applied the database's settings. */
+/* Looks at each session once, in the transaction in which its backend starts. */
 static void
 check_database(XactEvent event, void *arg)
 {
-	List	   *libraries;
-	ListCell   *cell;
-
-	if (event != XACT_EVENT_PRE_COMMIT || !IsInitProcessingMode() || MyBackendType != B_BACKEND ||
-		strcmp(MyProcPort->database_name, tm_database) == 0 ||
-		!SplitDirectoriesString(pstrdup(session_preload_libraries_string), ',', &libraries))
-		return;
-	foreach(cell, libraries)
-		if (is_our_library(lfirst(cell)))
-		{
-			refuse_writes();
-			return;
-		}
+	if (event == XACT_EVENT_PRE_COMMIT && IsInitProcessingMode() && MyBackendType == B_BACKEND &&
+		strcmp(MyProcPort->database_name, tm_database) != 0 && tm_database_names_library())
+		refuse_writes();
 }
 
 void
@@ -161,7 +142,7 @@ refuse_own_function(Oid function)
 		bool		isnull;
 		Datum		library = SysCacheGetAttr(PROCOID, row, Anum_pg_proc_probin, &isnull);
 
-		if (!isnull && is_our_library(TextDatumGetCString(library)))
+		if (!isnull && tm_is_our_library(TextDatumGetCString(library)))
 			tm_refuse_late_load();
 		ReleaseSysCache(row);
 	}
@@ -177,6 +158,6 @@ tm_absent_load_late(void)
 	next_needs_fmgr = needs_fmgr_hook;
 	needs_fmgr_hook = refuse_own_function;
 	/* A parallel worker loads whatever its leader has, and writes only on that session's behalf. */
-	if (!InitializingParallelWorker)
+	if (!InitializingParallelWorker && tm_database_names_library())
 		refuse_writes();
 }

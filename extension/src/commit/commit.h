@@ -62,6 +62,11 @@ extern void tm_own_tables_init(void);
 extern void tm_own_tables_check_lock(const LockStmt *lock, bool done);
 extern void tm_own_tables_check_trigger(const CreateTrigStmt *trigger);
 
+/* preloads.c */
+extern void tm_preloads_init(void);
+extern bool tm_is_our_library(const char *path);
+extern bool tm_database_names_library(void);
+
 /* prepared.c */
 extern Size tm_prepared_size(void);
 extern void tm_prepared_attach(void *memory, bool found);

@@ -34,16 +34,6 @@
 /* Nothing wakes a waiter when the lease runs out, so it looks this often. */
 #define LEASE_END_POLL_MS 50
 
-/*
- * On, only a renewal releases a reply.  That gains safety when a primary is frozen
- * with its clocks together with its partner or replica, which then wake as a healthy
- * pair.  It is off by default, because the primary cannot carry its load: with a link
- * of 80 ms a commit took 230 ms instead of 2.  Turn it on where a whole region may be
- * resumed from a pause or a memory snapshot before its wall clocks are set right, if
- * the applications can bear that.  See journal/N58-a-machine-whose-clocks-were-frozen.md.
- */
-static bool commit_awaits_renewal = false;
-
 /* The reply that this backend holds. */
 static struct
 {
@@ -60,11 +50,7 @@ want_renewal(void)
 {
 	if (!held.by_setting)
 		tm_note_unheard(held.since);
-	if (tm_get(&tm_shared->wanted_token) < held.serial)
-	{
-		tm_raise(&tm_shared->wanted_token, held.serial);
-		ConditionVariableBroadcast(&tm_shared->renewal_wanted);
-	}
+	tm_want_renewal(held.serial);
 }
 
 /*
@@ -78,13 +64,13 @@ tm_reply_hold(int64 reign, bool needs_listener, XLogRecPtr record)
 {
 	if (tm_mode() != TM_ARMED)
 		return;
-	if (likely(!commit_awaits_renewal) && (!needs_listener || !tm_hearing_is_required() || tm_replica_has_heard(record)))
+	if (likely(!tm_commit_awaits_renewal) && (!needs_listener || !tm_hearing_is_required() || tm_replica_has_heard(record)))
 		return;
 	pg_memory_barrier();
 	held.serial = tm_get(&tm_shared->last_token) + 1;
 	held.reign = reign;
 	held.since = tm_monotonic();
-	held.by_setting = commit_awaits_renewal;
+	held.by_setting = tm_commit_awaits_renewal;
 	held.question = held.by_setting ? 0 : tm_ask_partner(&held.patience);
 	tm_flights[MyProcNumber].holds_reply = true;
 	if (held.question == 0)
@@ -183,10 +169,18 @@ tm_await_commit(PG_FUNCTION_ARGS)
 void
 tm_reply_init(void)
 {
+	/*
+	 * On, only a renewal releases a reply.  That gains safety when a primary is frozen
+	 * with its clocks together with its partner or replica, which then wake as a healthy
+	 * pair.  It is off by default, because the primary cannot carry its load: with a link
+	 * of 80 ms a commit took 230 ms instead of 2.  Turn it on where a whole region may be
+	 * resumed from a pause or a memory snapshot before its wall clocks are set right, if
+	 * the applications can bear that.  See journal/N58-a-machine-whose-clocks-were-frozen.md.
+	 */
 	DefineCustomBoolVariable("tidemark.commit_awaits_renewal",
 							 "Holds a commit's reply until etcd has allowed a lease that was asked for after the commit.",
 							 "The fence then holds even if the machine and its partner were frozen together, with all their clocks.",
-							 &commit_awaits_renewal, false,
+							 &tm_commit_awaits_renewal, false,
 							 PGC_SIGHUP, 0, NULL, NULL, NULL);
 	RegisterResourceReleaseCallback(on_release, NULL);
 }

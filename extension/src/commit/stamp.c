@@ -25,8 +25,6 @@
 
 #include "access/clog.h"
 #include "access/xlog.h"
-#include "access/xloginsert.h"
-#include "catalog/pg_control.h"
 #include "commands/tablecmds.h"
 #include "fmgr.h"
 #include "miscadmin.h"
@@ -182,16 +180,10 @@ lease_still_holds(void)
 static XLogRecPtr
 await_replica(void)
 {
-	char		nothing = 0;
-	XLogRecPtr	last = XactLastRecEnd;
 	XLogRecPtr	own;
 
 	HOLD_INTERRUPTS();
-	XLogBeginInsert();
-	XLogRegisterData(&nothing, sizeof(nothing));
-	own = XLogInsert(RM_XLOG_ID, XLOG_NOOP);
-	XactLastRecEnd = last;
-	XLogFlush(own);
+	own = tm_log_for_replica();
 	SyncRepWaitForLSN(own, false);
 	RESUME_INTERRUPTS();
 	return own;

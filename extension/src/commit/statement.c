@@ -40,6 +40,9 @@
 #define XACT_READ_ONLY_SETTING "transaction_read_only"
 #define STANDBY_SETTING "in_hot_standby"
 
+/* Monitoring logs in too, so a login does not wait for the whole rest of a lease. */
+#define LOGIN_PATIENCE_MS 1000
+
 typedef enum Kind
 {
 	READS,						/* or writes only through statements of its own */
@@ -137,24 +140,31 @@ lift_read_only(void)
 		XactReadOnly = forced_read_only = false;
 }
 
+static bool
+announces(void)
+{
+	return announce_fence && !tm_internal && tm_shared != NULL && applies();
+}
+
 /* A server whose lease is in doubt may have been deposed, and must not pass for the primary. */
 static bool
 announces_doubt(void)
 {
-	return announce_fence && !tm_internal && tm_shared != NULL && tm_lease_is_in_doubt() && applies();
+	return tm_shared != NULL && tm_lease_is_in_doubt() && announces();
 }
 
 /*
- * Drivers look for the primary with SHOW.  That waits for the verdict, as a write
- * does, so that a step of the true primary's wall clock turns no client away.
- * Other ways to read these settings must not wait, and say "on" meanwhile.
+ * Drivers look for the primary with SHOW.  That waits for the verdict and for a second
+ * machine, as a write does, so that a step of the true primary's wall clock turns no
+ * client away.  Other ways to read these settings must not wait, and say "on" in a doubt.
  */
 static void
 before_show(const VariableShowStmt *show)
 {
-	if ((pg_strcasecmp(show->name, READ_ONLY_SETTING) == 0 || pg_strcasecmp(show->name, XACT_READ_ONLY_SETTING) == 0) &&
-		announces_doubt())
-		(void) tm_fence_await_verdict(TM_NEED_OPEN, tm_stated_epoch);
+	if ((pg_strcasecmp(show->name, READ_ONLY_SETTING) != 0 && pg_strcasecmp(show->name, XACT_READ_ONLY_SETTING) != 0) || !announces())
+		return;
+	if (tm_fence_await_verdict(TM_NEED_OPEN, tm_stated_epoch) == TM_ALLOWED)
+		(void) tm_lease_is_confirmed(-1);
 }
 
 /* The transaction is not made read-only for a doubt, since its writes go on after a renewal. */
@@ -194,23 +204,11 @@ report_fence(bool fenced)
 	pq_endmessage(&message);
 }
 
-static struct config_generic *
-find_setting(const char *name)
-{
-	int			count;
-	struct config_generic **settings = tm_settings(&count);
-
-	for (int i = 0; i < count; i++)
-		if (strcmp(settings[i]->name, name) == 0)
-			return settings[i];
-	elog(ERROR, "there is no setting \"%s\"", name);
-}
-
 /* Keeps a setting out of what this session's client is told without asking. */
 void
 tm_withhold_report(const char *setting)
 {
-	find_setting(setting)->flags &= ~GUC_REPORT;
+	tm_find_setting(setting)->flags &= ~GUC_REPORT;
 }
 
 /*
@@ -232,7 +230,7 @@ report_at_login(XactEvent event, void *arg)
 		!announce_fence || tm_internal || strcmp(MyProcPort->database_name, tm_database) != 0)
 		return;
 	tm_withhold_report(STANDBY_SETTING);
-	if (announces_fence())
+	if (announces_fence() || (announces() && !tm_lease_is_confirmed(LOGIN_PATIENCE_MS)))
 	{
 		tm_withhold_report(READ_ONLY_SETTING);
 		report_fence(true);
@@ -449,6 +447,8 @@ on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, 
 	writes.local |= kind == MAINTAINS || kind == WRITES_TEMPORARY;
 	if (finishing)
 		tm_prepared_end_finish();
+	if (IsA(node, AlterSystemStmt))
+		tm_waiver_follow(((AlterSystemStmt *) node)->setstmt);
 	if (IsA(node, LockStmt))
 		tm_own_tables_check_lock((LockStmt *) node, true);
 	if (IsA(node, CallStmt) || IsA(node, DoStmt))
@@ -525,8 +525,8 @@ on_object_access(ObjectAccessType access, Oid class, Oid object, int sub_id, voi
 void
 tm_statement_init(void)
 {
-	((struct config_bool *) find_setting(READ_ONLY_SETTING))->show_hook = show_default_read_only;
-	((struct config_bool *) find_setting(XACT_READ_ONLY_SETTING))->show_hook = show_transaction_read_only;
+	((struct config_bool *) tm_find_setting(READ_ONLY_SETTING))->show_hook = show_default_read_only;
+	((struct config_bool *) tm_find_setting(XACT_READ_ONLY_SETTING))->show_hook = show_transaction_read_only;
 
 	/*
 	 * Patroni asks for a read-write session to rewind from a leader.  That one

@@ -23,12 +23,17 @@
 #include "postgres.h"
 
 #include "access/htup_details.h"
+#include "access/xlog.h"
+#include "access/xloginsert.h"
+#include "catalog/pg_control.h"
 #include "catalog/pg_type.h"
 #include "funcapi.h"
+#include "miscadmin.h"
 #include "replication/walsender.h"
 #include "replication/walsender_private.h"
 #include "utils/array.h"
 #include "utils/builtins.h"
+#include "utils/wait_event.h"
 
 #include "node/node.h"
 
@@ -40,6 +45,11 @@
  * bring four a second.  So by that clock the lease ends up to this much earlier.
  */
 #define REPLICA_LAG_US	400000
+
+/* A question waits this long for a replica before it wants a renewal too.  Nothing wakes it, so it looks ever less often. */
+#define REPLICA_PATIENCE_US 50000
+#define FIRST_LOOK_US	100
+#define LAST_LOOK_US	20000
 
 void
 tm_hearing_init(TmHearing *hearing)
@@ -154,6 +164,80 @@ void
 tm_note_lease_overdue(void)
 {
 	pg_atomic_write_u64(&tm_shared->hearing.unheard_since, tm_monotonic() - DEAF_AFTER_US);
+}
+
+/* Has the agent start a renewal whose token has at least this serial number. */
+void
+tm_want_renewal(int64 serial)
+{
+	if (tm_get(&tm_shared->wanted_token) < serial)
+	{
+		tm_raise(&tm_shared->wanted_token, serial);
+		ConditionVariableBroadcast(&tm_shared->renewal_wanted);
+	}
+}
+
+/* Gives the replica something to acknowledge that is no part of this transaction, and returns its end. */
+XLogRecPtr
+tm_log_for_replica(void)
+{
+	char		nothing = 0;
+	XLogRecPtr	last = XactLastRecEnd;
+	XLogRecPtr	own;
+
+	XLogBeginInsert();
+	XLogRegisterData(&nothing, sizeof(nothing));
+	own = XLogInsert(RM_XLOG_ID, XLOG_NOOP);
+	XactLastRecEnd = last;
+	XLogFlush(own);
+	return own;
+}
+
+/*
+ * A client that asks whether this is the primary commits nothing, but a frozen
+ * server must not say yes to it either.  So this waits until a listener has said,
+ * after the question came, that the lease still runs.  It gives false if the fence
+ * closes first, or after the timeout if that is not negative.
+ */
+bool
+tm_lease_is_confirmed(int timeout_ms)
+{
+	int64		since = tm_monotonic();
+	int64		serial = tm_get(&tm_shared->last_token) + 1;
+	int64		question = 0;
+	int64		patience = 0;
+	XLogRecPtr	record = InvalidXLogRecPtr;
+
+	if (tm_fence_verdict(TM_NEED_OPEN, 0) != TM_ALLOWED)
+		return false;
+	if (tm_mode() != TM_ARMED || !tm_hearing_is_required())
+		return true;
+	if (!tm_commit_awaits_renewal)
+	{
+		question = tm_ask_partner(&patience);
+		if (tm_has_replica())
+		{
+			record = tm_log_for_replica();
+			patience = REPLICA_PATIENCE_US;
+		}
+	}
+	while (tm_fence_verdict(TM_NEED_OPEN, 0) == TM_ALLOWED)
+	{
+		int64		waited = tm_monotonic() - since;
+
+		if ((question != 0 && tm_get(&tm_shared->hearing.answered) >= question) || tm_replica_has_heard(record) ||
+			tm_get(&tm_shared->redeemed_token) >= serial || tm_mode() == TM_UNENROLLED)
+			return true;
+		if (timeout_ms >= 0 && waited >= (int64) timeout_ms * 1000)
+			break;
+		if (waited >= patience)
+			tm_want_renewal(serial);
+		CHECK_FOR_INTERRUPTS();
+		pgstat_report_wait_start(PG_WAIT_EXTENSION);
+		pg_usleep(Min(Max(waited / 4, FIRST_LOOK_US), LAST_LOOK_US));
+		pgstat_report_wait_end();
+	}
+	return false;
 }
 
 static List *

@@ -88,12 +88,8 @@ tm_fence_verdict(TmNeed need, int stated_epoch)
 	if (mode == TM_STANDBY)
 		return TM_ON_STANDBY;
 
-	/*
-	 * With the waiver, a server is free until its first lease, so that
-	 * installing and enrolling stop no writes.  But a restored dump, an empty
-	 * disk and a disk from before the first lease all look just like that.
-	 */
-	if (unlikely(mode != TM_ARMED) && pg_atomic_read_u32(&tm_shared->enrolment_required))
+	/* A server is free until its first lease, so that installing and enrolling stop no writes. */
+	if (unlikely(mode != TM_ARMED) && !tm_is_waived(mode))
 		return mode == TM_UNENROLLED ? TM_NOT_ENROLLED : TM_NO_LEASE;
 
 	pg_read_barrier();
@@ -263,7 +259,7 @@ tm_open_epoch(void)
 	return tm_fence_verdict(TM_NEED_OPEN, 0) == TM_ALLOWED ? tm_get(&tm_shared->epoch) : -1;
 }
 
-/* Clients find the primary by this, so it waits for a lease that is in doubt, as a write does. */
+/* Clients find the primary by this, so it waits for all that a write would. */
 PG_FUNCTION_INFO_V1(tm_current_epoch);
 Datum
 tm_current_epoch(PG_FUNCTION_ARGS)
@@ -271,7 +267,7 @@ tm_current_epoch(PG_FUNCTION_ARGS)
 	if (RecoveryInProgress())
 		PG_RETURN_NULL();
 	tm_node_require();
-	if (tm_fence_await_verdict(TM_NEED_OPEN, 0) != TM_ALLOWED)
+	if (tm_fence_await_verdict(TM_NEED_OPEN, 0) != TM_ALLOWED || !tm_lease_is_confirmed(-1))
 		PG_RETURN_NULL();
 	PG_RETURN_INT64(tm_get(&tm_shared->epoch));
 }

@@ -281,7 +281,10 @@ publish(const TmNode *node, bool with_lease)
 	memcpy(s->name, node->name, TM_NAME_SIZE);
 	pg_atomic_write_u64(&s->reign, node->reign);
 	if (node->mode == TM_UNENROLLED)
+	{
 		pg_atomic_write_u64(&s->sealed_epoch, 0);
+		s->started_enrolled = false;
+	}
 	tm_raise(&s->sealed_epoch, node->sealed_epoch);
 	pg_atomic_write_u64(&s->epoch, node->epoch);
 	tm_lease_after_commit(with_lease && node->mode == TM_ARMED);
@@ -318,6 +321,7 @@ tm_node_load(void (*load_prepared) (void))
 	CommitTransactionCommand();
 	loading = false;
 
+	tm_shared->started_enrolled = node.mode != TM_UNENROLLED;
 	publish(&node, false);
 	pg_atomic_exchange_u32(&tm_shared->database, MyDatabaseId);
 	ConditionVariableBroadcast(&tm_shared->progress);

@@ -9,6 +9,7 @@
 #define TIDEMARK_NODE_H
 
 #include "access/xact.h"
+#include "nodes/parsenodes.h"
 #include "port/atomics.h"
 #include "storage/condition_variable.h"
 #include "storage/latch.h"
@@ -173,6 +174,8 @@ typedef struct TmShared
 	ConditionVariable renewed;	/* or the partner has answered */
 	TmHearing	hearing;
 	volatile bool admitted;		/* etcd has this life as the node's leader */
+	volatile bool started_enrolled; /* see waiver.c */
+	volatile bool waiver_on_disk;
 
 	/* These three change only if the database is dropped and made again. */
 	pg_atomic_uint32 database;	/* InvalidOid until the node is loaded */
@@ -283,6 +286,9 @@ extern void tm_note_unheard(int64 since);
 extern void tm_note_lease_overdue(void);
 extern bool tm_commits_go_unheard(void);
 extern bool tm_hearing_is_required(void);
+extern void tm_want_renewal(int64 serial);
+extern XLogRecPtr tm_log_for_replica(void);
+extern bool tm_lease_is_confirmed(int timeout_ms);
 
 /* partner.c */
 extern int64 tm_ask_partner(int64 *patience);
@@ -340,6 +346,7 @@ extern char *tm_database;
 extern int	tm_stated_epoch;
 extern bool tm_require_enrolment;
 extern bool tm_require_replica;
+extern bool tm_commit_awaits_renewal;
 extern int	tm_max_clock_skew_ms;
 extern int64 tm_random_id(void);
 extern void tm_wake(Latch *worker);
@@ -366,6 +373,12 @@ extern void tm_worker_succeeded(void);
 extern void tm_stall_watch(void);
 extern bool tm_is_stalled(void);
 pg_noreturn extern void tm_stall_refuse(void);
+
+/* waiver.c */
+extern struct config_generic *tm_find_setting(const char *name);
+extern void tm_waiver_follow(VariableSetStmt *change);
+extern void tm_waiver_share(void);
+extern bool tm_is_waived(TmMode mode);
 
 /* xid_epoch.c */
 extern void tm_xid_epoch_init(void);

@@ -30,6 +30,7 @@ char	   *tm_database;
 int			tm_stated_epoch;
 bool		tm_require_enrolment;
 bool		tm_require_replica;
+bool		tm_commit_awaits_renewal;
 int			tm_max_clock_skew_ms = 1000;
 
 

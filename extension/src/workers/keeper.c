@@ -56,17 +56,6 @@ renew_ceiling(void)
 	return true;
 }
 
-/*
- * Each backend rereads the configuration at a moment of its own.  The fence
- * goes by this one copy instead, so that "tidemark remove" can turn the setting
- * off, see that it is off for everybody, and only then release the node.
- */
-static void
-share_settings(void)
-{
-	pg_atomic_exchange_u32(&tm_shared->enrolment_required, tm_require_enrolment);
-}
-
 static void
 resign(int code, Datum arg)
 {
@@ -81,7 +70,7 @@ tm_keeper_main(Datum arg)
 	tm_worker_start(TM_KEEPER);
 	before_shmem_exit(resign, 0);
 	tm_shared->keeper = MyLatch;
-	share_settings();
+	tm_waiver_share();
 	tm_node_forget_replaced();
 	if (!tm_node_is_loaded())
 		tm_node_load(tm_prepared_load);
@@ -94,7 +83,7 @@ tm_keeper_main(Datum arg)
 		{
 			ConfigReloadPending = false;
 			ProcessConfigFile(PGC_SIGHUP);
-			share_settings();
+			tm_waiver_share();
 		}
 
 		tm_clock_keep_pace();

@@ -18,10 +18,6 @@ func (c serverCheck) checkEnrolment(all *facts) {
 	case !required && c.scope != nil && c.scope.Armed:
 		c.fail(Settings, "tidemark.require_enrolment is off, so after a restore this server would take writes", "Start its agent, which turns it on.")
 	}
-	if len(c.OwnPreloads) > 0 {
-		c.fail(Settings, "roles with a session_preload_libraries of their own could write if the server started without the library: "+some(c.OwnPreloads, 3),
-			"Set it for each with ALTER ROLE ... IN DATABASE, and add tidemark to that list.")
-	}
 }
 
 // checkSafeguards reports what "tidemark init" would refuse. What could be waived is only a warning once it is, or once init is past.

@@ -33,37 +33,35 @@ type facts struct {
 type serverFacts struct {
 	err error
 
-	Version   int               `json:"version"`
-	Database  string            `json:"database"`
-	User      string            `json:"user"`
-	Superuser bool              `json:"superuser"`
-	Replica   bool              `json:"replica"`
-	Encrypted bool              `json:"encrypted"` // or on this machine
-	Local     bool              `json:"local"`
-	Locale    database.Locale   `json:"locale"`
-	Available bool              `json:"available"`
-	Created   bool              `json:"created"`
-	Settings  map[string]string `json:"settings"`
-	// OwnPreloads are the roles whose own session_preload_libraries hides the database's.
-	OwnPreloads   []string `json:"own_preloads"`
-	OtherSlots    int      `json:"other_slots"`
-	Bytes         int64    `json:"bytes"`
-	Tables        int      `json:"tables"`
-	Unlogged      []string `json:"unlogged"`
-	Excluded      []string `json:"excluded"`
-	Tablespaces   []string `json:"tablespaces"`
-	Publications  []string `json:"publications"`
-	Subscriptions []string `json:"subscriptions"`
-	Transactions  []string `json:"transactions"` // columns that hold 32-bit transaction ids
-	Unrefreshed   []string `json:"-"`
-	Keyless       []string `json:"keyless"`
-	ColumnLists   []string `json:"column_lists"` // each as "table in publication"
-	Unreadable    []string `json:"unreadable"`   // columns whose type has no input function
-	Views         []string `json:"views"`
-	Prepared      []string `json:"prepared"`
-	Databases     []string `json:"databases"`
-	Extensions    []string `json:"extensions"`
-	Installable   []string `json:"installable"`
+	Version       int               `json:"version"`
+	Database      string            `json:"database"`
+	User          string            `json:"user"`
+	Superuser     bool              `json:"superuser"`
+	Replica       bool              `json:"replica"`
+	Encrypted     bool              `json:"encrypted"` // or on this machine
+	Local         bool              `json:"local"`
+	Locale        database.Locale   `json:"locale"`
+	Available     bool              `json:"available"`
+	Created       bool              `json:"created"`
+	Settings      map[string]string `json:"settings"`
+	OtherSlots    int               `json:"other_slots"`
+	Bytes         int64             `json:"bytes"`
+	Tables        int               `json:"tables"`
+	Unlogged      []string          `json:"unlogged"`
+	Excluded      []string          `json:"excluded"`
+	Tablespaces   []string          `json:"tablespaces"`
+	Publications  []string          `json:"publications"`
+	Subscriptions []string          `json:"subscriptions"`
+	Transactions  []string          `json:"transactions"` // columns that hold 32-bit transaction ids
+	Unrefreshed   []string          `json:"-"`
+	Keyless       []string          `json:"keyless"`
+	ColumnLists   []string          `json:"column_lists"` // each as "table in publication"
+	Unreadable    []string          `json:"unreadable"`   // columns whose type has no input function
+	Views         []string          `json:"views"`
+	Prepared      []string          `json:"prepared"`
+	Databases     []string          `json:"databases"`
+	Extensions    []string          `json:"extensions"`
+	Installable   []string          `json:"installable"`
 	// Patroni says that it runs the server. Rewinders are the roles that it could give to pg_rewind.
 	Patroni   bool       `json:"patroni"`
 	Rewinders []rewinder `json:"rewinders"`
@@ -119,10 +117,6 @@ SELECT json_build_object(
     'available', EXISTS (SELECT FROM pg_available_extensions WHERE name = 'tidemark'),
     'created', EXISTS (SELECT FROM pg_extension WHERE extname = 'tidemark'),
     'settings', (SELECT json_object_agg(name, setting) FROM pg_settings),
-    'own_preloads', ARRAY(SELECT name FROM (
-        SELECT DISTINCT ON (setrole) setrole::regrole::text AS name, option_value FROM pg_db_role_setting, pg_options_to_table(setconfig)
-        WHERE setrole <> 0 AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
-          AND option_name = 'session_preload_libraries' ORDER BY setrole, setdatabase DESC) own WHERE option_value !~ 'tidemark' ORDER BY 1),
     'other_slots', (SELECT count(*) FROM pg_replication_slots WHERE slot_name !~ '^tidemark'),
     'bytes', pg_database_size(current_database()),
     'tables', (SELECT count(*) FROM replicated WHERE relkind = 'r'),

@@ -47,6 +47,7 @@ func New(t testing.TB) *Server {
 	Must(t, os.Chmod(dir, 0o755))
 	install, err := pgserver.NewInstall(filepath.Join(BinDir(), "extension"), filepath.Join(dir, "install"))
 	Must(t, err)
+	Must(t, install.Own(dir))
 	s := &Server{Server: pgserver.Server{Install: install, Dir: filepath.Join(dir, "data"), Port: FreePort(t)}, t: t}
 	t.Cleanup(func() {
 		s.Crash()
