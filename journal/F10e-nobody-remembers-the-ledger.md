@@ -21,8 +21,11 @@ The rule is in `internal/syncpoint/coordinator/gap.go`. The gap has one number f
 
 **The cost.** One read of a small table in each session. If the rule's first condition holds, one round trip to etcd's members.
 
-**What no rule can do.** If one of those nodes goes back to the snapshot's instant together with etcd, and all others who know more have lost it or are silent, then the state is byte for byte that after a loss of power. Only a gap after every restart
-of etcd would cover it. The case in `test/known-bugs` takes every disk back.
+**A head that was never proposed.** At first the rule left out a head from an earlier reign or from a rebuild, and the empty ledger after `init`. No node has their proposals, so every deployment on an etcd of its own would have
+started at a high number. Now an agent that enrols an empty server notes the epoch in `tidemark.pins`, and a node vouches for such a head unless it has been emptied since the reign or the rebuild began (`history.Remembers`).
+An etcd that a rebuild has founded has no majority at first, so for such a head one member's uptime counts, from when the records were written. A failover that comes before any coordinator has published applies the same rule.
+`TestNoNumberIsRepeatedAfterASnapshotFromTheStartOfAReign` and `TestAFailoverRepeatsNoNumberThoughNobodyRemembersTheLedger` show these.
 
-**What was not built.** A head from an earlier reign, from a rebuild or from before `init` was never a proposal on these nodes, so they cannot vouch for it, and the rule does not apply to it. The first marker after a rebuild's gap is left out with them.
-Skipping there too would widen the gap that `rebuild` has just printed, and would start every deployment on an etcd of its own at a high number.
+**What no rule can do.** Take two histories. In one, every machine loses its power just after sync point N. In the other the deployment goes on to N + 100, and then every disk is put back as it was at that instant. The time of day and every
+byte are the same in both, so the next number is too. In the first, P2 requires N + 1, since a crash leaves no gap. In the second it forbids N + 1. It is no different if the disks that did not go back are empty or silent.
+The only way out is a gap after every restart of a whole deployment, which gives up P2 for an event that does happen, to cover one that takes a deliberate restore. The case in `test/known-bugs` takes every disk back.

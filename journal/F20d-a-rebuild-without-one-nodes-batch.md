@@ -19,5 +19,9 @@ A node that answers, and has gone back to the head before, still shows that the 
 **The cost.** If the absent node has taken the batch back, and the primary is lost before that node has applied it again, a failover must go to the sync point before. A node that answers with an old disk may hold a retracted proposal whose number was
 then published for another; with the other four away, nothing contradicts it. Neither was run in a lab.
 
-**What no rule can do.** If the first five nodes lose their disks together with etcd and the coordinators, and no agent of the primary has the marker, the follower's copy is the only one. The case in `test/known-bugs` shows that.
-Storing each proposal on more nodes would only move that line. With one of the five left and other nodes answering, the proposal still needs `--believe`, and the command does not ask for that.
+**What no rule can do.** A marker's U, D and time depend on the instant at which its batch was sealed. Take two histories that differ only in that instant for the last sync point, and in both destroy the disks of etcd, the coordinators,
+the agents and the nodes that stored the proposal. All that is left of the deployment is the same, so a rebuild writes the same ledger, and in one of the two the follower has seen another. The marker cannot be computed again, and a follower is a mere reader, which nobody
+can ask. The only way out is to store each marker somewhere else before it is published. More nodes would just lengthen the list of what must be lost together. The archive would add a write to an object store to every sync point's age,
+and would stop sync points whenever it is away. No row is lost either way. The case in `test/known-bugs` shows it.
+
+With one of the five left and other nodes answering, its proposal looks the same as one that a thief of that machine has made up. So it needs `--believe`.

@@ -427,6 +427,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [D4l: a refilled node that had fallen behind keeps its secrets by name](D4l-a-swap-that-an-old-disk-missed.md)
 - [D4m: a secret in an option that is not named like one reaches the archive](D4m-a-secret-that-is-not-named-like-one.md)
 - [D33b: a value whose type looks up a deleted row cannot be copied or restored](D33b-a-type-that-looks-up-a-row.md)
+- [Y4b: a forced dry run made none of the failover's checks](Y4b-a-forced-dry-run-made-no-checks.md)
 - [F20d: a rebuild that lacked one node's batch left out the last sync points that a follower saw](F20d-a-rebuild-without-one-nodes-batch.md)
 - [N50: one node that lags holds back every sync point](N50-one-node-holds-back-every-point.md)
 - [N51: after a handoff, neither cluster can be read at an earlier sync point](N51-a-point-from-before-a-handoff.md)

@@ -13,7 +13,9 @@ CREATE TABLE tidemark.pins (
     reign          bigint NOT NULL DEFAULT 0,
     changes        int    NOT NULL DEFAULT 0,
     identity_at    bigint NOT NULL DEFAULT 0,
-    role           jsonb
+    role           jsonb,
+    -- The epoch in which the server's agent found its disk empty, or 0. It has forgotten all that was published until then.
+    emptied_in     bigint NOT NULL DEFAULT 0
 );
 INSERT INTO tidemark.pins DEFAULT VALUES;
 

@@ -251,7 +251,7 @@ func (d duty) enrolEmpty(ctx context.Context, conn *pgx.Conn, role fleet.Role) e
 		return err
 	}
 	d.log.Warn("the server is not enrolled, so it will be, and then filled anew")
-	return enrol.Server(ctx, conn, d.config, d.server, role)
+	return enrol.Emptied(ctx, conn, d.config, d.server, role)
 }
 
 func (d duty) leaseEnv() lease.Env {

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/witness"
 )
 
 // agentsTimeout is how long a forced failover waits for the standby's agents to find the new etcd.
@@ -39,7 +39,7 @@ If the configuration has the hook "fence", --force first runs it for the primary
 	ordinary := failover.RunE
 	failover.RunE = func(cmd *cobra.Command, args []string) error {
 		if *force {
-			if goOn, err := o.makeQuorum(cmd); err != nil || !goOn {
+			if goOn, err := o.makeQuorum(cmd, func() error { return ordinary(cmd, args) }); err != nil || !goOn {
 				return err
 			}
 		}
@@ -48,7 +48,8 @@ If the configuration has the hook "fence", --force first runs it for the primary
 	return failover
 }
 
-func (o *options) makeQuorum(cmd *cobra.Command) (goOn bool, err error) {
+// makeQuorum says whether the ordinary failover is to follow. A dry run that finds no quorum makes that itself, on a scratch etcd.
+func (o *options) makeQuorum(cmd *cobra.Command, failover func() error) (goOn bool, err error) {
 	ctx := cmd.Context()
 	var c consent
 	c.yes, _ = cmd.Flags().GetBool("yes")
@@ -84,9 +85,15 @@ func (o *options) makeQuorum(cmd *cobra.Command) (goOn bool, err error) {
 	}
 	describeRebuild(o.commentary(), plan)
 	if c.dryRun {
-		told := handoffResult{Primary: plan.Role.Primary, Epoch: plan.Role.Epoch, Point: plan.Head.Number, SyncPoint: plan.Head, Kind: fleet.Failover, DryRun: true}
-		return false, o.print(told, func(w io.Writer) {
-			fmt.Fprintf(w, "The failover to %s would follow. Its checks need etcd, so it may still be refused then. Nothing was changed.\n", to)
+		return false, witness.WithScratch(ctx, func(endpoint string) (err error) {
+			if o.rehearsed, err = store.OpenScratch(d.config, endpoint); err != nil {
+				return err
+			}
+			defer o.rehearsed.Close()
+			if err := builder.Rehearse(ctx, plan, o.rehearsed); err != nil {
+				return err
+			}
+			return failover()
 		})
 	}
 	if err := c.ask(cmd); err != nil {

@@ -39,6 +39,10 @@ func (o *options) runHandoff(cmd *cobra.Command, flags handoffFlags) error {
 	if err := d.transport.RequireOperator("run a " + string(flags.kind)); err != nil && !flags.dryRun {
 		return err
 	}
+	if o.rehearsed != nil {
+		d.store.Close()
+		d.store = o.rehearsed
+	}
 	r := &handoffRun{options: o, handoffFlags: flags, cmd: cmd, d: d, clock: truetime.New(d.config, d.transport),
 		planner: handoff.Planner{Config: d.config, Store: d.store, Transport: d.transport}}
 	timeAsked := make(chan struct{})
@@ -169,6 +173,7 @@ func (r *handoffRun) request(ctx context.Context, hold *handoff.Hold) (handoff.R
 	}
 	request.Kind, request.Deadline, request.Damaged = r.kind, r.left, r.facts.Damaged
 	request.Course, request.Target, request.At, request.Basis = r.plan.Course, r.plan.Target, r.wish.Time(), r.plan.Basis(r.wish)
+	request.FirstNumber = r.plan.FirstNumber
 	return request, nil
 }
 

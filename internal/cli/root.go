@@ -35,6 +35,8 @@ type options struct {
 	log        *slog.Logger
 	// forced is the rebuild with which "failover --force" began, if it needed one.
 	forced *rebuildResult
+	// rehearsed stands in for etcd in the dry run of a forced failover.
+	rehearsed *store.Store
 	// fenced has the clusters and servers for which this command has run the hook "fence".
 	fenced map[string]bool
 }

@@ -92,6 +92,8 @@ type Role struct {
 	FirstNumber uint64 `json:"first_number,omitempty"`
 	// LostWatermark is set by a rebuild, for the rest of the reign. No earlier etcd has shown a secured watermark above it.
 	LostWatermark Timestamp `json:"lost_watermark,omitempty"`
+	// RebuiltAt is when the last rebuild wrote the records. The etcd that took them was running by then.
+	RebuiltAt Timestamp `json:"rebuilt_at,omitempty"`
 
 	// Revision is etcd's revision of this value. It is not stored.
 	Revision int64 `json:"-"`

@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 	"google.golang.org/protobuf/proto"
@@ -40,4 +41,18 @@ func Proposals(ctx context.Context, q database.Querier) (proposals []fleet.Marke
 		return nil
 	})
 	return proposals, err
+}
+
+// Remembers reports whether a node that stores proposals has kept its disk since a head was the ledger's newest marker. It would then
+// know of any later one.
+func Remembers(ctx context.Context, q database.Querier, role fleet.Role, head fleet.Marker) (kept bool, err error) {
+	if !role.WasProposed(head) {
+		err := q.QueryRow(ctx, `SELECT emptied_in < $1 FROM tidemark.pins`, int64(max(role.Reign, role.Identity.Since))).Scan(&kept)
+		if kept || err != nil {
+			return kept, err
+		}
+	}
+	proposals, err := Proposals(ctx, q)
+	hash := head.Hash()
+	return slices.ContainsFunc(proposals, func(m fleet.Marker) bool { return m.Hash() == hash }), err
 }

@@ -61,11 +61,7 @@ type detour struct {
 
 // Open connects lazily, so it works while etcd is away. site is where the caller runs, or empty if that is unknown.
 func Open(cfg *config.Config, site fleet.ClusterName, t *transport.Transport) (*Store, error) {
-	s := &Store{prefix: keyPrefix(cfg.Deployment)}
-	s.feeds = feeds{source: s.watchMembers, mayGoBack: s.namesAProcess, byKey: map[string]*feed{}}
-	s.bound.replaced = make(chan struct{})
-	s.receipts.changed = make(chan struct{}, 1)
-	s.feeds.life, s.end = context.WithCancel(context.Background())
+	s := withoutMembers(cfg)
 	for _, m := range cfg.Etcd {
 		security, err := t.EtcdCredentials(m)
 		if err != nil {
@@ -103,6 +99,26 @@ func Open(cfg *config.Config, site fleet.ClusterName, t *transport.Transport) (*
 		go s.pollIdentity(s.feeds.life, m)
 	}
 	return s, nil
+}
+
+// OpenScratch gives a Store on an etcd that belongs to this process alone. See witness.WithScratch.
+func OpenScratch(cfg *config.Config, endpoint string) (*Store, error) {
+	client, err := clientv3.New(clientv3.Config{Endpoints: []string{endpoint}, Logger: zap.NewNop()})
+	if err != nil {
+		return nil, err
+	}
+	s := withoutMembers(cfg)
+	s.members = []member{{client: client, connected: new(connections)}}
+	return s, nil
+}
+
+func withoutMembers(cfg *config.Config) *Store {
+	s := &Store{prefix: keyPrefix(cfg.Deployment)}
+	s.feeds = feeds{source: s.watchMembers, mayGoBack: s.namesAProcess, byKey: map[string]*feed{}}
+	s.bound.replaced = make(chan struct{})
+	s.receipts.changed = make(chan struct{}, 1)
+	s.feeds.life, s.end = context.WithCancel(context.Background())
+	return s
 }
 
 // Close drops the connections.

@@ -114,9 +114,22 @@ func (s *Store) votersIfUnbroken(ctx context.Context, m member, role fleet.Role,
 	return voters
 }
 
-// HasRunFor reports whether a majority of etcd's members are known to have run for a time without a restart. Unlike Unbroken it also
+// HasRunSince reports whether etcd is known not to have been restored from a snapshot that has this head. A restore restarts a majority
+// of the members. But an etcd that a rebuild has founded has one member at first, so until the standby publishes, one is enough.
+func (s *Store) HasRunSince(ctx context.Context, role fleet.Role, head fleet.Marker, now time.Time) bool {
+	since, needed := max(role.Identity.At, role.RebuiltAt), len(s.members)/2+1
+	if head.Number != 0 {
+		since = max(since, fleet.TimestampAt(head.Time))
+	}
+	if role.Identity.Forced && !role.WasProposed(head) {
+		needed = 1
+	}
+	return now.After(since.Time()) && s.haveRunFor(ctx, needed, now.Sub(since.Time()))
+}
+
+// haveRunFor reports whether enough of etcd's members are known to have run for a time without a restart. Unlike Unbroken it also
 // takes a member's own word, so that a process which has just started can tell too. An etcd of your own gives none.
-func (s *Store) HasRunFor(ctx context.Context, length time.Duration) bool {
+func (s *Store) haveRunFor(ctx context.Context, needed int, length time.Duration) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	since := time.Now().Add(-length)
@@ -135,7 +148,7 @@ func (s *Store) HasRunFor(ctx context.Context, length time.Duration) bool {
 		if <-answers {
 			have++
 		}
-		if 2*have > len(s.members) {
+		if have >= needed {
 			return true
 		}
 	}

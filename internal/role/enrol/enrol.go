@@ -25,9 +25,18 @@ const (
 
 // Server enrols the leader that conn is connected to, on the side that the role gives its cluster.
 func Server(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server config.Server, role fleet.Role) error {
+	return enrolServer(ctx, conn, cfg, server, role, 0)
+}
+
+// Emptied is Server for a member that has lost its disk. The server remembers that it has.
+func Emptied(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server config.Server, role fleet.Role) error {
+	return enrolServer(ctx, conn, cfg, server, role, role.Epoch)
+}
+
+func enrolServer(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server config.Server, role fleet.Role, emptiedIn fleet.Epoch) error {
 	err := database.CheckIdentity(ctx, conn, cfg.Deployment, server)
 	if problem.Has(err, database.NotEnrolled) {
-		err = introduce(ctx, conn, cfg, server, role)
+		err = introduce(ctx, conn, cfg, server, role, emptiedIn)
 	}
 	if err == nil {
 		err = database.PreloadInSessions(ctx, conn, true)
@@ -53,7 +62,7 @@ func Server(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server conf
 	return err
 }
 
-func introduce(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server config.Server, role fleet.Role) error {
+func introduce(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server config.Server, role fleet.Role, emptiedIn fleet.Epoch) error {
 	side := role.SideOf(server.Cluster)
 	check := checkReplicable
 	if side == fleet.Standby {
@@ -65,6 +74,9 @@ func introduce(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server c
 	if _, err := conn.Exec(ctx, `CREATE EXTENSION IF NOT EXISTS tidemark`); err != nil {
 		return problem.New(problem.BadConfig, "cannot create the extension on %q: %w", server.Name, err).
 			WithHint(`Run "tidemark doctor", which checks what the server needs.`)
+	}
+	if _, err := conn.Exec(ctx, `UPDATE tidemark.pins SET emptied_in = $1 WHERE emptied_in < $1`, int64(emptiedIn)); err != nil {
+		return fmt.Errorf("could not enrol %q: %w", server.Name, err)
 	}
 	if _, err := conn.Exec(ctx, `SELECT tidemark.enrol($1, $2, $3, $4, $5, $6, $7), tidemark.note_local_roles($4)`,
 		cfg.Deployment, server.Cluster, server.Node, side, int64(role.Reign), cfg.Shards, append([]string{}, cfg.ExcludeSchemas...)); err != nil {

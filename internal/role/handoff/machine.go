@@ -43,6 +43,8 @@ type Request struct {
 	At fleet.Timestamp
 	// Basis is what Course and Target were chosen on.
 	Basis Basis
+	// FirstNumber raises the role record's.
+	FirstNumber uint64
 	fleet.Consent
 }
 
@@ -256,6 +258,7 @@ func allOpen(s situation) (bool, string) {
 }
 
 func begin(s situation, m *store.Move, phase fleet.Phase) {
+	m.Role.FirstNumber = max(m.Role.FirstNumber, s.Request.FirstNumber)
 	m.Handoff.Kind, m.Handoff.From, m.Handoff.To = s.Request.Kind, s.Role.Primary, s.Role.Standby
 	m.Handoff.Consent = s.Request.Consent
 	m.Handoff.AcceptOutdatedIndexes = s.Request.acceptsIndexes(m.Handoff)

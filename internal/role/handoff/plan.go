@@ -71,9 +71,10 @@ type Plan struct {
 
 	// Pulse says whether the primary is alive.
 	Pulse lease.Pulse
-	// Course and Target go into the Request.
-	Course fleet.Course
-	Target fleet.Marker
+	// Course, Target and FirstNumber go into the Request.
+	Course      fleet.Course
+	Target      fleet.Marker
+	FirstNumber uint64
 	// Ways says how each node would reach the point.
 	Ways Ways
 	// Advice names the ways out, if the handoff that has begun is stuck.

@@ -94,6 +94,9 @@ func (p Planner) choosePoint(ctx context.Context, plan *Plan, wish Wish, cluster
 		plan.Losses = append(plan.Losses, describeUnreported(nodes, cluster))
 	}
 	plan.Ways = ways
+	if plan.Course == fleet.Across {
+		plan.FirstNumber = s.firstNumber(ctx, plan.Role)
+	}
 	if err := s.inspect(ctx, plan); err != nil {
 		return err
 	}

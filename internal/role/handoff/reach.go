@@ -277,8 +277,7 @@ func (s *scout) byTables(ctx context.Context, n *scouted, m fleet.Marker) Way {
 	if own {
 		return Way{Node: w.Node, Source: Nowhere, Why: "it holds commits of its own, and has not rejoined", own: true}
 	}
-	code := database.ServerError(err).Code
-	empty := code == "3F000" || code == "42P01" // no such schema, no such table
+	empty := isEmptyServer(err)
 	if empty {
 		reach.Why = "its server is empty"
 	} else if err != nil {
@@ -289,6 +288,11 @@ func (s *scout) byTables(ctx context.Context, n *scouted, m fleet.Marker) Way {
 		w.Source, w.digest = FromTables, reach.Digest
 	}
 	return w
+}
+
+func isEmptyServer(err error) bool {
+	code := database.ServerError(err).Code
+	return code == "3F000" || code == "42P01" // no such schema, no such table
 }
 
 func (s *scout) byArchive(ctx context.Context, w *Way, m fleet.Marker) {

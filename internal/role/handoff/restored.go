@@ -2,13 +2,16 @@ package handoff
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
+	"github.com/tidemark-db/tidemark/internal/truetime"
 )
 
 // A snapshot of etcd may have been taken amid a handoff that has long since ended. To finish that handoff again would start the
@@ -93,4 +96,33 @@ func (r *Recheck) permit(ctx context.Context, from fleet.Step, next fleet.Handof
 	}
 	r.soundAt = asked
 	return nil
+}
+
+// firstNumber is the lowest that the new reign's sync points may take, or 0 if they simply go on. A coordinator skips the numbers that
+// a restored etcd may have used, if the standby's first nodes have all lost their disks too (coordinator/gap.go). A failover that comes
+// before it has done so must do the same.
+func (s *scout) firstNumber(ctx context.Context, role fleet.Role) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	for _, n := range s.nodes {
+		if !slices.Contains(coordinator.Listeners(role), n.node.Name) {
+			continue
+		}
+		if n.conn == nil {
+			return 0 // if it knows more, it refuses to open
+		}
+		if kept, err := history.Remembers(ctx, n.conn, role, s.head); kept || err != nil && !isEmptyServer(err) {
+			return 0
+		}
+	}
+	now, agreed := truetime.New(s.Config, s.Transport).Ask(ctx)
+	if !agreed {
+		now = time.Now()
+	}
+	asking, cancel := context.WithTimeout(context.WithoutCancel(ctx), forecastTimeout)
+	defer cancel()
+	if s.Store.HasRunSince(asking, role, s.head, now) {
+		return 0
+	}
+	return role.UnusedNumber(s.head, 0, now)
 }

@@ -311,3 +311,63 @@ func TestNoNumberIsRepeatedThoughNobodyRemembersTheLedger(t *testing.T) {
 		t.Fatalf("the ledger goes on at %d, and %d had been published", first, lost)
 	}
 }
+
+func TestNoNumberIsRepeatedAfterASnapshotFromTheStartOfAReign(t *testing.T) {
+	o, ctx := start(t, rig.Options{Nodes: 1, Shards: 1, Tune: func(c *config.Config) { c.Archive.URL = "" }}), t.Context()
+	pointAfter(t, o.Lab, "CREATE TABLE public.t (id int PRIMARY KEY)")
+	pgtest.Must(t, o.Kill(ctx, "coordinator:east"))
+	_, err := o.Output(ctx, "failover", "--to", "west", "--accept-loss", "--yes")
+	pgtest.Must(t, err)
+	newest := func() (number int64) {
+		pgtest.Eventually(t, "east has a sync point of the new reign", func() bool {
+			number, _ = trial.Ask[int64](ctx, o.Leaders("east")[0].AdminConninfo, `SELECT min(number) FROM tidemark.markers WHERE epoch > 1`)
+			return number > 0
+		})
+		return number
+	}
+	pgtest.Must(t, o.SnapshotEtcd(ctx))
+	pgtest.Must(t, o.Start(ctx, "coordinator:east"))
+	_, err = o.Output(ctx, "rejoin", "--yes")
+	pgtest.Must(t, err)
+	lost := newest()
+	if skipped := o.ask("east", 0, `SELECT sum(skipped)::bigint FROM tidemark.markers`); skipped != 0 {
+		t.Fatalf("%d numbers were skipped, although east had kept its disk", skipped)
+	}
+
+	pgtest.Must(t, o.Kill(ctx, "agent:all", "coordinator:all"))
+	pgtest.Must(t, o.RollBackEtcdUnseen(ctx))
+	pgtest.Must(t, o.EmptyDisk(ctx, "server:east", "coordinator:all", "agent:all"))
+	if first := newest(); first <= lost {
+		t.Fatalf("the ledger goes on at %d, and %d had been published", first, lost)
+	}
+}
+
+func TestAFailoverRepeatsNoNumberThoughNobodyRemembersTheLedger(t *testing.T) {
+	o, ctx := start(t, rig.Options{Nodes: 1, Shards: 1, Tune: shortLease}), t.Context()
+	o.awaitArchived(uint64(pointAfter(t, o.Lab, "CREATE TABLE public.t (id int PRIMARY KEY)")))
+	pgtest.Must(t, o.Kill(ctx, "east", "west", "witness"))
+	pgtest.Must(t, o.Start(ctx, "etcd:all"))
+	pgtest.Must(t, o.EmptyDisk(ctx, "server:west", "coordinator:west", "agent:west"))
+	_, err := o.Output(ctx, "failover", "--to", "west", "--accept-loss", "--accept-unarchived", "--yes")
+	pgtest.Must(t, err)
+	if first := o.role().FirstNumber; first == 0 {
+		t.Error("the numbers go on, although etcd may have been restored")
+	}
+}
+
+func TestAForcedDryRunMakesTheFailoversChecksWithoutAQuorum(t *testing.T) {
+	o, ctx := start(t, rig.Options{Nodes: 1, Shards: 1, Tune: shortLease}), t.Context()
+	pointAfter(t, o.Lab, "CREATE SEQUENCE public.s")
+	pointAfter(t, o.Lab, "CREATE TABLE public.tickets (n text DEFAULT current_setting('app.prefix') || nextval('public.s'))")
+	pgtest.Must(t, o.Kill(ctx, "east", "witness"))
+
+	const command = "failover --to west --force --accept-loss --accept-unarchived"
+	o.expectError("--accept-short-gaps", command+" --dry-run")
+	_, err := o.Output(ctx, strings.Fields(command+" --accept-short-gaps --dry-run")...)
+	pgtest.Must(t, err)
+	if epoch := o.ask("west", 0, `SELECT highest_epoch FROM tidemark.pins`); epoch != 1 {
+		t.Errorf("a dry run has fenced the standby with epoch %d", epoch)
+	}
+	_, err = o.Output(ctx, strings.Fields(command+" --accept-short-gaps --yes")...)
+	pgtest.Must(t, err)
+}

@@ -70,7 +70,7 @@ func saysTheSame(a, b fleet.Role) bool {
 	a.Epoch, a.Phase, a.CatchingUp, a.Revision = b.Epoch, b.Phase, b.CatchingUp, b.Revision
 	a.Identity, a.FirstNumber, a.AddedAfter = b.Identity, b.FirstNumber, b.AddedAfter
 	a.Aim = b.Aim
-	a.LostWatermark = b.LostWatermark
+	a.LostWatermark, a.RebuiltAt = b.LostWatermark, b.RebuiltAt
 	return reflect.DeepEqual(a, b)
 }
 

@@ -28,8 +28,6 @@ const (
 	unheardPrimaryEpochs = 499
 	// spareNumbers are skipped beyond the most that can have been published.
 	spareNumbers = 1000
-	// clockDoubt is how far the clock of the operator who ran "tidemark init" may have been ahead of the servers'.
-	clockDoubt = time.Hour
 )
 
 // Plan is what a rebuild would write. The functions in this file do no I/O.
@@ -413,17 +411,14 @@ func (e evidence) standbyLeaders(role fleet.Role) (nodes []record) {
 // firstNumber lies above every number that was published. Servers store markers late and unsynced, so the newest that they
 // have need not be the last. But each sync point takes a line of the grid, so the time since bounds how many there were.
 func (e evidence) firstNumber(role fleet.Role, head fleet.Marker) uint64 {
-	since, until := head.U, fleet.TimestampAt(e.now)
-	if head.Number == 0 {
-		since = role.Identity.At - fleet.Timestamp(clockDoubt.Microseconds())
-	}
+	var until fleet.Timestamp
 	for _, r := range e.servers {
 		until = max(until, r.state.Clock)
 		for u := range r.sealed {
 			until = max(until, u)
 		}
 	}
-	return max(head.Number, role.FirstNumber) + uint64(max(until.Sub(since), 0)/time.Duration(role.Grid)) + spareNumbers
+	return role.UnusedNumber(head, until, e.now) - 1 + spareNumbers
 }
 
 // furthestCommon gives the highest timestamp above the head that every node of the standby has applied, or 0.

@@ -174,6 +174,22 @@ func (b Rebuilder) Run(ctx context.Context, shown Plan) (Result, error) {
 	return result, nil
 }
 
+// Rehearse writes to a scratch etcd what Run would write to a new one. It changes nothing in the deployment.
+func (b Rebuilder) Rehearse(ctx context.Context, plan Plan, scratch *store.Store) error {
+	e, err := b.gather(ctx, false)
+	if err != nil {
+		return err
+	}
+	e.readArchiveIfNeeded(ctx, b.Config, plan.Role)
+	// Run would commit a prepared batch, to read its digest. Here it counts as still in the spool, from which a failover takes it too.
+	for i := range e.servers {
+		e.servers[i].held = nil
+	}
+	b.Say = func(string, ...any) {}
+	_, err = b.install(ctx, scratch, e, plan.Role)
+	return err
+}
+
 // isOvertaken reports whether a leader has been fenced by another rebuild, which makes the records that this one has written void.
 func isOvertaken(ctx context.Context, e evidence, role fleet.Role) bool {
 	return errors.Is(eachLeader(e, role, func(r record) error {
@@ -310,9 +326,7 @@ func (b Rebuilder) settle(ctx context.Context, role fleet.Role) (evidence, error
 	if err := b.readRefusals(ctx, &e); err != nil {
 		return e, err
 	}
-	if !slices.ContainsFunc(e.servers, func(r record) bool { return r.Cluster == role.Standby && r.pins.Point > 0 }) {
-		e.readArchive(ctx, b.Config)
-	}
+	e.readArchiveIfNeeded(ctx, b.Config, role)
 	var head fleet.Marker
 	if chain := e.ledger(role); len(chain) > 0 {
 		head = chain[len(chain)-1]
@@ -419,6 +433,7 @@ func (b Rebuilder) install(ctx context.Context, etcd *store.Store, e evidence, r
 			return result, err
 		}
 	}
+	role.RebuiltAt = fleet.TimestampAt(e.now.Add(time.Since(e.gathered)))
 	contents := e.contents(role)
 	// A note that went with etcd is stored as zero. If it were missing, the present head would be noted in its place.
 	contents.LastPoints = map[fleet.NodeName]fleet.Marker{}

@@ -163,11 +163,12 @@ func (e *evidence) readEtcd(ctx context.Context, s *store.Store) (err error) {
 	return err
 }
 
-// readArchive adds the archive's newest marker. Without it the ledger would go on from an older one, which is safe.
-func (e *evidence) readArchive(ctx context.Context, cfg *config.Config) {
+// readArchiveIfNeeded adds the archive's newest marker, if no server of the standby has any. Without it the ledger would go on from an
+// older one, which is safe.
+func (e *evidence) readArchiveIfNeeded(ctx context.Context, cfg *config.Config, role fleet.Role) {
 	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()
-	if cfg.Archive.URL == "" {
+	if cfg.Archive.URL == "" || slices.ContainsFunc(e.servers, func(r record) bool { return r.Cluster == role.Standby && r.pins.Point > 0 }) {
 		return
 	}
 	a, err := archive.Open(cfg)

@@ -3,7 +3,6 @@ package session
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -41,13 +40,11 @@ func (s *session) applyAll(ctx context.Context, applier *apply.Applier, frames *
 		}
 	}
 	earliest := s.role.Grid.Ceil(max(applier.Position().U, s.head.U) + 1)
-	proposals, err := history.Proposals(ctx, s.conn)
+	remembers, err := history.Remembers(ctx, s.conn, s.role, s.head)
 	if err != nil {
 		return err
 	}
-	headHash := s.head.Hash()
-	lacksHead := !slices.ContainsFunc(proposals, func(m fleet.Marker) bool { return m.Hash() == headHash })
-	seat.tell(func(r *wire.Report) { r.Copied, r.Earliest, r.LacksHead = true, int64(earliest), lacksHead })
+	seat.tell(func(r *wire.Report) { r.Copied, r.Earliest, r.LacksHead = true, int64(earliest), !remembers })
 	for {
 		var target fleet.Timestamp
 		select {

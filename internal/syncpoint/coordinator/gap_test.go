@@ -18,17 +18,19 @@ func TestNumbersAreSkippedOnlyIfNobodyCanVouchForTheHead(t *testing.T) {
 		change func(r *round)
 		first  uint64
 	}{
-		"every listener has lost its disk":    {func(*round) {}, 100 + 500 + 1},
-		"one has kept it":                     {func(r *round) { r.lacksHead["n4"] = false }, 0},
-		"etcd has not restarted":              {func(r *round) { r.etcdRanFor = func(context.Context, time.Duration) bool { return true } }, 0},
-		"the head is of an earlier reign":     {func(r *round) { r.authority.Role.Reign = 3 }, 0},
-		"a rebuild has just left a gap":       {func(r *round) { r.authority.Role.FirstNumber = 2000 }, 2000},
+		"every listener has lost its disk": {func(*round) {}, 100 + 500 + 1},
+		"one has kept it":                  {func(r *round) { r.lacksHead["n4"] = false }, 0},
+		"etcd has not restarted": {func(r *round) {
+			r.etcdRanSince = func(context.Context, fleet.Role, fleet.Marker, time.Time) bool { return true }
+		}, 0},
+		"the head is of an earlier reign":     {func(r *round) { r.authority.Role.Reign = 3 }, 100 + 500 + 1},
+		"a rebuild has just left a gap":       {func(r *round) { r.authority.Role.FirstNumber = 2000 }, 2000 + 500 + 1},
 		"this round has proposed one already": {func(r *round) { r.tail.Number++ }, 0},
 	} {
 		role := fleet.Role{Epoch: 2, Reign: 2, Grid: fleet.Grid(grid), Nodes: []fleet.NodeName{"n0", "n1", "n2", "n3", "n4", "n5"}}
 		r := newRound(t.Context(), nil, slog.New(slog.DiscardHandler), store.Authority{Role: role}, head)
 		r.now = func() time.Time { return published.Add(500 * grid) }
-		r.etcdRanFor = func(context.Context, time.Duration) bool { return false }
+		r.etcdRanSince = func(context.Context, fleet.Role, fleet.Marker, time.Time) bool { return false }
 		for _, node := range Listeners(role) {
 			r.lacksHead[node] = true
 		}

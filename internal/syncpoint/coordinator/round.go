@@ -63,9 +63,9 @@ type round struct {
 	attendees map[fleet.NodeName]*attendee
 	stored    map[fleet.NodeName]uint64
 	lacksHead map[fleet.NodeName]bool
-	// etcdRanFor is Store.HasRunFor, and opening is the number of the head with which the round began. See gap.go.
-	etcdRanFor func(context.Context, time.Duration) bool
-	opening    uint64
+	// etcdRanSince is Store.HasRunSince, and opening is the number of the head with which the round began. See gap.go.
+	etcdRanSince func(context.Context, fleet.Role, fleet.Marker, time.Time) bool
+	opening      uint64
 	// renewedAhead is how far the clock in the primary's last renewal was ahead, when that was last read.
 	renewedAhead time.Duration
 }
@@ -85,7 +85,7 @@ func newRound(ctx context.Context, s *store.Store, log *slog.Logger, authority s
 		barrier: barrier.New(authority.Role.Nodes, head.U, depth), head: head, tail: head, sent: head,
 		proposals: make(chan fleet.Marker, barrier.MaxTargets),
 		attendees: map[fleet.NodeName]*attendee{}, stored: map[fleet.NodeName]uint64{},
-		lacksHead: map[fleet.NodeName]bool{}, etcdRanFor: s.HasRunFor, opening: head.Number,
+		lacksHead: map[fleet.NodeName]bool{}, etcdRanSince: s.HasRunSince, opening: head.Number,
 	}
 	r.barrier.Limit(authority.Role.Aim.Through)
 	r.proposed.Store(int64(head.U))
