@@ -57,8 +57,24 @@ needs consent, as a failed trial does. That replaces the refill's own trials. An
 **A trigger that formats the value for another table** got the whole gap, and `lpad` then made duplicates. A row trigger that passes the column to `lpad`, `to_char` or `right` now makes the room a guess. Counting every trigger
 that stores the value was rejected: each audited table would skip a handful of values, and need consent.
 
-**Left open,** each with a script: a limit for rows outside the sample (V2b), a narrower column behind a trigger (V2c), and a guess of a million or more (V4b).
+**Left open then,** and mended below: a limit for rows outside the sample (V2b), a narrower column behind a trigger (V2c), and a guess of a million or more (V4b).
 
 **What held.** A trial that slept for 10 s under its table's lock kept a replayed schema change waiting for about 2 s. Apply then ended its session, as it does any reader's.
 
 **Tests.** `TestASequenceWhoseTrialComesAfterTheFenceSkipsItsGapOrAsksForConsent`, and three more shapes in `TestASequenceSkipsOnlyWhatIsKnownToFitWhereverItsValuesGo`.
+
+## The three that were left
+
+**V2b, a limit for rows outside the sample.** A larger sample cannot help, since the row that the limit binds may not exist yet. A constraint is now cut at `AND`, `OR` and `NOT`, and each part that names only the
+sequence's column is tried alone. While no such part turns against a row, no row is refused that was accepted. `id <> parent` and `id > parent` are known to set no bound. Any other part that mixes the value with another
+column makes the room a guess. Calling every constraint on two columns a guess was rejected: `CHECK (id <> parent_id)` is on most trees.
+
+**V2c, a narrower column behind a trigger.** Running the trigger was rejected, because it may send mail or write to a foreign table. Its text is read instead. `NEW.id` in an `INSERT` or `UPDATE` is followed into that column,
+so an audit table of `bigint`s costs nothing. Any other use makes a guess, at the narrowest column that the trigger or its callees write.
+
+**V4b, a large guess.** Every guess that cuts the gap short now needs consent. The gap grows between the plan and the opening, so the plan looks a minute ahead, and so does `status`.
+
+**What no look at the database can find.** Two deployments with the same catalogs and rows can differ in a client, or in the library behind a trigger in C, that keeps the value in 16 bits. One needs no gap and the other needs the whole.
+The only way out is to ask for consent to every sequence, which would say nothing. A true `MAXVALUE` tells them apart.
+
+**Tests.** 23 more shapes in `TestASequenceSkipsOnlyWhatIsKnownToFitWhereverItsValuesGo`, and `TestAGuessNeedsConsentHoweverManyValuesItLeaves`.

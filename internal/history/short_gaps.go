@@ -27,11 +27,11 @@ type ShortGap struct {
 
 func (g ShortGap) String() string { return fmt.Sprintf("%s (%d values)", g.Sequence, g.Values) }
 
-// GapOfASecond is what a failover allows for each second that it loses. A guess that leaves less is not good enough.
-const GapOfASecond = 1_000_000
+// GapOfAMinute is what a failover allows for each minute that it loses.
+const GapOfAMinute = 60_000_000
 
 // NeedsConsent reports whether a failover must not skip so few values unasked.
-func (g ShortGap) NeedsConsent() bool { return g.Guessed && g.Values < GapOfASecond }
+func (g ShortGap) NeedsConsent() bool { return g.Guessed }
 
 // Untried reports whether it skips nothing only because TrySequences has yet to come to it.
 func (g ShortGap) Untried() bool { return g.Doubt == headroom.Untried }

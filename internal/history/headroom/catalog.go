@@ -27,13 +27,7 @@ type column struct {
 	Siblings map[int16]sibling
 	// Partitioning is set if the column is in the table's partition key, and a row may find no partition.
 	Partitioning *partitioning
-	// Triggers are those that run for each inserted row, and have the column's name in them.
-	Triggers []trigger
-}
-
-type trigger struct {
-	Body   string
-	Before bool
+	Triggers     []trigger
 }
 
 type sibling struct {
@@ -45,8 +39,10 @@ type sibling struct {
 type reader struct {
 	SQL     string
 	Columns []int16
-	// Generates is the number of the column that it computes. Otherwise it is a condition that the row must meet.
+	// Generates is the number of the column that it computes. Indexed says that it is the expressions of an index. Otherwise it is a
+	// condition that the row must meet.
 	Generates int16
+	Indexed   bool
 	// Inherited says that the table has it from its parent.
 	Inherited bool
 }
@@ -92,21 +88,23 @@ const columnsSQL = `
 			SELECT json_object_agg(attnum, json_build_object('Name', quote_ident(attname), 'Type', json_build_object(` + describeType + `)))
 			FROM pg_attribute JOIN pg_type y ON y.oid = atttypid, LATERAL (SELECT atttypmod) modifier (m) WHERE attrelid = class) END,
 		'Partitioning', partitioning,
-		'Triggers', CASE WHEN c.relhastriggers THEN (
-			SELECT json_agg(json_build_object('Body', prosrc, 'Before', tgtype & 2 = 2)) FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
-			WHERE tgrelid = class AND tgtype & 5 = 5 AND tgenabled <> 'D' AND strpos(lower(prosrc), lower(a.attname)) > 0) END)
+		'Triggers', CASE WHEN c.relhastriggers OR c.relhasrules THEN ARRAY(
+			SELECT json_build_object('Body', prosrc, 'Inserts', tgtype & 5 = 5, 'Before', tgtype & 2 = 2, 'Transition', coalesce(tgoldtable, tgnewtable) IS NOT NULL)
+			FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgrelid = class AND tgenabled <> 'D' AND tgfoid >= 16384
+			UNION ALL
+			SELECT json_build_object('Body', pg_get_ruledef(oid)) FROM pg_rewrite WHERE ev_class = class AND ev_type <> '1') END)
 	FROM unnest($1::oid[], $2::smallint[]) wanted (class, number) JOIN pg_class c ON c.oid = class
 	JOIN pg_attribute a ON a.attrelid = class AND a.attnum = number JOIN pg_type y ON y.oid = a.atttypid, LATERAL (SELECT a.atttypmod) modifier (m),
 	LATERAL (
-		SELECT json_agg(json_build_object('SQL', format(form, pg_get_expr(tree, class)), 'Generates', generates, 'Inherited', inherited,
+		SELECT json_agg(json_build_object('SQL', pg_get_expr(tree, class), 'Indexed', indexed, 'Generates', generates, 'Inherited', inherited,
 		                'Columns', ARRAY(SELECT DISTINCT found[1]::int FROM regexp_matches(tree::text, ':varattno (-?\d+)', 'g') found ORDER BY 1))) AS readers
 		FROM (
-			SELECT conbin, '%s', 0, coninhcount > 0 FROM pg_constraint WHERE conrelid = class AND contype = 'c'
+			SELECT conbin, false, 0, coninhcount > 0 FROM pg_constraint WHERE conrelid = class AND contype = 'c'
 			UNION ALL
-			SELECT indexprs, 'ROW(%s)::text IS NOT NULL', 0, relispartition FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = class AND indexprs IS NOT NULL
+			SELECT indexprs, true, 0, relispartition FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = class AND indexprs IS NOT NULL
 			UNION ALL
-			SELECT adbin, '%s', adnum, attinhcount > 0 FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum WHERE adrelid = class AND attgenerated <> ''
-		) expressions (tree, form, generates, inherited) WHERE strpos(tree::text, ':varattno ' || number || ' ') > 0
+			SELECT adbin, false, adnum, attinhcount > 0 FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum WHERE adrelid = class AND attgenerated <> ''
+		) expressions (tree, indexed, generates, inherited) WHERE strpos(tree::text, ':varattno ' || number || ' ') + strpos(tree::text, ':varattno 0 ') > 0
 	) r LEFT JOIN LATERAL (
 		SELECT json_build_object('Key', partattrs::smallint[], 'Expression', pg_get_expr(partexprs, class), 'List', partstrat = 'l',
 		       'Columns', ARRAY(SELECT DISTINCT found[1]::int FROM regexp_matches(partexprs::text, ':varattno (-?\d+)', 'g') found ORDER BY 1),
@@ -119,6 +117,7 @@ const columnsSQL = `
 type catalog struct {
 	domains map[uint32]dataType
 	columns map[columnID]*column
+	code    *program // read once a column has a trigger
 }
 
 func (c catalog) resolve(t dataType) dataType {

@@ -23,6 +23,8 @@ type place struct {
 	inherits bool
 	// onlyOwns says that nothing but OWNED BY shows the values to go there.
 	onlyOwns bool
+	// varies says that other columns of the row are joined to the value, so its length is not known.
+	varies bool
 }
 
 // value gives the SQL for what a place gets when the sequence gives out $1.
@@ -102,8 +104,18 @@ func followColumns(ctx context.Context, q database.Querier, all []*uses) error {
 			}
 		}
 		for _, p := range places {
-			for _, onward := range p.examine(c.columns[p.columnID]) {
-				reach(onward)
+			col := c.columns[p.columnID]
+			onward := p.examine(col)
+			for _, t := range col.Triggers {
+				if c.code == nil {
+					if c.code, err = readProgram(ctx, q); err != nil {
+						return err
+					}
+				}
+				onward = append(onward, p.followTrigger(col, t, c.code)...)
+			}
+			for _, to := range onward {
+				reach(to)
 			}
 		}
 	}
@@ -114,7 +126,11 @@ func followColumns(ctx context.Context, q database.Querier, all []*uses) error {
 }
 
 // takesValues is false for a column that is gone, and for one that owns the sequence only so that the two are dropped together.
+// A guess takes in only the columns whose width could matter.
 func (p *place) takesValues(col *column) bool {
+	if col != nil && p.isGuess {
+		return col.Type.Category == "N" || col.Type.Category == "S" && col.Type.Modifier >= 0
+	}
 	return col != nil && (!p.onlyOwns || col.Type.Category == "N" || col.Type.Category == "S")
 }
 
@@ -128,6 +144,9 @@ func (p *place) examine(col *column) (onward []*place) {
 	if !plain && !p.inherits {
 		p.askFits(col)
 	}
+	if p.varies && !col.takesAnyLength() {
+		p.hidden = true
+	}
 	for _, check := range col.Type.Checks {
 		if !p.inherits {
 			p.askAll(col, false, func(f filler) string {
@@ -136,12 +155,17 @@ func (p *place) examine(col *column) (onward []*place) {
 		}
 	}
 	for _, r := range col.Readers {
-		switch over := p.over(col, r.SQL, r.Columns); {
+		switch over, expression := p.over(col, r.SQL, r.Columns), tokenize(r.SQL); {
 		case r.Inherited && p.inherits:
+		case slices.Contains(r.Columns, 0) || (r.Generates != 0 || r.Indexed) && col.mixes(expression): // 0 is the whole row
+			p.hidden = true
 		case r.Generates != 0:
-			onward = append(onward, &place{uses: p.uses, columnID: columnID{Table: p.Table, Number: r.Generates}, value: over})
+			onward = append(onward, &place{uses: p.uses, columnID: columnID{Table: p.Table, Number: r.Generates}, value: over, varies: len(r.Columns) > 1})
+		case r.Indexed:
+			p.askAll(col, p.inherits, p.over(col, "ROW("+r.SQL+")::text IS NOT NULL", r.Columns))
 		default:
 			p.askAll(col, p.inherits, over)
+			p.askParts(col, expression)
 		}
 	}
 	if col.Partitioning != nil {
@@ -151,7 +175,7 @@ func (p *place) examine(col *column) (onward []*place) {
 		p.hidden = true
 	}
 	for _, referrer := range col.Referrers {
-		onward = append(onward, &place{uses: p.uses, columnID: referrer, value: p.value})
+		onward = append(onward, &place{uses: p.uses, columnID: referrer, value: p.value, varies: p.varies})
 	}
 	return onward
 }
@@ -252,6 +276,9 @@ func (col *column) isNamed(field string) bool {
 // and sets another, which it may well make of the value.
 func (col *column) isRemadeBy(t trigger) bool {
 	body := t.Body
+	if !t.Inserts {
+		return false
+	}
 	if slices.ContainsFunc(fixedWidth.FindAllStringSubmatch(body, -1), func(call []string) bool { return col.isNamed(call[1]) }) {
 		return true
 	}

@@ -66,12 +66,31 @@ type uses struct {
 	// fills says that some column or domain takes its values, and fillsNumbers that one of them is a number.
 	fills, fillsNumbers bool
 	hidden              bool
+	// perhaps has the places to which the values may go, or may not. It has isGuess set.
+	perhaps *uses
+	isGuess bool
+}
+
+func newUses(s Sequence) *uses {
+	steps, _ := s.stepsTo(s.End)
+	return &uses{Sequence: s, steps: steps}
+}
+
+func (u *uses) guessed() *uses {
+	if u.perhaps == nil {
+		u.perhaps = newUses(u.Sequence)
+		u.perhaps.isGuess = true
+	}
+	return u.perhaps
 }
 
 func (u *uses) room(known outcomes) Room {
 	room, guess := Room{Steps: u.steps}, uint64(math.MaxUint64)
 	if u.hidden {
 		guess = u.guess()
+	}
+	if u.perhaps != nil {
+		guess = min(guess, u.perhaps.steps)
 	}
 	for _, t := range u.trials {
 		o, found := known[t.key]
@@ -152,8 +171,7 @@ func magnitude(value int64) int64 { return max(value, -max(value, -math.MaxInt64
 func survey(ctx context.Context, q database.Querier, sequences []Sequence) ([]*uses, outcomes, error) {
 	all := make([]*uses, len(sequences))
 	for i, s := range sequences {
-		all[i] = &uses{Sequence: s}
-		all[i].steps, _ = s.stepsTo(s.End)
+		all[i] = newUses(s)
 	}
 	if err := followColumns(ctx, q, all); err != nil {
 		return nil, nil, err
@@ -164,6 +182,12 @@ func survey(ctx context.Context, q database.Querier, sequences []Sequence) ([]*u
 	for _, u := range all {
 		if !u.fills { // the application calls nextval itself, as Hibernate does
 			u.limitMagnitude(math.MaxInt32)
+		}
+		if u.perhaps != nil {
+			for _, t := range u.perhaps.trials {
+				t.speculative = true
+				u.ask(t)
+			}
 		}
 	}
 	known, err := identifyTrials(ctx, q, all)

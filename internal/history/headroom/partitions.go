@@ -56,7 +56,7 @@ func (p *place) findLastPartition(col *column, plain bool) {
 				p.limit(edge - excluded)
 			}
 		}
-	case len(parts.Key) > 1:
+	case len(parts.Key) > 1 || len(parts.Columns) > 1:
 		p.hidden = true
 	default:
 		key := col.Name

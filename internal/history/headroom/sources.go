@@ -37,11 +37,7 @@ func newIndex(all []*uses) index {
 func (x index) named(literal string) []*uses {
 	parts := []string{"", ""}
 	for _, part := range identifier.FindAllString(strings.ReplaceAll(literal, "''", "'"), -1) {
-		if part[0] == '"' {
-			parts = append(parts, strings.ReplaceAll(part[1:len(part)-1], `""`, `"`))
-		} else {
-			parts = append(parts, strings.ToLower(part))
-		}
+		parts = append(parts, unquote(part))
 	}
 	return x.byRelname[[2]string(parts[len(parts)-2:])]
 }

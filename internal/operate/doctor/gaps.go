@@ -20,7 +20,7 @@ func (f *serverFacts) gatherGaps(ctx context.Context, conn *pgx.Conn) {
 	defer cancel()
 	state, err := database.ReadState(ctx, conn)
 	if err == nil && state.Side == fleet.Standby {
-		f.shortGaps, err = history.ShortGaps(ctx, conn, 60*history.GapOfASecond)
+		f.shortGaps, err = history.ShortGaps(ctx, conn, history.GapOfAMinute)
 	}
 	f.gapsErr = err
 }

@@ -52,7 +52,9 @@ func (p Planner) gaps(ctx context.Context, plan Plan) Gaps {
 		if plan.Role.Phase != fleet.Revoked {
 			_ = withLeader(ctx, node, history.TrySequences)
 		}
-		return readShortGaps(ctx, node, whole)
+		// The gap grows until the nodes open. A guess that it is about to pass is asked for now, or that node would stay closed.
+		short, complete := readShortGaps(ctx, node, whole+history.GapOfAMinute)
+		return slices.DeleteFunc(short, func(gap history.ShortGap) bool { return gap.Values >= whole && !gap.NeedsConsent() }), complete
 	})
 }
 

@@ -166,7 +166,7 @@ func inspectFully(ctx context.Context, conn *pgx.Conn, role fleet.Role) (Finding
 	if err := history.TrySequences(ctx, conn); err != nil {
 		return found, err
 	}
-	short, err := history.ShortGaps(ctx, conn, history.GapOfASecond)
+	short, err := history.ShortGaps(ctx, conn, history.GapOfAMinute)
 	if err != nil {
 		return found, err
 	}

@@ -93,6 +93,17 @@ func TestASequenceThatOnlyAFunctionNamesGetsTheGapThatFitsOrAsksForConsent(t *te
 	}
 }
 
+func TestAGuessNeedsConsentHoweverManyValuesItLeaves(t *testing.T) {
+	n := startSequenceNode(t)
+	n.run(`CREATE SEQUENCE s; SELECT setval('s', 20000000); CREATE VIEW v AS SELECT nextval('s')`)
+	n.sawOnly(1, 20_000_000)
+	short, err := history.ShortGaps(t.Context(), n.conn, 5_000_000)
+	pgtest.Must(t, err)
+	if len(short) != 1 || short[0].Values != 1_250_000 || !short[0].NeedsConsent() {
+		t.Errorf("the short gaps are %#v", short)
+	}
+}
+
 func TestANodeThatAGuessKeepsClosedNamesAWayOutThatWorks(t *testing.T) {
 	guessed := shortGaps{{Sequence: "public.s", Values: 2047, Guessed: true}}
 	refusal := guessed.refusal("a", fleet.Role{Primary: "west"})

@@ -42,6 +42,12 @@ func TestASequenceSkipsOnlyWhatIsKnownToFitWhereverItsValuesGo(t *testing.T) {
 	after := func(body string) string {
 		return `CREATE TABLE u (receipt text);` + strings.Replace(trigger(body), "BEFORE", "AFTER", 1)
 	}
+	checked := func(condition string) string {
+		return `CREATE TABLE t (` + id + `, parent bigint, "Kind" text, CHECK (` + condition + `)); INSERT INTO t VALUES (1, 0, 'new')`
+	}
+	const audit = `CREATE TABLE audit (op smallint, wide bigint, narrow numeric(4), at date);
+		CREATE FUNCTION note(bigint) RETURNS void LANGUAGE sql AS 'INSERT INTO public.audit (narrow) VALUES ($1)';`
+	narrowest := history.ShortGap{Values: upTo(9999).Values, Doubt: headroom.Hidden}
 	n.run(`CREATE ROLE app; CREATE FOREIGN DATA WRAPPER none; CREATE SERVER nowhere FOREIGN DATA WRAPPER none`)
 	for tables, want := range map[string]history.ShortGap{
 		`CREATE DOMAIN d AS text DEFAULT ` + number + `; CREATE TABLE t (n d)`:                                                       upTo(999_999),
@@ -85,6 +91,32 @@ func TestASequenceSkipsOnlyWhatIsKnownToFitWhereverItsValuesGo(t *testing.T) {
 		after(`INSERT INTO u VALUES ('R-' || lpad(NEW.id::text, 6, '0'));`): hidden,
 		after(`INSERT INTO u VALUES (right('00000' || NEW."id", 6));`):      hidden,
 		after(`INSERT INTO u VALUES (NEW.id || lpad(NEW.code, 6, '0'));`):   whole,
+
+		// No row of the table is one that the limit binds.
+		checked(`"Kind" IS DISTINCT FROM 'old (a OR b' OR id < 5000`):                                        upTo(4999),
+		checked(`id > 0 AND NOT ("Kind" = 'old' AND (id >= 5000 OR parent < 0))`):                            upTo(4999),
+		checked(`"Kind" <> 'late' OR id > 5000`):                                                             whole,
+		checked(`"Kind" <> 'old' OR parent < id AND id IS DISTINCT FROM parent`):                             whole,
+		checked(`"Kind" <> 'old' OR id < parent`):                                                            hidden,
+		checked(`id < CASE "Kind" WHEN 'old' THEN 5000 ELSE 1e18 END`):                                       hidden,
+		checked(`t::text <> ''`):                                                                             hidden,
+		`CREATE TABLE t (` + id + `, k text, n varchar(30) GENERATED ALWAYS AS (k || id::text) STORED)`:      hidden,
+		`CREATE TABLE t (` + id + `, k text); CREATE INDEX ON t ((CASE k WHEN 'old' THEN id::smallint END))`: hidden,
+		`CREATE TABLE t (` + id + `, k text); CREATE INDEX ON t (lower(k), (id / 10))`:                       whole,
+
+		audit + after(`INSERT INTO public.audit VALUES (NEW.id);`):                                                                upTo(32_767),
+		audit + after(`INSERT INTO audit (at, "narrow") VALUES (make_date(2000, 1, 1), new.ID);`):                                 upTo(9999),
+		audit + after(`INSERT INTO audit SELECT 1, 2, NEW.id * 10;`):                                                              upTo(998),
+		audit + after(`UPDATE audit a SET at = now(), narrow = NEW.id WHERE op = 1;`):                                             upTo(9999),
+		audit + after(`INSERT INTO audit VALUES (1, NEW.id); UPDATE audit SET op = 2 WHERE wide = NEW.id;`):                       whole,
+		audit + after(`PERFORM pg_notify('paid', NEW.id::text);`):                                                                 whole,
+		audit + after(`DECLARE n bigint := NEW.id; BEGIN INSERT INTO audit (narrow) VALUES (n); END;`):                            narrowest,
+		after(`EXECUTE format('INSERT INTO %I VALUES ($1)', TG_ARGV[0]) USING NEW.id;`):                                           hidden,
+		after(`IF NEW.id >= 10000 THEN RAISE 'too many'; END IF;`):                                                                narrowest,
+		audit + after(`PERFORM note(NEW.id);`):                                                                                    narrowest,
+		audit + after(`EXECUTE 'INSERT INTO audit (narrow) VALUES ($1)' USING NEW.id;`):                                           narrowest,
+		audit + after(`INSERT INTO audit (narrow, at) SELECT NEW.*;`):                                                             narrowest,
+		audit + `CREATE TABLE t (` + id + `); CREATE RULE r AS ON DELETE TO t DO ALSO INSERT INTO audit (narrow) VALUES (OLD.id)`: upTo(9999),
 	} {
 		n.run(`CREATE SEQUENCE s; SELECT setval('s', 15);` + tables)
 		n.failOver(n.sawOnly(1, seen), gap)
@@ -104,7 +136,7 @@ func TestAnOpeningRunsNoTrialAndTrustsNoOutcomeOfAnotherSchema(t *testing.T) {
 	fits := func(top string) string {
 		return `CREATE OR REPLACE FUNCTION fits(id bigint) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN RETURN id <= ` + top + `; END $$;`
 	}
-	n.run(`CREATE SEQUENCE s; SELECT setval('s', 15);` + fits("1615") + `CREATE TABLE t (id bigint DEFAULT nextval('s'), k int, CHECK (fits(id + 0 * k)))`)
+	n.run(`CREATE SEQUENCE s; SELECT setval('s', 15);` + fits("1615") + `CREATE TABLE t (id bigint DEFAULT nextval('s'), k int, CHECK (fits(id) AND k IS NOT NULL))`)
 	contents := n.sawOnly(1, seen)
 	open := func(want history.ShortGap) {
 		t.Helper()
