@@ -3,8 +3,11 @@
 
 It follows docs/reference/checksum.md and shares no code with Tidemark. It needs Python 3.8, psql and openssl.
 """
+from __future__ import annotations
+
 import argparse
 import base64
+import collections
 import datetime
 import functools
 import json
@@ -14,6 +17,7 @@ import struct
 import subprocess
 import sys
 import tempfile
+from collections.abc import Iterable
 
 # BLAKE3, from its specification.
 
@@ -70,30 +74,55 @@ def uvarint(n):
     return bytes([n]) if n < 128 else bytes([n & 127 | 128]) + uvarint(n >> 7)
 
 
-def image(ids, values):
-    return b"".join(uvarint(id) + uvarint(len(value)) + value for id, value in zip(ids, values) if value is not None)
+def entries_of(columns: list[dict], values: list[bytes | None]) -> dict[int, bytes]:
+    """The entries of a row's image, by column id. The columns are in the order of their ids."""
+    entries = {}
+    for column, value in zip(columns, values):
+        id, birth = column["id"], bytes.fromhex(column["birth"]) if "birth" in column else None
+        if value != birth:
+            entries[id] = b"\0N" + uvarint(id) if value is None else uvarint(id) + uvarint(len(value)) + value
+    return entries
 
 
-def table_digest(images):
-    """Takes pairs of an image and how often it counts. Gives the digest and the number of rows."""
-    lanes, rows = [0] * 256, 0
-    for row, n in images:
-        lanes = [lane + n * part for lane, part in zip(lanes, struct.unpack("<256Q", blake3(row, 2048)))]
+def elements(entries: dict[int, bytes], binding: list[int]) -> list[bytes]:
+    """What a row adds to its table's lanes. With a binding, its key is the first."""
+    if not binding:
+        return [b"".join(entries.values())]
+    key = b"".join(entry for id, entry in entries.items() if id in binding)
+    return [key] + [entry + key for id, entry in entries.items() if id not in binding]
+
+
+def table_digest(counted_rows: Iterable[tuple[dict[int, bytes], int]], binding: list[int]) -> tuple[str, int, bool]:
+    """Takes each row's entries and how often it counts. Gives the digest, the number of rows, and whether their keys are distinct."""
+    lanes, rows, keys = [0] * 256, 0, collections.Counter()
+    for entries, n in counted_rows:
+        of_row = elements(entries, binding)
+        for element in of_row:
+            lanes = [lane + n * part for lane, part in zip(lanes, struct.unpack("<256Q", blake3(element, 2048)))]
+        if binding:
+            keys[of_row[0]] += n
         rows += n
-    return blake3(struct.pack("<256Q", *(lane % 2**64 for lane in lanes)) + struct.pack(">q", rows)).hex(), rows
+    digest = blake3(struct.pack("<256Q", *(lane % 2**64 for lane in lanes)) + struct.pack(">q", rows)).hex()
+    return digest, rows, set(keys.values()) <= {0, 1}
 
 
 def with_length(name):
     return struct.pack(">I", len(name)) + name
 
 
-def entry(columns, parents, rows, digest):
+def entry(table: dict, rows: int, digest: str) -> str:
     """What stands for a table in its schema's digest."""
-    heading = b"tidemark heading 1\0" + struct.pack(">I", len(columns))
-    for id, name in sorted((column["id"], column["name"].encode()) for column in columns):
-        heading += struct.pack(">I", id) + with_length(name)
-    heading += b"".join(map(with_length, sorted(parent.encode() for parent in parents)))
-    return blake3(b"tidemark table 1\0" + blake3(heading) + struct.pack(">q", rows) + bytes.fromhex(digest)).hex()
+    columns, binding = table["columns"] or [], table.get("binding", [])
+    version = b"2\0" if binding or any("birth" in column for column in columns) else b"1\0"
+    heading = b"tidemark heading " + version + struct.pack(">I", len(columns))
+    for column in sorted(columns, key=lambda column: column["id"]):
+        heading += struct.pack(">I", column["id"]) + with_length(column["name"].encode())
+        if version == b"2\0":
+            heading += bytes([(column["id"] in binding) + 2 * ("birth" in column)])
+        if "birth" in column:
+            heading += with_length(bytes.fromhex(column["birth"]))
+    heading += b"".join(map(with_length, sorted(parent.encode() for parent in table.get("parents", []))))
+    return blake3(b"tidemark table " + version + blake3(heading) + struct.pack(">q", rows) + bytes.fromhex(digest)).hex()
 
 
 def roll_up(level, parts):
@@ -299,7 +328,7 @@ def own_images(args, d, node, schema, name, columns, sign=1):
     # The parts share a field with the text, because a query can give hardly more fields than a table can have.
     fields = [f"coalesce({listed}, '') || ' ' || {value_of(c)}" for c, listed in zip(columns, parts)]
     for values in copy_out(args.conninfo, f"SELECT {', '.join(fields)} FROM {source} t"):
-        yield image([c["id"] for c in columns], [image_value(v) for v in values]), sign
+        yield entries_of(columns, [image_value(v) for v in values]), sign
     for shard in [] if args.restored else node["shards"]:
         for heir in shard["tables"]:
             if spellings(schema, name).intersection(heir.get("parents", [])):
@@ -375,13 +404,15 @@ def hash_schema(args, d, node, schema, wanted):
         digest, rows = table["digest"], table["rows"]
         if wanted(table):
             columns = sorted(table["columns"], key=lambda column: column["id"])
-            digest, rows = table_digest(own_images(args, d, node, schema["name"], table["name"], columns))
-            same = (digest, rows) == (table["digest"], table["rows"])
+            digest, rows, distinct = table_digest(own_images(args, d, node, schema["name"], table["name"], columns), table.get("binding", []))
+            if not distinct:
+                print(f"DIFFERS {table['name']}: two rows have one key, so the digest does not say which values belong together")
+            same = distinct and (digest, rows) == (table["digest"], table["rows"])
             prefix = "" if schema["name"] == args.shard else schema["name"] + "."
             print(f"{'ok     ' if same else 'DIFFERS'} {digest} {rows:12} {prefix}{table['name']}")
             ok = ok and same
         if rows:
-            tables.append((table["name"], entry(table["columns"] or [], table.get("parents", []), rows, digest)))
+            tables.append((table["name"], entry(table, rows, digest)))
     return roll_up("schema", tables), ok
 
 
@@ -395,6 +426,8 @@ def main():
     parser.add_argument("--restored", action="store_true", help="read the tables as they are: the server holds just this sync point")
     args = parser.parse_args()
     statement = signed_statement(args.bundle, args.public_key)
+    if statement["format"] not in ("tidemark proof 1", "tidemark proof 2"):
+        sys.exit(f"this script does not know the format {statement['format']!r}")
     marker, last = statement["marker"], follow_chain(statement)
     for node in statement["nodes"]:
         names = [(s["name"],) for s in node["shards"]] + [(s["name"], table["name"]) for s in node["shards"] for table in s["tables"]]

@@ -8,11 +8,15 @@ CREATE TABLE tidemark.tables (
     column_ids     int[]    NOT NULL, -- by attnum; 0 for a dropped column
     last_column_id int      NOT NULL,
     parents        oid[]    NOT NULL,
-    since          bigint   NOT NULL  -- the batch that created it on this standby, or 0
+    since          bigint   NOT NULL, -- the batch that created it on this standby, or 0
+    births         bytea[],           -- by attnum: each column's birth value, as an image has it
+    binding        int[],             -- the ids of the columns by which the checksum ties a value to its row
+    ever_bound     int[]              -- those of this binding and of all before it
 ) WITH (user_catalog_table = true);
 
 -- Out-of-line values cannot be read while decoding.
 ALTER TABLE tidemark.tables ALTER column_ids SET STORAGE MAIN, ALTER parents SET STORAGE MAIN;
+ALTER TABLE tidemark.tables ALTER births SET STORAGE MAIN, ALTER binding SET STORAGE MAIN, ALTER ever_bound SET STORAGE MAIN;
 
 -- The last batch in which an existing table joined or left each parent, or a name that the relation now uses meant
 -- something else. It cannot be read before that.

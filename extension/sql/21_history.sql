@@ -56,7 +56,19 @@ CREATE TABLE tidemark.sums (
     u        bigint NOT NULL,
     sum      bytea  NOT NULL
 );
-ALTER TABLE tidemark.sums ALTER sum SET STORAGE PLAIN; -- It is random, so compressing it is wasted work.
+ALTER TABLE tidemark.sums ALTER sum SET STORAGE EXTERNAL; -- It is random, so compressing it is wasted work.
+ALTER TABLE tidemark.sums SET (toast_tuple_target = 8160);
+
+-- A schema change that gives a table another binding, or drops a column without logging its values, changes the table's checksum
+-- with no delta. Each row is at the u and step of such a change.
+CREATE TABLE tidemark.turns (
+    u        bigint,
+    step     int,
+    table_id bigint,
+    sum      bytea NOT NULL, -- the checksum afterwards
+    undo     bytea NOT NULL, -- the checksum before, less that
+    PRIMARY KEY (u, step, table_id)
+);
 
 DO $$
 BEGIN

@@ -88,7 +88,7 @@ END $$;
 
 CREATE FUNCTION tidemark.batch_at(d bigint) RETURNS bigint
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_batch_at';
-CREATE FUNCTION tidemark.former_rows(id bigint, u bigint, column_ids int[], column_names text[]) RETURNS SETOF jsonb
+CREATE FUNCTION tidemark.former_rows(id bigint, u bigint, column_ids int[], column_names text[], births bytea[]) RETURNS SETOF jsonb
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_former_rows';
 
 -- The tables that existed at a sync point, under the names of that time.
@@ -129,7 +129,8 @@ BEGIN
     FOREACH member IN ARRAY members LOOP
         RETURN QUERY SELECT * FROM tidemark.former_rows((member->>'id')::bigint, tidemark.batch_at(d),
             ARRAY(SELECT (c->>'id')::int FROM jsonb_array_elements(member->'columns') c),
-            ARRAY(SELECT c->>'name' FROM jsonb_array_elements(member->'columns') c));
+            ARRAY(SELECT c->>'name' FROM jsonb_array_elements(member->'columns') c),
+            ARRAY(SELECT decode(c->>'birth', 'hex') FROM jsonb_array_elements(member->'columns') c));
     END LOOP;
 END $$;
 

@@ -8,6 +8,9 @@
 -- By hand: changes to the tables and indexes of 1.0. A new column comes last, here and in sql/.
 ALTER TABLE tidemark.lives ADD ended_at bigint, ADD whole boolean NOT NULL DEFAULT false;
 ALTER TABLE tidemark.pins ADD emptied_in bigint NOT NULL DEFAULT 0;
+ALTER TABLE tidemark.sums ALTER sum SET STORAGE EXTERNAL, SET (toast_tuple_target = 8160);
+ALTER TABLE tidemark.tables ADD births bytea[], ADD binding int[], ADD ever_bound int[];
+ALTER TABLE tidemark.tables ALTER births SET STORAGE MAIN, ALTER binding SET STORAGE MAIN, ALTER ever_bound SET STORAGE MAIN;
 
 -- A decision now names its parts. An old one names none, and only keeps its identifier from being used again. The table is made
 -- anew, because the C code cannot step over dropped columns.

@@ -1,7 +1,9 @@
 package change
 
 import (
+	"encoding/hex"
 	"encoding/json"
+	"slices"
 	"strconv"
 
 	"github.com/tidemark-db/tidemark/internal/problem"
@@ -32,6 +34,9 @@ type Definition struct {
 	Splittable bool       `json:"splittable"`
 	// Parents are the qualified names of all the tables that it inherits from or is a partition of, directly or not.
 	Parents []string `json:"parents,omitempty"`
+	// Binding lists, in rising order, the columns of the key by which the checksum ties each value to its row. Without one the
+	// checksum is over whole rows.
+	Binding []ColumnID `json:"binding,omitempty"`
 
 	// JSON is the definition as the extension wrote it, which may say more than the fields above.
 	JSON []byte `json:"-"`
@@ -39,9 +44,32 @@ type Definition struct {
 
 // Column is one column of a definition.
 type Column struct {
-	ID   ColumnID `json:"id"`
-	Name string   `json:"name"`
-	Type string   `json:"type"`
+	ID    ColumnID `json:"id"`
+	Name  string   `json:"name"`
+	Type  string   `json:"type"`
+	Birth Birth    `json:"birth,omitzero"`
+}
+
+// Birth is the value that a table's rows got when a column was added, if that was not NULL. In JSON it is hexadecimal, because
+// the text need not be valid UTF-8.
+type Birth struct {
+	Text  string
+	Valid bool
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (b Birth) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, []byte(b.Text)), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (b *Birth) UnmarshalText(digits []byte) error {
+	text, err := hex.AppendDecode(nil, digits)
+	*b = Birth{string(text), true}
+	return err
+}
+
+// HasColumn reports whether the table has a column with this id.
+func (d Definition) HasColumn(id ColumnID) bool {
+	return slices.ContainsFunc(d.Columns, func(c Column) bool { return c.ID == id })
 }
 
 // IsTable tells a table from a sequence.
@@ -64,6 +92,8 @@ type SchemaChange struct {
 	Defined []Definition
 	Dropped []TableID
 	Emptied []TableID // all their rows are logged as deleted before it, and as inserted after it
+	// UnloggedDrops has, for each table, the columns that it loses although no record removes their values.
+	UnloggedDrops map[TableID]map[ColumnID]bool
 }
 
 // SchemaChangeLocks gives about how many locks the standby needs for a schema change, or 0 if the change does not say.
@@ -83,6 +113,11 @@ func ParseSchemaChange(text []byte) (SchemaChange, error) {
 		Defined []json.RawMessage `json:"defined"`
 		Dropped []TableID         `json:"dropped"`
 		Emptied []TableID         `json:"emptied"`
+
+		UnloggedDrops []struct {
+			ID     TableID  `json:"id"`
+			Column ColumnID `json:"column"`
+		} `json:"unlogged_drops"`
 	}
 	if err := json.Unmarshal(text, &raw); raw.Format > release.Format {
 		return SchemaChange{}, problem.Newer("a schema change").WithDetail("It has format %d, and this release has %d.", raw.Format, release.Format)
@@ -90,6 +125,13 @@ func ParseSchemaChange(text []byte) (SchemaChange, error) {
 		return SchemaChange{}, malformed("schema change", len(text))
 	}
 	s := SchemaChange{SQL: raw.SQL, Dropped: raw.Dropped, Emptied: raw.Emptied}
+	s.UnloggedDrops = map[TableID]map[ColumnID]bool{}
+	for _, drop := range raw.UnloggedDrops {
+		if s.UnloggedDrops[drop.ID] == nil {
+			s.UnloggedDrops[drop.ID] = map[ColumnID]bool{}
+		}
+		s.UnloggedDrops[drop.ID][drop.Column] = true
+	}
 	for _, text := range raw.Defined {
 		d, err := ParseDefinition(text)
 		if err != nil {

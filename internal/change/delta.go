@@ -5,7 +5,6 @@ package change
 
 import (
 	"encoding/binary"
-	"iter"
 
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
@@ -15,19 +14,6 @@ type Image []byte
 
 // ColumnID identifies a column of a table across renames.
 type ColumnID uint64
-
-// Columns yields the columns that are not NULL, with their text. It stops early on a malformed image.
-func (im Image) Columns() iter.Seq2[ColumnID, []byte] {
-	return func(yield func(ColumnID, []byte) bool) {
-		for c := (cursor{rest: im}); len(c.rest) > 0; {
-			id := c.uvarint()
-			value := c.take(c.uvarint())
-			if c.short || !yield(ColumnID(id), value) {
-				return
-			}
-		}
-	}
-}
 
 // Pair is a change to one row. An insert has no Old, and a delete no New.
 type Pair struct{ Old, New Image }

@@ -86,3 +86,45 @@ func (r *LongRow) AppendStart(b []byte) []byte {
 	b = Record{Kind: KindBegin, Commit: r.Commit}.AppendTo(b)
 	return binary.BigEndian.AppendUint64(append(b, byte(KindRow)), uint64(r.Table))
 }
+
+// EachEntry is Image.Entries for an image that is read as it is used. Only the entry's bytes before its text are in Raw, and the
+// text comes as a reader, of which visit need not read all.
+func EachEntry(image io.Reader, visit func(e Entry, text *io.LimitedReader) error) error {
+	in := bufio.NewReader(image)
+	for read := 0; ; {
+		head, err := in.Peek(2 * binary.MaxVarintLen32)
+		if err != nil && err != io.EOF {
+			return err
+		} else if len(head) == 0 {
+			return nil
+		}
+		e, size, ok := entryHead(bytes.Clone(head))
+		if !ok {
+			return malformed("row image", read)
+		}
+		_, _ = in.Discard(len(e.Raw)) // they are in the buffer
+		text := &io.LimitedReader{R: in, N: size}
+		if err := visit(e, text); err != nil {
+			return err
+		}
+		if _, err := io.Copy(io.Discard, text); err != nil {
+			return err
+		}
+		if read += len(e.Raw) + int(size); text.N > 0 {
+			return malformed("row image", read)
+		}
+	}
+}
+
+// entryHead reads an entry up to its text, and gives the length of that.
+func entryHead(head Image) (e Entry, size int64, ok bool) {
+	if head[0] == 0 {
+		e, _, ok = head.Cut()
+		return e, 0, ok
+	}
+	c := cursor{rest: head}
+	e.ID = ColumnID(c.uvarint())
+	size = int64(c.uvarint())
+	e.Raw = head[:len(head)-len(c.rest)]
+	return e, size, !c.short && size >= 0
+}

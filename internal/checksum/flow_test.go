@@ -16,12 +16,12 @@ func FuzzFlowAgreesWithDelta(f *testing.F) {
 	f.Add([]byte(delta[:100]), uint16(3))
 	f.Add([]byte{0}, uint16(0))
 	f.Fuzz(func(t *testing.T, delta []byte, cut uint16) {
-		var whole, pieces checksum.Sum
+		var whole, pieces checksum.Table
 		n := int(cut) % (len(delta) + 1)
 		wholeErr := whole.Apply(delta)
 		piecesErr := pieces.ApplyFlow(change.Flow{Head: delta[:n], Rest: iotest.HalfReader(bytes.NewReader(delta[n:]))})
-		if (wholeErr == nil) != (piecesErr == nil) || wholeErr == nil && whole != pieces {
-			t.Fatalf("whole: %d rows (%v); in pieces: %d rows (%v)", whole.Rows, wholeErr, pieces.Rows, piecesErr)
+		if (wholeErr == nil) != (piecesErr == nil) || wholeErr == nil && whole.Digest() != pieces.Digest() {
+			t.Fatalf("whole: %d rows (%v); in pieces: %d rows (%v)", whole.Rows(), wholeErr, pieces.Rows(), piecesErr)
 		}
 	})
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
 // lanes is 256 little-endian 64-bit integers.
@@ -65,14 +64,6 @@ func (s *Sum) AppendTo(b []byte) []byte {
 	return binary.BigEndian.AppendUint64(append(b, s.lanes[:]...), uint64(s.Rows))
 }
 
-// ParseSum is the inverse of AppendTo.
-func ParseSum(b []byte) (*Sum, error) {
-	if len(b) != SumSize {
-		return nil, problem.New(problem.Corrupt, "cannot parse a table's sum of %d bytes", len(b))
-	}
-	return &Sum{lanes: lanes(b), Rows: int64(binary.BigEndian.Uint64(b[len(lanes{}):]))}, nil
-}
-
 // Digest is the BLAKE3 hash of the encoded Sum.
 func (s *Sum) Digest() fleet.Digest {
 	var b [SumSize]byte
@@ -116,12 +107,4 @@ func (m Sums) Of(table change.TableID) *Sum {
 		m[table] = s
 	}
 	return s
-}
-
-// Rows is the count in a table's Sum.
-func (m Sums) Rows(table change.TableID) int64 {
-	if s := m[table]; s != nil {
-		return s.Rows
-	}
-	return 0
 }

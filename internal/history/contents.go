@@ -37,13 +37,34 @@ func NewContents() Contents {
 	return Contents{map[change.TableID]change.Definition{}, map[change.TableID]Table{}, map[change.TableID]Range{}}
 }
 
-// SetTable records a table's Sum.
-func (c Contents) SetTable(id change.TableID, sum *checksum.Sum) {
-	if *sum == (checksum.Sum{}) {
+// SetTable records a table's checksum.
+func (c Contents) SetTable(id change.TableID, sum *checksum.Table) {
+	if sum.IsEmpty() {
 		delete(c.Tables, id)
 	} else {
-		c.Tables[id] = Table{sum.Rows, sum.Digest()}
+		c.Tables[id] = Table{sum.Rows(), sum.Digest()}
 	}
+}
+
+// Each column's share of a checksum takes 2 KiB, and a node may have ten thousand tables. Such a node keeps the shares only of
+// its large tables. If a small one loses a column, its rows are read again.
+const (
+	ManyRows   = 10_000
+	fewColumns = 16 << 10
+)
+
+// KeepsColumns reports whether the books should have a table's checksum by column.
+func (c Contents) KeepsColumns(d change.Definition, rows int64) bool {
+	return rows >= ManyRows || len(c.Definitions)*len(d.Columns) <= fewColumns
+}
+
+// BlankSum gives an empty checksum in the form that the books should have for a table.
+func (c Contents) BlankSum(id change.TableID) *checksum.Table {
+	d := c.Definitions[id]
+	if c.KeepsColumns(d, c.Tables[id].Rows) {
+		return checksum.NewTableByColumn(d.Binding)
+	}
+	return checksum.NewTable(d.Binding)
 }
 
 // Redefine follows a schema change.
@@ -62,7 +83,7 @@ func (c Contents) Schemas() []checksum.Part {
 	tables := map[string][]checksum.Part{}
 	for id, table := range c.Tables {
 		d := c.Definitions[id]
-		entry := checksum.NewHeading(d.Columns, d.Parents).Entry(table.Rows, table.Digest)
+		entry := checksum.NewHeading(d).Entry(table.Rows, table.Digest)
 		tables[d.Schema] = append(tables[d.Schema], checksum.Part{Name: d.Name, Digest: entry})
 	}
 	schemas := make([]checksum.Part, 0, len(tables))

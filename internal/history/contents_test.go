@@ -11,11 +11,14 @@ import (
 func FuzzSummary(f *testing.F) {
 	seed := NewContents()
 	seed.Redefine(change.SchemaChange{Defined: []change.Definition{{ID: 7, Kind: "table", Schema: "s", Name: "t"}}})
-	seed.SetTable(7, &checksum.Sum{Rows: 1})
+	seed.SetTable(7, sumOf("row"))
 	f.Add(seed.FullSummary())
-	f.Add((&checksum.Sum{Rows: 1}).AppendTo(nil))
+	f.Add(sumOf("row").AppendTo(nil))
+	bound := checksum.NewTableByColumn([]change.ColumnID{1})
+	bound.Change(change.Pair{New: change.Image("\x01\x017\x02\x01x")})
+	f.Add(bound.AppendTo(nil))
 	f.Fuzz(func(t *testing.T, summary []byte) {
-		if sum, err := checksum.ParseSum(summary); err == nil && string(sum.AppendTo(nil)) != string(summary) {
+		if sum, err := checksum.ParseTable(summary); err == nil && string(sum.AppendTo(nil)) != string(summary) {
 			t.Fatal("a sum has changed")
 		}
 		first, again := NewContents(), NewContents()

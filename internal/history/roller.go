@@ -45,7 +45,7 @@ func NewRoller(contents Contents) *Roller {
 			s = &rolledSchema{name: d.Schema, stale: true}
 			byName[d.Schema] = s
 		}
-		s.tables = append(s.tables, namedTable{id: id, name: d.Name, heading: checksum.NewHeading(d.Columns, d.Parents)})
+		s.tables = append(s.tables, namedTable{id: id, name: d.Name, heading: checksum.NewHeading(d)})
 		r.schemaOf[id] = s
 	}
 	for _, name := range slices.Sorted(maps.Keys(byName)) {

@@ -7,8 +7,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/checksum"
 )
 
-func sumOf(image string) *checksum.Sum {
-	var sum checksum.Sum
+func sumOf(image string) *checksum.Table {
+	var sum checksum.Table
 	sum.Change(change.Pair{New: change.Image(image)})
 	return &sum
 }
@@ -29,7 +29,7 @@ func twoTables(t testing.TB) Contents {
 func TestAPartialSummaryCanEmptyATable(t *testing.T) {
 	c := twoTables(t)
 	read := stored(t, c)
-	c.SetTable(1, &checksum.Sum{})
+	c.SetTable(1, &checksum.Table{})
 	if read.Digest() == c.Digest() {
 		t.Fatal("emptying a table left the digest as it was")
 	}

@@ -12,20 +12,28 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
-// A Sum is 2 KiB, too much to write for every table in every batch. The table tidemark.sums holds a checkpoint, and
+// A table's checksum is at least 2 KiB, too much to write for every table in every batch. The table tidemark.sums holds a checkpoint, and
 // later history is hashed again on top of it. Its row for table 0 has the checkpoint's U and no sum.
 
 // State is all that is needed to apply onward from a sealed batch.
 type State struct {
 	fleet.Position
 	Contents
-	Sums checksum.Sums
+	Sums checksum.Tables
+}
+
+// Sum gives a table's checksum, creating it if need be.
+func (s State) Sum(id change.TableID) *checksum.Table {
+	if s.Sums[id] == nil {
+		s.Sums[id] = s.BlankSum(id)
+	}
+	return s.Sums[id]
 }
 
 // Checkpoint is the Sums at batch U of the tables that changed since the checkpoint before.
 type Checkpoint struct {
 	U    fleet.Timestamp
-	Sums checksum.Sums
+	Sums checksum.Tables
 }
 
 // Save stores the checkpoint. Its batch must be one that will never be undone.
@@ -38,7 +46,7 @@ func (c Checkpoint) Save(ctx context.Context, q database.Querier, term Term) err
 func (c Checkpoint) queue(statements *pgx.Batch) {
 	ids, sums, empty := []int64{0}, [][]byte{{}}, []int64{}
 	for id, sum := range c.Sums {
-		if *sum == (checksum.Sum{}) {
+		if sum.IsEmpty() {
 			empty = append(empty, int64(id))
 		} else {
 			ids, sums = append(ids, int64(id)), append(sums, sum.AppendTo(nil))
@@ -68,8 +76,8 @@ func Start(ctx context.Context, q database.Querier, term Term, s State) error {
 }
 
 // ReadCheckpoint gives the stored Sums, and the batch that they are at.
-func ReadCheckpoint(ctx context.Context, q database.Querier) (at fleet.Timestamp, sums checksum.Sums, err error) {
-	sums = checksum.Sums{}
+func ReadCheckpoint(ctx context.Context, q database.Querier) (at fleet.Timestamp, sums checksum.Tables, err error) {
+	sums = checksum.Tables{}
 	var id change.TableID
 	var u fleet.Timestamp
 	var stored []byte
@@ -78,7 +86,7 @@ func ReadCheckpoint(ctx context.Context, q database.Querier) (at fleet.Timestamp
 		if id == 0 {
 			at = u
 		} else {
-			sums[id], err = checksum.ParseSum(stored)
+			sums[id], err = checksum.ParseTable(stored)
 		}
 		return err
 	})
@@ -95,13 +103,11 @@ func Load(ctx context.Context, q database.Querier, b Batch) (s State, err error)
 	if checkpoint, s.Sums, err = ReadCheckpoint(ctx, q); err != nil {
 		return s, err
 	}
-	var id change.TableID
-	rows, _ := q.Query(ctx, `SELECT table_id, tidemark.pieces(delta) FROM tidemark.history WHERE u > $1 AND u <= $2 AND table_id <> 0`, int64(checkpoint), int64(b.U))
-	if err := database.EachDelta(rows, []any{(*int64)(&id)}, func(delta change.Flow) error { return s.Sums.Of(id).ApplyFlow(delta) }); err != nil {
+	if err := s.CatchUp(ctx, q, checkpoint, func(malformed error) error { return malformed }); err != nil {
 		return s, err
 	}
 	for id := range s.Tables {
-		s.Sums.Of(id)
+		s.Sum(id)
 	}
 	rebuilt := NewContents()
 	for id, sum := range s.Sums {

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/checksum"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -87,7 +88,10 @@ func (c *copier) emptyUnfinished(ctx context.Context) error {
 // copyPieces stores every piece that is missing. It goes table by table, so that few are unfinished at any time. Small tables go
 // first: one that is emptied often must be read soon after the snapshot, and a new snapshot then costs little.
 // Extensions' own tables are finished first: PostGIS looks up the reference system of a value that it parses.
-func (c *copier) copyPieces(ctx context.Context, handle string) error {
+func (c *copier) copyPieces(ctx context.Context, handle string) (err error) {
+	if c.definitions, err = readDefinitions(ctx, c.Conn); err != nil {
+		return err
+	}
 	var done, total int64
 	var ofExtensions, others []*wire.CopyPiece
 	var table, first, pages int64
@@ -183,31 +187,33 @@ func (c *copier) copyLoad(ctx context.Context, conn *pgx.Conn, handle string, lo
 // storePiece applies a piece's deltas. The extension checks that each row that it stores has the image that it was
 // given, so the hash of the deltas is the hash of what the table now holds.
 func (c *copier) storePiece(ctx context.Context, tx pgx.Tx, piece *wire.CopyPiece, in unpacker) error {
-	var sum checksum.Sum
+	// The twin sends the digest of whole rows, which is the cheapest for it.
+	sum, whole := checksum.NewTableByColumn(c.definitions[change.TableID(piece.Table)].Binding), checksum.NewTable(nil)
 	for {
 		delta, other, err := in.unpack()
 		if err != nil {
 			return fmt.Errorf("could not read rows from the twin: %w", err)
 		}
 		if size := other.GetLongSize(); size > 0 {
-			sql, before := fmt.Sprintf(`SELECT tidemark.apply(%d, NULL, 0, ARRAY[%d::bigint], ARRAY[$1])`, c.Term, piece.Table), sum.Rows
+			sql, before := fmt.Sprintf(`SELECT tidemark.apply(%d, NULL, 0, ARRAY[%d::bigint], ARRAY[$1])`, c.Term, piece.Table), sum.Rows()
 			if err := database.ExecLong(ctx, tx.Conn(), sql, size, func(server io.Writer) error {
-				return sum.ApplyFrom(io.TeeReader(in.long(size), server))
+				return sum.Watch(change.Flow{Rest: io.TeeReader(in.long(size), server)}, whole.ApplyFlow)
 			}); err != nil {
 				return err
 			}
-			c.report(func(p *Progress) { p.Rows, p.Bytes = p.Rows+sum.Rows-before, p.Bytes+size })
+			c.report(func(p *Progress) { p.Rows, p.Bytes = p.Rows+sum.Rows()-before, p.Bytes+size })
 			continue
 		}
 		if other != nil {
-			if sum.Digest() != fleet.DigestFrom(other.Digest) {
+			if whole.Digest() != fleet.DigestFrom(other.Digest) {
 				return problem.New(problem.Corrupt, "could not copy table %d: the rows that arrived are not those that were read", piece.Table)
 			}
 			break
 		}
-		before := sum.Rows
+		before := sum.Rows()
 		var hashing errgroup.Group
 		hashing.Go(func() error { return sum.Apply(delta) })
+		hashing.Go(func() error { return whole.Apply(delta) })
 		_, err = tx.Exec(ctx, `SELECT tidemark.apply($1, NULL, 0, ARRAY[$2::bigint], ARRAY[$3::bytea])`, int64(c.Term), piece.Table, delta)
 		if hashErr := hashing.Wait(); err == nil {
 			err = hashErr
@@ -215,7 +221,7 @@ func (c *copier) storePiece(ctx context.Context, tx pgx.Tx, piece *wire.CopyPiec
 		if err != nil {
 			return err
 		}
-		c.report(func(p *Progress) { p.Rows, p.Bytes = p.Rows+sum.Rows-before, p.Bytes+int64(len(delta)) })
+		c.report(func(p *Progress) { p.Rows, p.Bytes = p.Rows+sum.Rows()-before, p.Bytes+int64(len(delta)) })
 	}
 	// A worker of an earlier attempt may have committed this piece after we looked.
 	tag, err := tx.Exec(ctx, `UPDATE tidemark.copy_pieces SET sum = $3 WHERE table_id = $1 AND first_page = $2 AND sum IS NULL`,

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"lukechampine.com/blake3"
 
+	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/history"
@@ -54,6 +55,8 @@ type copier struct {
 	Env
 	client  wire.SeedClient
 	workers []*pgx.Conn
+	// definitions are read before the first piece is stored.
+	definitions map[change.TableID]change.Definition
 
 	mu       sync.Mutex
 	progress Progress

@@ -78,7 +78,7 @@ func Reset(ctx context.Context, conn *pgx.Conn, term history.Term) error {
 	}
 	statements := term.Statements()
 	// An older snapshot finds these empty too, so a read at D fails rather than miss its history.
-	statements.Queue(`TRUNCATE tidemark.batches, tidemark.history`)
+	statements.Queue(`TRUNCATE tidemark.batches, tidemark.history, tidemark.turns`)
 	statements.Queue(`DELETE FROM tidemark.sums`)
 	// A refill that was given up must not be resumed on top of what comes next.
 	statements.Queue(`DELETE FROM tidemark.restore`)
@@ -155,6 +155,15 @@ func NoteFirstPoint(ctx context.Context, q database.Querier, number uint64) erro
 	return err
 }
 
+// readDefinitions gives the definitions under which the copy began.
+func readDefinitions(ctx context.Context, q database.Querier) (map[change.TableID]change.Definition, error) {
+	contents, batch := history.NewContents(), history.Batch{Full: true}
+	if err := q.QueryRow(ctx, `SELECT summary FROM tidemark.copy`).Scan(&batch.Summary); err != nil {
+		return nil, err
+	}
+	return contents.Definitions, contents.Advance(batch)
+}
+
 // openBooks ends the copy. The pieces' sums add up to the tables'.
 func (c *copier) openBooks(ctx context.Context) error {
 	return holding(ctx, c.Conn, c.Term, func(tx pgx.Tx) error {
@@ -164,7 +173,7 @@ func (c *copier) openBooks(ctx context.Context) error {
 		if err := tx.SendBatch(ctx, statements).Close(); err != nil {
 			return err
 		}
-		books := history.State{Contents: history.NewContents(), Sums: checksum.Sums{}}
+		books := history.State{Contents: history.NewContents(), Sums: checksum.Tables{}}
 		var stored []byte
 		if err := tx.QueryRow(ctx, `
 			UPDATE tidemark.copy SET stage = $1, ready_at = (SELECT max(clock) FROM tidemark.copy_snapshots)
@@ -175,19 +184,24 @@ func (c *copier) openBooks(ctx context.Context) error {
 		if err := books.Advance(history.Batch{Full: true, Summary: stored}); err != nil {
 			return err
 		}
-		var id int64
-		rows, _ := tx.Query(ctx, `SELECT table_id, sum FROM tidemark.copy_pieces`)
-		if _, err := pgx.ForEachRow(rows, []any{&id, &stored}, func() error {
-			sum, err := checksum.ParseSum(stored)
-			if err == nil {
-				books.Sums.Of(change.TableID(id)).Add(sum)
+		var id change.TableID
+		var isLast bool
+		rows, _ := tx.Query(ctx, `
+			SELECT table_id, sum, first_page = max(first_page) OVER (PARTITION BY table_id) FROM tidemark.copy_pieces ORDER BY table_id, first_page`)
+		if _, err := pgx.ForEachRow(rows, []any{(*int64)(&id), &stored, &isLast}, func() error {
+			sum, err := checksum.ParseTable(stored)
+			if err != nil {
+				return err
 			}
-			return err
+			sum.Add(books.Sum(id))
+			books.Sums[id] = sum
+			books.SetTable(id, sum)
+			if isLast && !books.KeepsColumns(books.Definitions[id], sum.Rows()) {
+				sum.ForgetColumns()
+			}
+			return nil
 		}); err != nil {
 			return err
-		}
-		for id, sum := range books.Sums {
-			books.SetTable(id, sum)
 		}
 		return history.Start(ctx, tx, c.Term, books)
 	})

@@ -174,10 +174,10 @@ func (w *twins) mustBeEqual() {
 			continue
 		}
 		var delta []byte
-		var stored checksum.Sum
+		stored := checksum.NewTable(d.Binding)
 		rows, _ := w.admin.Query(ctx, `SELECT tidemark.images($1)`, int64(id))
 		_, err := pgx.ForEachRow(rows, []any{&delta}, func() error { return stored.Apply(delta) })
-		if pgtest.Must(w.t, err); stored != *books.Sums.Of(id) {
+		if pgtest.Must(w.t, err); stored.Digest() != books.Sum(id).Digest() {
 			w.t.Fatalf("the books do not have the checksum of %v", d)
 		}
 	}

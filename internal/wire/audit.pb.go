@@ -285,7 +285,9 @@ type ScanRequest struct {
 	// Send a sketch with this many cells.
 	Cells uint32 `protobuf:"varint,5,opt,name=cells,proto3" json:"cells,omitempty"`
 	// Send the images of these rows.
-	Wanted        []uint64 `protobuf:"fixed64,6,rep,packed,name=wanted,proto3" json:"wanted,omitempty"`
+	Wanted []uint64 `protobuf:"fixed64,6,rep,packed,name=wanted,proto3" json:"wanted,omitempty"`
+	// By table: the binding under which to hash it.
+	Bindings      map[int64]*Binding `protobuf:"bytes,7,rep,name=bindings,proto3" json:"bindings,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,6 +364,57 @@ func (x *ScanRequest) GetWanted() []uint64 {
 	return nil
 }
 
+func (x *ScanRequest) GetBindings() map[int64]*Binding {
+	if x != nil {
+		return x.Bindings
+	}
+	return nil
+}
+
+type Binding struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Columns       []uint64               `protobuf:"varint,1,rep,packed,name=columns,proto3" json:"columns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Binding) Reset() {
+	*x = Binding{}
+	mi := &file_internal_wire_audit_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Binding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Binding) ProtoMessage() {}
+
+func (x *Binding) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_audit_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Binding.ProtoReflect.Descriptor instead.
+func (*Binding) Descriptor() ([]byte, []int) {
+	return file_internal_wire_audit_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Binding) GetColumns() []uint64 {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
 type ScanReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	U     int64                  `protobuf:"varint,1,opt,name=u,proto3" json:"u,omitempty"`
@@ -381,7 +434,7 @@ type ScanReply struct {
 
 func (x *ScanReply) Reset() {
 	*x = ScanReply{}
-	mi := &file_internal_wire_audit_proto_msgTypes[4]
+	mi := &file_internal_wire_audit_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +446,7 @@ func (x *ScanReply) String() string {
 func (*ScanReply) ProtoMessage() {}
 
 func (x *ScanReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_audit_proto_msgTypes[4]
+	mi := &file_internal_wire_audit_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +459,7 @@ func (x *ScanReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanReply.ProtoReflect.Descriptor instead.
 func (*ScanReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_audit_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_audit_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ScanReply) GetU() int64 {
@@ -478,7 +531,7 @@ type InventoryRequest struct {
 
 func (x *InventoryRequest) Reset() {
 	*x = InventoryRequest{}
-	mi := &file_internal_wire_audit_proto_msgTypes[5]
+	mi := &file_internal_wire_audit_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +543,7 @@ func (x *InventoryRequest) String() string {
 func (*InventoryRequest) ProtoMessage() {}
 
 func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_audit_proto_msgTypes[5]
+	mi := &file_internal_wire_audit_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +556,7 @@ func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryRequest.ProtoReflect.Descriptor instead.
 func (*InventoryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_audit_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_audit_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *InventoryRequest) GetTwin() *Twin {
@@ -541,7 +594,7 @@ type InventoryReply struct {
 
 func (x *InventoryReply) Reset() {
 	*x = InventoryReply{}
-	mi := &file_internal_wire_audit_proto_msgTypes[6]
+	mi := &file_internal_wire_audit_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +606,7 @@ func (x *InventoryReply) String() string {
 func (*InventoryReply) ProtoMessage() {}
 
 func (x *InventoryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_audit_proto_msgTypes[6]
+	mi := &file_internal_wire_audit_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +619,7 @@ func (x *InventoryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryReply.ProtoReflect.Descriptor instead.
 func (*InventoryReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_audit_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_audit_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *InventoryReply) GetOwnRoles() []string {
@@ -609,7 +662,7 @@ type InventoryObject struct {
 
 func (x *InventoryObject) Reset() {
 	*x = InventoryObject{}
-	mi := &file_internal_wire_audit_proto_msgTypes[7]
+	mi := &file_internal_wire_audit_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +674,7 @@ func (x *InventoryObject) String() string {
 func (*InventoryObject) ProtoMessage() {}
 
 func (x *InventoryObject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_audit_proto_msgTypes[7]
+	mi := &file_internal_wire_audit_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +687,7 @@ func (x *InventoryObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryObject.ProtoReflect.Descriptor instead.
 func (*InventoryObject) Descriptor() ([]byte, []int) {
-	return file_internal_wire_audit_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_audit_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *InventoryObject) GetKind() string {
@@ -675,7 +728,7 @@ type TableName struct {
 
 func (x *TableName) Reset() {
 	*x = TableName{}
-	mi := &file_internal_wire_audit_proto_msgTypes[8]
+	mi := &file_internal_wire_audit_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +740,7 @@ func (x *TableName) String() string {
 func (*TableName) ProtoMessage() {}
 
 func (x *TableName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_audit_proto_msgTypes[8]
+	mi := &file_internal_wire_audit_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +753,7 @@ func (x *TableName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableName.ProtoReflect.Descriptor instead.
 func (*TableName) Descriptor() ([]byte, []int) {
-	return file_internal_wire_audit_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_audit_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TableName) GetSchema() string {
@@ -746,14 +799,20 @@ const file_internal_wire_audit_proto_rawDesc = "" +
 	"mismatches\x12\x1e\n" +
 	"\n" +
 	"uncompared\x18\x06 \x01(\tR\n" +
-	"uncompared\"\xb8\x01\n" +
+	"uncompared\"\xcf\x02\n" +
 	"\vScanRequest\x12%\n" +
 	"\x04twin\x18\x01 \x01(\v2\x11.tidemark.v1.TwinR\x04twin\x12\x16\n" +
 	"\x06tables\x18\x02 \x03(\x03R\x06tables\x12(\n" +
 	"\x10bytes_per_second\x18\x03 \x01(\x03R\x0ebytesPerSecond\x12\x12\n" +
 	"\x04salt\x18\x04 \x01(\fR\x04salt\x12\x14\n" +
 	"\x05cells\x18\x05 \x01(\rR\x05cells\x12\x16\n" +
-	"\x06wanted\x18\x06 \x03(\x06R\x06wanted\"\xb6\x02\n" +
+	"\x06wanted\x18\x06 \x03(\x06R\x06wanted\x12B\n" +
+	"\bbindings\x18\a \x03(\v2&.tidemark.v1.ScanRequest.BindingsEntryR\bbindings\x1aQ\n" +
+	"\rBindingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x03R\x03key\x12*\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.tidemark.v1.BindingR\x05value:\x028\x01\"#\n" +
+	"\aBinding\x12\x18\n" +
+	"\acolumns\x18\x01 \x03(\x04R\acolumns\"\xb6\x02\n" +
 	"\tScanReply\x12\f\n" +
 	"\x01u\x18\x01 \x01(\x03R\x01u\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x12\x18\n" +
@@ -801,43 +860,47 @@ func file_internal_wire_audit_proto_rawDescGZIP() []byte {
 	return file_internal_wire_audit_proto_rawDescData
 }
 
-var file_internal_wire_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_wire_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_wire_audit_proto_goTypes = []any{
 	(*CheckRequest)(nil),     // 0: tidemark.v1.CheckRequest
 	(*MendRequest)(nil),      // 1: tidemark.v1.MendRequest
 	(*CheckReply)(nil),       // 2: tidemark.v1.CheckReply
 	(*ScanRequest)(nil),      // 3: tidemark.v1.ScanRequest
-	(*ScanReply)(nil),        // 4: tidemark.v1.ScanReply
-	(*InventoryRequest)(nil), // 5: tidemark.v1.InventoryRequest
-	(*InventoryReply)(nil),   // 6: tidemark.v1.InventoryReply
-	(*InventoryObject)(nil),  // 7: tidemark.v1.InventoryObject
-	(*TableName)(nil),        // 8: tidemark.v1.TableName
-	nil,                      // 9: tidemark.v1.ScanReply.ImagesEntry
-	(*Twin)(nil),             // 10: tidemark.v1.Twin
-	(*Marker)(nil),           // 11: tidemark.v1.Marker
+	(*Binding)(nil),          // 4: tidemark.v1.Binding
+	(*ScanReply)(nil),        // 5: tidemark.v1.ScanReply
+	(*InventoryRequest)(nil), // 6: tidemark.v1.InventoryRequest
+	(*InventoryReply)(nil),   // 7: tidemark.v1.InventoryReply
+	(*InventoryObject)(nil),  // 8: tidemark.v1.InventoryObject
+	(*TableName)(nil),        // 9: tidemark.v1.TableName
+	nil,                      // 10: tidemark.v1.ScanRequest.BindingsEntry
+	nil,                      // 11: tidemark.v1.ScanReply.ImagesEntry
+	(*Twin)(nil),             // 12: tidemark.v1.Twin
+	(*Marker)(nil),           // 13: tidemark.v1.Marker
 }
 var file_internal_wire_audit_proto_depIdxs = []int32{
-	10, // 0: tidemark.v1.CheckRequest.node:type_name -> tidemark.v1.Twin
-	11, // 1: tidemark.v1.CheckRequest.point:type_name -> tidemark.v1.Marker
-	10, // 2: tidemark.v1.MendRequest.node:type_name -> tidemark.v1.Twin
-	10, // 3: tidemark.v1.ScanRequest.twin:type_name -> tidemark.v1.Twin
-	9,  // 4: tidemark.v1.ScanReply.images:type_name -> tidemark.v1.ScanReply.ImagesEntry
-	8,  // 5: tidemark.v1.ScanReply.untracked:type_name -> tidemark.v1.TableName
-	10, // 6: tidemark.v1.InventoryRequest.twin:type_name -> tidemark.v1.Twin
-	7,  // 7: tidemark.v1.InventoryReply.objects:type_name -> tidemark.v1.InventoryObject
-	0,  // 8: tidemark.v1.Audit.Check:input_type -> tidemark.v1.CheckRequest
-	1,  // 9: tidemark.v1.Audit.Mend:input_type -> tidemark.v1.MendRequest
-	3,  // 10: tidemark.v1.Audit.Scan:input_type -> tidemark.v1.ScanRequest
-	5,  // 11: tidemark.v1.Audit.Inventory:input_type -> tidemark.v1.InventoryRequest
-	2,  // 12: tidemark.v1.Audit.Check:output_type -> tidemark.v1.CheckReply
-	2,  // 13: tidemark.v1.Audit.Mend:output_type -> tidemark.v1.CheckReply
-	4,  // 14: tidemark.v1.Audit.Scan:output_type -> tidemark.v1.ScanReply
-	6,  // 15: tidemark.v1.Audit.Inventory:output_type -> tidemark.v1.InventoryReply
-	12, // [12:16] is the sub-list for method output_type
-	8,  // [8:12] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	12, // 0: tidemark.v1.CheckRequest.node:type_name -> tidemark.v1.Twin
+	13, // 1: tidemark.v1.CheckRequest.point:type_name -> tidemark.v1.Marker
+	12, // 2: tidemark.v1.MendRequest.node:type_name -> tidemark.v1.Twin
+	12, // 3: tidemark.v1.ScanRequest.twin:type_name -> tidemark.v1.Twin
+	10, // 4: tidemark.v1.ScanRequest.bindings:type_name -> tidemark.v1.ScanRequest.BindingsEntry
+	11, // 5: tidemark.v1.ScanReply.images:type_name -> tidemark.v1.ScanReply.ImagesEntry
+	9,  // 6: tidemark.v1.ScanReply.untracked:type_name -> tidemark.v1.TableName
+	12, // 7: tidemark.v1.InventoryRequest.twin:type_name -> tidemark.v1.Twin
+	8,  // 8: tidemark.v1.InventoryReply.objects:type_name -> tidemark.v1.InventoryObject
+	4,  // 9: tidemark.v1.ScanRequest.BindingsEntry.value:type_name -> tidemark.v1.Binding
+	0,  // 10: tidemark.v1.Audit.Check:input_type -> tidemark.v1.CheckRequest
+	1,  // 11: tidemark.v1.Audit.Mend:input_type -> tidemark.v1.MendRequest
+	3,  // 12: tidemark.v1.Audit.Scan:input_type -> tidemark.v1.ScanRequest
+	6,  // 13: tidemark.v1.Audit.Inventory:input_type -> tidemark.v1.InventoryRequest
+	2,  // 14: tidemark.v1.Audit.Check:output_type -> tidemark.v1.CheckReply
+	2,  // 15: tidemark.v1.Audit.Mend:output_type -> tidemark.v1.CheckReply
+	5,  // 16: tidemark.v1.Audit.Scan:output_type -> tidemark.v1.ScanReply
+	7,  // 17: tidemark.v1.Audit.Inventory:output_type -> tidemark.v1.InventoryReply
+	14, // [14:18] is the sub-list for method output_type
+	10, // [10:14] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_audit_proto_init() }
@@ -853,7 +916,7 @@ func file_internal_wire_audit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_audit_proto_rawDesc), len(file_internal_wire_audit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,32 +19,61 @@ import (
 type digest = [32]byte
 
 type tableSum struct {
-	lanes [256]uint64
-	rows  uint64
+	definition pastDefinition // its columns are in the order of their ids
+	lanes      [256]uint64
+	rows       uint64
 }
 
-// add takes a row with no NULLs, whose columns have the ids 1, 2 and so on.
+// add takes a row with no NULLs.
 func (t *tableSum) add(values ...string) {
-	var image []byte
-	for i, value := range values {
-		image = appendValue(image, i+1, value)
+	row := make([]*string, len(values))
+	for i := range values {
+		row[i] = &values[i]
 	}
-	t.addImage(image)
+	t.addRow(row)
 }
 
-func appendValue(image []byte, column int, value string) []byte {
-	return append(binary.AppendUvarint(binary.AppendUvarint(image, uint64(column)), uint64(len(value))), value...)
+// addRow takes a value or nil for each column. It gives the row's key, which is the whole image if the table has no binding.
+func (t *tableSum) addRow(row []*string) (key []byte) {
+	var others [][]byte
+	for i, column := range t.definition.Columns {
+		entry := column.entry(row[i])
+		if len(t.definition.Binding) == 0 || slices.Contains(t.definition.Binding, column.ID) {
+			key = append(key, entry...)
+		} else if entry != nil {
+			others = append(others, entry)
+		}
+	}
+	t.addElement(key)
+	for _, entry := range others {
+		t.addElement(append(entry, key...))
+	}
+	t.rows++
+	return key
 }
 
-func (t *tableSum) addImage(image []byte) {
+// entry gives what an image has for a value of the column, which may be nothing.
+func (c pastColumn) entry(value *string) []byte {
+	id := binary.AppendUvarint(make([]byte, 0, 64), uint64(c.ID))
+	switch {
+	case value == nil && c.Birth == nil:
+		return nil
+	case value == nil:
+		return append([]byte("\x00N"), id...)
+	case c.Birth != nil && *c.Birth == hex.EncodeToString([]byte(*value)):
+		return nil
+	}
+	return append(binary.AppendUvarint(id, uint64(len(*value))), *value...)
+}
+
+func (t *tableSum) addElement(element []byte) {
 	var stretched [2048]byte
 	hasher := blake3.New(len(stretched), nil)
-	hasher.Write(image)
+	hasher.Write(element)
 	hasher.Sum(stretched[:0])
 	for i := range t.lanes {
 		t.lanes[i] += binary.LittleEndian.Uint64(stretched[8*i:])
 	}
-	t.rows++
 }
 
 func (t *tableSum) digest() digest {
@@ -55,18 +84,32 @@ func (t *tableSum) digest() digest {
 	return blake3.Sum256(binary.BigEndian.AppendUint64(text, t.rows))
 }
 
-// entry is what stands for the table in its schema. The columns are in the order of their ids.
-func (t *tableSum) entry(columns []pastColumn, parents []string) digest {
-	text := binary.BigEndian.AppendUint32([]byte("tidemark heading 1\x00"), uint32(len(columns)))
-	for _, column := range columns {
-		text = appendName(binary.BigEndian.AppendUint32(text, uint32(column.ID)), column.Name)
+// entry is what stands for the table in its schema.
+func (t *tableSum) entry() digest {
+	d, version := t.definition, "1\x00"
+	if len(d.Binding) > 0 || slices.ContainsFunc(d.Columns, func(c pastColumn) bool { return c.Birth != nil }) {
+		version = "2\x00"
 	}
-	for _, parent := range slices.Sorted(slices.Values(parents)) {
+	text := binary.BigEndian.AppendUint32([]byte("tidemark heading "+version), uint32(len(d.Columns)))
+	for _, column := range d.Columns {
+		text = appendName(binary.BigEndian.AppendUint32(text, uint32(column.ID)), column.Name)
+		var flags byte
+		if slices.Contains(d.Binding, column.ID) {
+			flags = 1
+		}
+		if column.Birth != nil {
+			birth, _ := hex.DecodeString(*column.Birth) // if it is malformed, the checksum will differ
+			text = appendName(append(text, flags+2), string(birth))
+		} else if version == "2\x00" {
+			text = append(text, flags)
+		}
+	}
+	for _, parent := range slices.Sorted(slices.Values(d.Parents)) {
 		text = appendName(text, parent)
 	}
 	heading := blake3.Sum256(text)
 	ofRows := t.digest()
-	return blake3.Sum256(slices.Concat([]byte("tidemark table 1\x00"), heading[:], binary.BigEndian.AppendUint64(nil, t.rows), ofRows[:]))
+	return blake3.Sum256(slices.Concat([]byte("tidemark table "+version), heading[:], binary.BigEndian.AppendUint64(nil, t.rows), ofRows[:]))
 }
 
 func appendName(text []byte, name string) []byte {
@@ -85,7 +128,10 @@ func rollUp(level string, parts map[string]digest) digest {
 // tables gives the entry of each of the shard's tables that has rows.
 func (s *Shard) tables(layout payments.Layout) map[string]digest {
 	text := func(n int64) string { return strconv.FormatInt(n, 10) }
-	var bounds, accounts, ledger tableSum
+	sumOf := func(table string) tableSum {
+		return tableSum{definition: pastDefinition{Columns: numbered(paymentsColumns[table]...), Binding: s.Bindings[table]}}
+	}
+	bounds, accounts, ledger := sumOf("bounds"), sumOf("accounts"), sumOf("ledger")
 	if s.First != 0 || s.End != 0 {
 		bounds.add(text(s.First), text(s.End))
 	}
@@ -99,7 +145,7 @@ func (s *Shard) tables(layout payments.Layout) map[string]digest {
 	digests := map[string]digest{}
 	for name, sum := range map[string]*tableSum{"bounds": &bounds, "accounts": &accounts, "ledger": &ledger} {
 		if sum.rows > 0 {
-			digests[name] = sum.entry(paymentsColumns[name], nil)
+			digests[name] = sum.entry()
 		}
 	}
 	return digests

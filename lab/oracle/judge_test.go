@@ -419,15 +419,22 @@ func TestSharesNoCodeWithTheReplicator(t *testing.T) {
 
 func TestChecksumOfTheReferencePage(t *testing.T) {
 	t.Parallel()
-	var accounts, ledger tableSum
-	accounts.addImage([]byte("\x01\x017\x04\x03Ann"))
-	accounts.addImage([]byte("\x01\x018\x02\x06-12.50\x04\x00"))
-	ledger.add()
-	ledger.add()
-	shard := rollUp("schema", map[string]digest{
-		"accounts": accounts.entry([]pastColumn{{1, "id"}, {2, "balance"}, {4, "holder"}}, nil),
-		"ledger":   ledger.entry([]pastColumn{{1, "memo"}}, []string{"public.books", "public.all"}),
-	})
+	accounts := tableSum{definition: pastDefinition{Columns: []pastColumn{{ID: 1, Name: "id"}, {ID: 2, Name: "balance"}, {ID: 4, Name: "holder"}}}}
+	accounts.addRow([]*string{new("7"), nil, new("Ann")})
+	accounts.add("8", "-12.50", "")
+	ledger := tableSum{definition: pastDefinition{Columns: numbered("memo"), Parents: []string{"public.books", "public.all"}}}
+	ledger.addRow([]*string{nil})
+	ledger.addRow([]*string{nil})
+	bound := tableSum{definition: pastDefinition{
+		Columns: append(accounts.definition.Columns, pastColumn{5, "currency", new("455552")}), Binding: []int{1},
+	}}
+	bound.addRow([]*string{new("7"), nil, new("Ann"), new("EUR")})
+	bound.add("8", "-12.50", "", "EUR")
+	bound.addRow([]*string{new("9"), nil, nil, nil})
+	if got := bound.entry(); hex.EncodeToString(got[:]) != "40dfceb5754eb2ac07c2540fe713fc82e6031cc9f093d9e1f8852a5b0b61d7d1" {
+		t.Errorf("got the entry %x for the table with a binding", got)
+	}
+	shard := rollUp("schema", map[string]digest{"accounts": accounts.entry(), "ledger": ledger.entry()})
 	fleet := rollUp("fleet", map[string]digest{"n0": rollUp("node", map[string]digest{"shard_0000": shard}), "n1": rollUp("node", nil)})
 	if got, want := hex.EncodeToString(fleet[:]), "5179073193ef3dc0fbd065a59b7f1234bb51562ded851d49b597d401d9a448fb"; got != want {
 		t.Errorf("got %s, want %s", got, want)

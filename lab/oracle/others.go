@@ -20,23 +20,35 @@ type OtherTable struct {
 // pastTable is one line of tidemark.tables_at.
 type pastTable struct {
 	Qualified  string
-	Definition struct {
-		Schema, Name string
-		Parents      []string // every ancestor
-		Columns      []pastColumn
-	}
+	Definition pastDefinition
+}
+
+type pastDefinition struct {
+	Schema, Name string
+	Parents      []string // every ancestor
+	Columns      []pastColumn
+	Binding      []int
 }
 
 type pastColumn struct {
-	ID   int
-	Name string
+	ID    int
+	Name  string
+	Birth *string // in hexadecimal
+}
+
+// numbered gives columns with the ids 1, 2 and so on.
+func numbered(names ...string) (columns []pastColumn) {
+	for i, name := range names {
+		columns = append(columns, pastColumn{ID: i + 1, Name: name})
+	}
+	return columns
 }
 
 // paymentsColumns are those that each table of a shard is made with.
-var paymentsColumns = map[string][]pastColumn{
-	"bounds":   {{1, "first_account"}, {2, "end_account"}},
-	"accounts": {{1, "id"}, {2, "balance"}, {3, "holder"}},
-	"ledger":   {{1, "id"}, {2, "account"}, {3, "counterparty"}, {4, "amount"}, {5, "created_at"}, {6, "memo"}},
+var paymentsColumns = map[string][]string{
+	"bounds":   {"first_account", "end_account"},
+	"accounts": {"id", "balance", "holder"},
+	"ledger":   {"id", "account", "counterparty", "amount", "created_at", "memo"},
 }
 
 // readOthers gives the tables of one node at D, less those that the snapshot has whole.
@@ -53,13 +65,16 @@ func (s *Snapshot) readOthers(ctx context.Context, conn *pgx.Conn, node string, 
 	var others []OtherTable
 	for _, table := range tables {
 		is := table.Definition
-		if len(is.Columns) == len(paymentsColumns[is.Name]) && slices.ContainsFunc(s.Shards, func(shard Shard) bool {
-			return shard.Name == is.Schema && shard.Node == node
-		}) {
+		shard := slices.IndexFunc(s.Shards, func(shard Shard) bool { return shard.Name == is.Schema && shard.Node == node })
+		if shard >= 0 && len(is.Columns) == len(paymentsColumns[is.Name]) {
+			if s.Shards[shard].Bindings == nil {
+				s.Shards[shard].Bindings = map[string][]int{}
+			}
+			s.Shards[shard].Bindings[is.Name] = is.Binding
 			continue
 		}
 		slices.SortFunc(is.Columns, func(a, b pastColumn) int { return a.ID - b.ID })
-		var sum tableSum
+		sum, keys := tableSum{definition: is}, map[string]bool{}
 		var row string
 		rows, _ := conn.Query(ctx, "SELECT tidemark.rows_at($1, $2)::text", table.Qualified, d)
 		if _, err := pgx.ForEachRow(rows, []any{&row}, func() error {
@@ -70,24 +85,26 @@ func (s *Snapshot) readOthers(ctx context.Context, conn *pgx.Conn, node string, 
 			for _, parent := range is.Parents {
 				ofDescendants[inherited{parent, row}]++
 			}
-			image, err := imageOf(row, is.Columns)
-			sum.addImage(image)
+			values, err := valuesOf(row, is.Columns)
+			if key := string(sum.addRow(values)); keys[key] {
+				return fmt.Errorf("two rows have the key of %s, so the checksum does not prove them", row)
+			} else if len(is.Binding) > 0 {
+				keys[key] = true
+			}
 			return err
 		}); err != nil {
 			return nil, fmt.Errorf("could not read %s on %s: %w", table.Qualified, node, err)
 		}
-		others = append(others, OtherTable{node, is.Schema, is.Name, sum.rows, sum.entry(is.Columns, is.Parents)})
+		others = append(others, OtherTable{node, is.Schema, is.Name, sum.rows, sum.entry()})
 	}
 	return others, nil
 }
 
-func imageOf(row string, columns []pastColumn) (image []byte, err error) {
-	var values map[string]*string
-	err = json.Unmarshal([]byte(row), &values)
+func valuesOf(row string, columns []pastColumn) (values []*string, err error) {
+	var byName map[string]*string
+	err = json.Unmarshal([]byte(row), &byName)
 	for _, column := range columns {
-		if value := values[column.Name]; value != nil {
-			image = appendValue(image, column.ID, *value)
-		}
+		values = append(values, byName[column.Name])
 	}
-	return image, err
+	return values, err
 }

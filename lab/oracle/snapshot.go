@@ -36,6 +36,8 @@ type Shard struct {
 	First, End int64
 	Accounts   []AccountRow
 	Ledger     []LedgerRow
+	// Bindings has the binding of each of those tables that has one, if the snapshot is whole.
+	Bindings map[string][]int
 }
 
 func (s *Shard) owns(account int64) bool { return s.First <= account && account < s.End }

@@ -18,6 +18,8 @@
 #include "gate/gate.h"
 #include "image/image.h"
 
+const char	tm_omitted_text[] = "";
+
 static void
 malformed(const char *detail)
 {
@@ -87,13 +89,23 @@ bool
 tm_next_column(TmImageReader *reader)
 {
 	int32		previous = reader->id;
+	char		kind = '\0';
 
 	if (reader->rest.length == 0)
 		return false;
+	if (unlikely(reader->rest.data[0] == '\0'))
+	{
+		kind = take_bytes(&reader->rest, 2).data[1];
+		if (kind != TM_ENTRY_NULL && kind != TM_ENTRY_OMITTED)
+			malformed("An entry is of no known kind.");
+	}
 	reader->id = take_uvarint(&reader->rest);
 	if (reader->id <= previous)
 		malformed("Column ids do not rise.");
-	reader->text = take_bytes(&reader->rest, take_uvarint(&reader->rest));
+	if (kind == '\0')
+		reader->text = take_bytes(&reader->rest, take_uvarint(&reader->rest));
+	else
+		reader->text = (TmBytes) {kind == TM_ENTRY_OMITTED ? tm_omitted_text : NULL, 0};
 	return true;
 }
 
@@ -108,7 +120,8 @@ tm_split_image(TmLayout *layout, TmBytes image, TmBytes *texts)
 	bool		all_known = true;
 	int			i = 0;
 
-	memset(texts, 0, sizeof(TmBytes) * layout->ncolumns);
+	for (int position = 0; position < layout->ncolumns; position++)
+		texts[position] = layout->columns[position].birth;
 	while (tm_next_column(&reader))
 	{
 		while (i < layout->ncolumns && layout->columns[i].id < reader.id)

@@ -85,6 +85,15 @@ put_key(StringInfo json, Relation rel, TmIdentity *identity)
 	appendStringInfo(json, "], \"splittable\": %s", has_key && splittable ? "true" : "false");
 }
 
+static char *
+to_hex(TmBytes bytes)
+{
+	char	   *digits = palloc0(2 * bytes.length + 1);
+
+	hex_encode(bytes.data, bytes.length, digits);
+	return digits;
+}
+
 static void
 put_columns(StringInfo json, Relation rel)
 {
@@ -99,8 +108,21 @@ put_columns(StringInfo json, Relation rel)
 		escape_json(json, NameStr(attribute->attname));
 		appendStringInfoString(json, ", \"type\": ");
 		escape_json(json, format_type_with_typemod(attribute->atttypid, attribute->atttypmod));
+		if (layout->columns[i].birth.data != NULL)
+			appendStringInfo(json, ", \"birth\": \"%s\"", to_hex(layout->columns[i].birth));
 		appendStringInfoChar(json, '}');
 	}
+	appendStringInfoChar(json, ']');
+}
+
+static void
+put_column_list(StringInfo json, const char *name, List *ids)
+{
+	if (ids == NIL)
+		return;
+	appendStringInfo(json, ", \"%s\": [", name);
+	for (int i = 0; i < list_length(ids); i++)
+		appendStringInfo(json, "%s%d", i > 0 ? ", " : "", list_nth_int(ids, i));
 	appendStringInfoChar(json, ']');
 }
 
@@ -150,6 +172,8 @@ describe(Oid relid)
 		put_columns(&json, rel);
 		appendStringInfo(&json, ", \"last_column_id\": %d", identity->last_column_id);
 		put_key(&json, rel, identity);
+		put_column_list(&json, "binding", identity->binding);
+		put_column_list(&json, "ever_bound", identity->ever_bound);
 		put_parents(&json, rel);
 	}
 	appendStringInfoChar(&json, '}');
@@ -201,6 +225,14 @@ tidemark_definitions(PG_FUNCTION_ARGS)
 	return (Datum) 0;
 }
 
+static void
+invalid_member(const char *name)
+{
+	ereport(ERROR,
+			(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+			 errmsg("definition has no valid \"%s\"", name)));
+}
+
 /* A member of an object, which must have the given type if it is there. */
 static JsonbValue *
 member(JsonbContainer *object, const char *name, enum jbvType type, bool required)
@@ -212,9 +244,7 @@ member(JsonbContainer *object, const char *name, enum jbvType type, bool require
 	if (!required && (value == NULL || value->type == jbvNull))
 		return NULL;
 	if (value == NULL || value->type != type)
-		ereport(ERROR,
-				(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
-				 errmsg("definition has no valid \"%s\"", name)));
+		invalid_member(name);
 	return value;
 }
 
@@ -227,12 +257,33 @@ string_member(JsonbContainer *object, const char *name)
 }
 
 static int32
+integer_of(JsonbValue *value)
+{
+	return DatumGetInt32(DirectFunctionCall1(numeric_int4, NumericGetDatum(value->val.numeric)));
+}
+
+static int32
 integer_member(JsonbContainer *object, const char *name, bool required)
 {
 	JsonbValue *value = member(object, name, jbvNumeric, required);
 
-	return value == NULL ? 0 :
-		DatumGetInt32(DirectFunctionCall1(numeric_int4, NumericGetDatum(value->val.numeric)));
+	return value == NULL ? 0 : integer_of(value);
+}
+
+static List *
+column_list_member(JsonbContainer *object, const char *name)
+{
+	JsonbValue *array = member(object, name, jbvBinary, false);
+	JsonbValue *id;
+	List	   *ids = NIL;
+
+	while (array != NULL && (id = getIthJsonbValueFromContainer(array->val.binary.data, list_length(ids))) != NULL)
+	{
+		if (id->type != jbvNumeric)
+			invalid_member(name);
+		ids = lappend_int(ids, integer_of(id));
+	}
+	return ids;
 }
 
 static void
@@ -265,6 +316,9 @@ bind_column(TmIdentity *identity, Relation rel, JsonbContainer *column)
 		if (id <= 0 || identity->column_ids[i] == id)
 			mismatch(rel, psprintf("Column \"%s\" has no id of its own.", name));
 	identity->column_ids[attnum - 1] = id;
+	if (member(column, "birth", jbvString, false) != NULL)
+		identity->births[attnum - 1] = DatumGetByteaP(DirectFunctionCall2(binary_decode, CStringGetTextDatum(string_member(column, "birth")),
+																		  CStringGetTextDatum("hex")));
 	identity->last_column_id = Max(identity->last_column_id, id);
 }
 
@@ -276,6 +330,9 @@ bind_columns(TmIdentity *identity, Relation rel, JsonbContainer *definition)
 
 	identity->natts = RelationGetNumberOfAttributes(rel);
 	identity->column_ids = palloc0(sizeof(int32) * identity->natts);
+	identity->births = palloc0(sizeof(bytea *) * identity->natts);
+	identity->binding = column_list_member(definition, "binding");
+	identity->ever_bound = column_list_member(definition, "ever_bound");
 	identity->last_column_id = Max(identity->last_column_id,
 								   integer_member(definition, "last_column_id", false));
 	for (int i = 0; columns && (column = getIthJsonbValueFromContainer(columns->val.binary.data, i)); i++)

@@ -274,12 +274,30 @@ image_text(TmColumn *column, Datum value, bool convert, char *small)
 	return unlikely(convert) ? to_utf8(text) : text;
 }
 
+static void
+put_textless(StringInfo out, char kind, int32 id)
+{
+	appendStringInfoCharMacro(out, '\0');
+	appendStringInfoCharMacro(out, kind);
+	tm_put_uvarint(out, id);
+}
+
+/* Appends a column's entry, if it has one. */
 static inline void
-put_column(StringInfo out, TmColumn *column, Datum value, bool convert)
+put_column(StringInfo out, TmColumn *column, TmRow row, bool convert)
 {
 	char		small[MAXDATELEN + 1];
-	TmBytes		text = image_text(column, value, convert, small);
+	TmBytes		text;
 
+	if (row.nulls[column->index])
+	{
+		if (column->birth.data != NULL)
+			put_textless(out, TM_ENTRY_NULL, column->id);
+		return;
+	}
+	text = image_text(column, row.values[column->index], convert, small);
+	if (column->birth.data != NULL && tm_bytes_equal(text, column->birth))
+		return;
 	reserve(out, 2 * MAX_UVARINT_BYTES + text.length);
 	out->len += write_uvarint(out->data + out->len, column->id);
 	out->len += write_uvarint(out->data + out->len, text.length);
@@ -310,8 +328,7 @@ tm_put_image(StringInfo out, TmLayout *layout, TmRow row)
 
 	Assert(!layout->needs_settings || settings_are_fixed());
 	for (TmColumn *column = layout->columns; column < layout->columns + layout->ncolumns; column++)
-		if (!row.nulls[column->index])
-			put_column(out, column, row.values[column->index], convert);
+		put_column(out, column, row, convert);
 }
 
 /* The most that tm_put_image could append.  It holds only one value's text at a time. */
@@ -327,6 +344,8 @@ tm_image_size(TmLayout *layout, TmRow row)
 	{
 		if (!row.nulls[column->index])
 			size += 2 * MAX_UVARINT_BYTES + image_text(column, row.values[column->index], needs_conversion(), small).length;
+		else if (column->birth.data != NULL)
+			size += 2 + MAX_UVARINT_BYTES;
 		MemoryContextReset(per_value);
 	}
 	MemoryContextSwitchTo(caller);
@@ -449,8 +468,7 @@ tm_put_logged_pair(StringInfo out, TmLayout *layout, const TmRow *old, const TmR
 			TmColumn   *column = &layout->columns[i];
 
 			offsets[i] = out->len;
-			if (!old->nulls[column->index])
-				put_column(out, column, old->values[column->index], convert);
+			put_column(out, column, *old, convert);
 		}
 		offsets[layout->ncolumns] = out->len;
 		shift = close_optional(out, start);
@@ -467,10 +485,10 @@ tm_put_logged_pair(StringInfo out, TmLayout *layout, const TmRow *old, const TmR
 		Datum		value = new->values[column->index];
 
 		if (new->nulls[column->index])
-			continue;
-		if (old != NULL && !old->nulls[column->index] &&
-			(is_unlogged(column, value) ||
-			 datumIsEqual(value, old->values[column->index], column->byval, column->typlen)))
+			put_column(out, column, *new, convert);
+		else if (old != NULL && !old->nulls[column->index] &&
+				 (is_unlogged(column, value) ||
+				  datumIsEqual(value, old->values[column->index], column->byval, column->typlen)))
 		{
 			int			length = offsets[i + 1] - offsets[i];
 
@@ -484,7 +502,7 @@ tm_put_logged_pair(StringInfo out, TmLayout *layout, const TmRow *old, const TmR
 					 errmsg("the log lacks a value of column %d of replicated table " INT64_FORMAT,
 							column->id, layout->id)));
 		else
-			put_column(out, column, value, convert);
+			put_column(out, column, *new, convert);
 	}
 	close_optional(out, start);
 }

@@ -45,6 +45,8 @@ typedef struct TmColumn
 	int16		typlen;
 	bool		byval;
 	bool		not_null;
+	bool		in_binding;
+	TmBytes		birth;			/* no data if it has no birth value */
 	bool		lists_parts;	/* see parts.c */
 	bool		doubtful;		/* some values may not read back from their text */
 	TmExtremes	extremes;		/* those that it may hold */
@@ -62,6 +64,7 @@ typedef struct TmLayout
 	int			ncolumns;
 	TmColumn   *columns;		/* in order of id */
 	List	   *strays;			/* indexes of live columns that have no id */
+	bool		has_binding;
 	bool		needs_settings; /* does any column's text depend on them? */
 	double		most_growth;	/* of the columns whose text can have any length */
 	struct TmCode *code;		/* filled in by code.c when first needed */
@@ -80,8 +83,24 @@ typedef struct TmImageReader
 {
 	TmBytes		rest;
 	int32		id;				/* of the current column */
-	TmBytes		text;
+	TmBytes		text;			/* no data for a NULL */
 } TmImageReader;
+
+/* An entry with no text is a zero byte, one of these, and the column's id. */
+#define TM_ENTRY_NULL		'N'
+#define TM_ENTRY_OMITTED	'L'
+
+/* An update may omit a value that it left alone, if its text is longer than this. */
+#define TM_LARGE_ABOVE 512
+
+/* What readers give as the text of an omitted value. */
+extern const char tm_omitted_text[];
+
+static inline bool
+tm_is_omitted(TmBytes text)
+{
+	return text.data == tm_omitted_text;
+}
 
 static inline bool
 tm_bytes_equal(TmBytes a, TmBytes b)

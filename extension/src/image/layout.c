@@ -206,6 +206,7 @@ build(Relation rel)
 	caller = MemoryContextSwitchTo(memory);
 	layout = palloc0(sizeof(TmLayout));
 	layout->id = identity->id;
+	layout->has_binding = identity->binding != NIL;
 	layout->columns = palloc0(sizeof(TmColumn) * desc->natts);
 	for (int i = 0; i < desc->natts; i++)
 	{
@@ -217,6 +218,9 @@ build(Relation rel)
 			continue;
 		}
 		layout->columns[layout->ncolumns].id = identity->column_ids[i];
+		layout->columns[layout->ncolumns].in_binding = list_member_int(identity->binding, identity->column_ids[i]);
+		if (identity->births[i] != NULL)
+			layout->columns[layout->ncolumns].birth = tm_bytes_of(DatumGetByteaPCopy(PointerGetDatum(identity->births[i])));
 		layout->columns[layout->ncolumns].not_null = tm_has_no_nulls(desc, i);
 		describe_column(&layout->columns[layout->ncolumns], TupleDescAttr(desc, i), memory);
 		layout->needs_settings |= tm_type_needs_settings(layout->columns[layout->ncolumns++].type);

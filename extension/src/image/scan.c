@@ -212,14 +212,16 @@ tidemark_image(PG_FUNCTION_ARGS)
 	PG_RETURN_BYTEA_P(image.data);
 }
 
-/* A column that no longer exists is named "#" and its id. */
-static char *
-column_name(Relation rel, TmLayout *layout, int32 id)
+static void
+put_member(StringInfo json, const char *name, TmBytes text)
 {
-	for (int i = 0; i < layout->ncolumns; i++)
-		if (layout->columns[i].id == id)
-			return NameStr(TupleDescAttr(RelationGetDescr(rel), layout->columns[i].index)->attname);
-	return psprintf("#%d", id);
+	if (text.data == NULL || tm_is_omitted(text))
+		return;
+	if (json->len > 1)
+		appendStringInfoChar(json, ',');
+	escape_json(json, name);
+	appendStringInfoChar(json, ':');
+	escape_json(json, tm_server_string(text));
 }
 
 Datum
@@ -228,18 +230,23 @@ tidemark_image_json(PG_FUNCTION_ARGS)
 	Relation	rel = tm_open_table(PG_GETARG_INT64(0), AccessShareLock);
 	TmLayout   *layout = tm_require_layout(rel);
 	TmImageReader reader = {.rest = tm_bytes_of(PG_GETARG_BYTEA_PP(1))};
+	TmBytes    *texts = palloc(sizeof(TmBytes) * layout->ncolumns);
+	List	   *present = NIL;
 	StringInfoData json;
 
 	initStringInfo(&json);
 	appendStringInfoChar(&json, '{');
-	while (tm_next_column(&reader))
+	tm_split_image(layout, reader.rest, texts);
+	for (int i = 0; i < layout->ncolumns; i++)
 	{
-		if (json.len > 1)
-			appendStringInfoChar(&json, ',');
-		escape_json(&json, column_name(rel, layout, reader.id));
-		appendStringInfoChar(&json, ':');
-		escape_json(&json, tm_server_string(reader.text));
+		put_member(&json, NameStr(TupleDescAttr(RelationGetDescr(rel), layout->columns[i].index)->attname), texts[i]);
+		present = lappend_int(present, layout->columns[i].id);
 	}
+
+	/* A column that no longer exists is named "#" and its id. */
+	while (tm_next_column(&reader))
+		if (!list_member_int(present, reader.id))
+			put_member(&json, psprintf("#%d", reader.id), reader.text);
 	appendStringInfoChar(&json, '}');
 	table_close(rel, NoLock);
 	return DirectFunctionCall1(jsonb_in, CStringGetDatum(json.data));

@@ -51,7 +51,7 @@ count_pairs(const char *data, int length, void *net)
 
 /* Both the image and the ids are in rising order of id. */
 static Datum
-image_as_json(TmBytes image, Datum *ids, Datum *names, int count)
+image_as_json(TmBytes image, Datum *ids, Datum *names, TmBytes *births, int count)
 {
 	TmImageReader reader = {.rest = image};
 	bool		more = tm_next_column(&reader);
@@ -61,13 +61,17 @@ image_as_json(TmBytes image, Datum *ids, Datum *names, int count)
 	appendStringInfoChar(&json, '{');
 	for (int i = 0; i < count; i++)
 	{
-		escape_json(&json, TextDatumGetCString(names[i]));
-		appendStringInfoChar(&json, ':');
+		TmBytes		value = births[i];
+
 		if (more && reader.id == DatumGetInt32(ids[i]))
 		{
-			escape_json(&json, tm_server_string(reader.text));
+			value = reader.text;
 			more = tm_next_column(&reader);
 		}
+		escape_json(&json, TextDatumGetCString(names[i]));
+		appendStringInfoChar(&json, ':');
+		if (value.data != NULL)
+			escape_json(&json, tm_server_string(value));
 		else
 			appendStringInfoString(&json, "null");
 		if (i + 1 < count)
@@ -81,7 +85,21 @@ image_as_json(TmBytes image, Datum *ids, Datum *names, int count)
 	return DirectFunctionCall1(jsonb_in, CStringGetDatum(json.data));
 }
 
-/* former_rows(id, u, column_ids, column_names) */
+static TmBytes *
+texts_of(ArrayType *array, int count)
+{
+	TmBytes    *texts = palloc0(sizeof(TmBytes) * count);
+	ArrayIterator each = array_create_iterator(array, 0, NULL);
+	Datum		text;
+	bool		isnull;
+
+	for (int i = 0; i < count && array_iterate(each, &text, &isnull); i++)
+		if (!isnull)
+			texts[i] = tm_bytes_of(DatumGetByteaPP(text));
+	return texts;
+}
+
+/* former_rows(id, u, column_ids, column_names, births) */
 Datum
 tidemark_former_rows(PG_FUNCTION_ARGS)
 {
@@ -96,6 +114,7 @@ tidemark_former_rows(PG_FUNCTION_ARGS)
 	TmPastScan *past;
 	Datum	   *ids;
 	Datum	   *names;
+	TmBytes    *births;
 	int			nids;
 	int			nnames;
 	int			level = tm_fix_settings();
@@ -103,6 +122,7 @@ tidemark_former_rows(PG_FUNCTION_ARGS)
 	tm_check_quarantine(PG_GETARG_INT64(0), PG_GETARG_INT64(1));
 	deconstruct_array(PG_GETARG_ARRAYTYPE_P(2), INT4OID, sizeof(int32), true, TYPALIGN_INT, &ids, NULL, &nids);
 	deconstruct_array(PG_GETARG_ARRAYTYPE_P(3), TEXTOID, -1, false, TYPALIGN_INT, &names, NULL, &nnames);
+	births = texts_of(PG_GETARG_ARRAYTYPE_P(4), nids);
 	InitMaterializedSRF(fcinfo, MAT_SRF_USE_EXPECTED_DESC);
 	tm_read_history(PG_GETARG_INT64(0), PG_GETARG_INT64(1), snapshot, count_pairs, net);
 	past = tm_past_begin(live, net);
@@ -121,7 +141,7 @@ tidemark_former_rows(PG_FUNCTION_ARGS)
 			tm_put_image(&encoded, live->layout, tm_row_of(past->slot));
 			image = (TmBytes) {encoded.data, encoded.len};
 		}
-		row = image_as_json(image, ids, names, Min(nids, nnames));
+		row = image_as_json(image, ids, names, births, Min(nids, nnames));
 		tuplestore_putvalues(result->setResult, result->setDesc, &row, &isnull);
 		MemoryContextReset(per_row);
 	}

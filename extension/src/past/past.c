@@ -62,14 +62,17 @@ count_image(Tally *tally, TmBytes image, int count)
 		return;
 	if (!tm_split_image(tally->layout, image, tally->texts))
 	{
+		TmImageReader reader = {.rest = image};
+		TmColumn   *column = tally->layout->columns;
+		TmColumn   *end = column + tally->layout->ncolumns;
+
 		resetStringInfo(&tally->trimmed);
-		for (int i = 0; i < tally->layout->ncolumns; i++)
+		for (const char *entry = image.data; tm_next_column(&reader); entry = reader.rest.data)
 		{
-			if (tally->texts[i].data == NULL)
-				continue;
-			tm_put_uvarint(&tally->trimmed, tally->layout->columns[i].id);
-			tm_put_uvarint(&tally->trimmed, tally->texts[i].length);
-			appendBinaryStringInfo(&tally->trimmed, tally->texts[i].data, tally->texts[i].length);
+			while (column < end && column->id < reader.id)
+				column++;
+			if (column < end && column->id == reader.id)
+				appendBinaryStringInfo(&tally->trimmed, entry, reader.rest.data - entry);
 		}
 		image = (TmBytes) {tally->trimmed.data, tally->trimmed.len};
 	}

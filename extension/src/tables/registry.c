@@ -41,7 +41,8 @@ PG_FUNCTION_INFO_V1(tidemark_untracked);
 enum
 {
 	TABLES_ID, TABLES_RELID, TABLES_KIND, TABLES_COLUMN_IDS,
-	TABLES_LAST_COLUMN_ID, TABLES_PARENTS, TABLES_SINCE, TABLES_NATTS
+	TABLES_LAST_COLUMN_ID, TABLES_PARENTS, TABLES_SINCE,
+	TABLES_BIRTHS, TABLES_BINDING, TABLES_EVER_BOUND, TABLES_NATTS
 };
 
 Oid
@@ -174,6 +175,58 @@ read_words(Datum datum, int *count)
 	return (int32 *) ARR_DATA_PTR(array);
 }
 
+static List *
+read_column_list(Datum datum, bool isnull)
+{
+	int			count = 0;
+	int32	   *ids = isnull ? NULL : read_words(datum, &count);
+	List	   *list = NIL;
+
+	for (int i = 0; i < count; i++)
+		list = lappend_int(list, ids[i]);
+	return list;
+}
+
+static Datum
+column_list_datum(List *ids, bool *isnull)
+{
+	Datum	   *words = palloc(sizeof(Datum) * list_length(ids));
+
+	*isnull = ids == NIL;
+	for (int i = 0; i < list_length(ids); i++)
+		words[i] = Int32GetDatum(list_nth_int(ids, i));
+	return PointerGetDatum(construct_array(words, list_length(ids), INT4OID, 4, true, TYPALIGN_INT));
+}
+
+static bytea **
+read_births(Datum datum, bool isnull, int natts)
+{
+	bytea	  **births = palloc0(sizeof(bytea *) * natts);
+	Datum	   *texts;
+	bool	   *nulls;
+	int			count = 0;
+
+	if (!isnull)
+		deconstruct_array(DatumGetArrayTypePCopy(datum), BYTEAOID, -1, false, TYPALIGN_INT, &texts, &nulls, &count);
+	for (int i = 0; i < Min(count, natts); i++)
+		births[i] = nulls[i] ? NULL : DatumGetByteaP(texts[i]);
+	return births;
+}
+
+static Datum
+births_datum(TmIdentity *identity, bool *isnull)
+{
+	ArrayBuildState *texts = initArrayResult(BYTEAOID, CurrentMemoryContext, false);
+
+	*isnull = true;
+	for (int i = 0; i < identity->natts; i++)
+	{
+		accumArrayResult(texts, PointerGetDatum(identity->births[i]), identity->births[i] == NULL, BYTEAOID, CurrentMemoryContext);
+		*isnull &= identity->births[i] == NULL;
+	}
+	return makeArrayResult(texts, CurrentMemoryContext);
+}
+
 static TmIdentity *
 read_identity(HeapTuple tuple, TupleDesc desc)
 {
@@ -183,6 +236,9 @@ read_identity(HeapTuple tuple, TupleDesc desc)
 	int32	   *parents;
 	int			nparents;
 
+	/* The log may reach back to when the table had fewer columns. */
+	memset(values, 0, sizeof(values));
+	memset(nulls, true, sizeof(nulls));
 	heap_deform_tuple(tuple, desc, values, nulls);
 	identity->id = DatumGetInt64(values[TABLES_ID]);
 	identity->relid = DatumGetObjectId(values[TABLES_RELID]);
@@ -193,6 +249,9 @@ read_identity(HeapTuple tuple, TupleDesc desc)
 	for (int i = 0; i < nparents; i++)
 		identity->parents = lappend_oid(identity->parents, (Oid) parents[i]);
 	identity->since = DatumGetInt64(values[TABLES_SINCE]);
+	identity->births = read_births(values[TABLES_BIRTHS], nulls[TABLES_BIRTHS], identity->natts);
+	identity->binding = read_column_list(values[TABLES_BINDING], nulls[TABLES_BINDING]);
+	identity->ever_bound = read_column_list(values[TABLES_EVER_BOUND], nulls[TABLES_EVER_BOUND]);
 	identity->tid = tuple->t_self;
 	identity->xmin = HeapTupleHeaderGetXmin(tuple->t_data);
 	return identity;
@@ -318,6 +377,9 @@ tm_identity_store(TmIdentity *identity)
 	values[TABLES_PARENTS] =
 		PointerGetDatum(construct_array(words, nparents, OIDOID, 4, true, TYPALIGN_INT));
 	values[TABLES_SINCE] = Int64GetDatum(identity->since);
+	values[TABLES_BIRTHS] = births_datum(identity, &nulls[TABLES_BIRTHS]);
+	values[TABLES_BINDING] = column_list_datum(identity->binding, &nulls[TABLES_BINDING]);
+	values[TABLES_EVER_BOUND] = column_list_datum(identity->ever_bound, &nulls[TABLES_EVER_BOUND]);
 
 	tuple = heap_form_tuple(RelationGetDescr(tables), values, nulls);
 	if (ItemPointerIsValid(&identity->tid))
@@ -467,6 +529,7 @@ refresh(TmIdentity *identity, Relation rel)
 {
 	int			natts = identity->is_sequence ? 0 : RelationGetNumberOfAttributes(rel);
 	int32	   *ids = palloc0(sizeof(int32) * natts);
+	bytea	  **births = palloc0(sizeof(bytea *) * natts);
 	List	   *parents = tm_ancestors(identity->relid);
 	bool		is_new = !ItemPointerIsValid(&identity->tid);
 	bool		changed;
@@ -484,7 +547,10 @@ refresh(TmIdentity *identity, Relation rel)
 					 errhint("Declare the column STORED, or compute it in a view.")));
 #endif
 		if (i < identity->natts && identity->column_ids[i] != 0)
+		{
 			ids[i] = identity->column_ids[i];
+			births[i] = identity->births[i];
+		}
 		else
 			ids[i] = identity->last_column_id = is_new ? i + 1 : identity->last_column_id + 1;
 	}
@@ -492,6 +558,7 @@ refresh(TmIdentity *identity, Relation rel)
 		memcmp(ids, identity->column_ids, sizeof(int32) * natts) != 0;
 	identity->natts = natts;
 	identity->column_ids = ids;
+	identity->births = births;
 	identity->parents = parents;
 	return changed;
 }

@@ -32,6 +32,9 @@ typedef struct TmIdentity
 	int32		last_column_id; /* the highest ever used */
 	List	   *parents;		/* OIDs of all ancestors */
 	int64		since;			/* the batch that created it here, or 0 */
+	bytea	  **births;			/* by attnum - 1: the text of its birth value, or NULL */
+	List	   *binding;		/* column ids, in rising order: see binding.c */
+	List	   *ever_bound;		/* those of this binding and of all before it */
 	ItemPointerData tid;		/* invalid if not stored yet */
 	TransactionId xmin;
 } TmIdentity;

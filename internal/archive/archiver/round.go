@@ -32,7 +32,7 @@ type round struct {
 	export string
 
 	mu      sync.Mutex
-	sums    checksum.Sums
+	sums    checksum.Tables
 	failure error // the last error that the server gave for a table
 }
 
@@ -44,7 +44,7 @@ type piece struct {
 
 // run adds the tables that add up to the manifest, and gives the others.
 func (r *round) run(ctx context.Context, tables []change.TableID) (left []change.TableID, err error) {
-	r.sums = checksum.Sums{}
+	r.sums = checksum.Tables{}
 	// It holds no lock, so it keeps nothing waiting but vacuum.
 	holder, err := database.Connect(ctx, r.server, "archive snapshot")
 	if err != nil {
@@ -87,7 +87,7 @@ func (r *round) run(ctx context.Context, tables []change.TableID) (left []change
 
 	found := history.NewContents()
 	for _, id := range tables {
-		if found.SetTable(id, r.sums.Of(id)); found.Tables[id] != r.contents.Tables[id] {
+		if found.SetTable(id, r.sums.Of(id, nil)); found.Tables[id] != r.contents.Tables[id] {
 			left = append(left, id)
 		}
 	}
@@ -140,19 +140,20 @@ func (r *round) storePart(ctx context.Context, part *wire.BaseManifestPart, tabl
 	if err != nil {
 		return err
 	}
-	sums, bytes := checksum.Sums{}, 0
+	sums, bytes := checksum.Tables{}, 0
 	_, err = conn.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT '`+r.export+`'`)
 	if err == nil {
 		err = read(ctx, conn, tables, func(table change.TableID, delta change.Flow, inverse bool) error {
-			sum, err := checksum.Watch(delta, func(delta change.Flow) error {
+			sum := checksum.NewTable(r.contents.Definitions[table].Binding)
+			err := sum.Watch(delta, func(delta change.Flow) error {
 				size, err := w.Delta(0, table, delta, inverse)
 				bytes += size
 				return err
 			})
 			if inverse {
-				sums.Of(table).Subtract(sum)
+				sums.Of(table, sum.Binding()).Subtract(sum)
 			} else {
-				sums.Of(table).Add(sum)
+				sums.Of(table, sum.Binding()).Add(sum)
 			}
 			return err
 		})
@@ -170,7 +171,7 @@ func (r *round) storePart(ctx context.Context, part *wire.BaseManifestPart, tabl
 	part.Size = w.Size()
 	r.mu.Lock()
 	for id, sum := range sums {
-		r.sums.Of(id).Add(sum)
+		r.sums.Of(id, sum.Binding()).Add(sum)
 	}
 	r.mu.Unlock()
 	// Between parts, when no lock is held.

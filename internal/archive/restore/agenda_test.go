@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
@@ -59,7 +60,7 @@ func TestChoresWaitForATablesLastRowToBeCommitted(t *testing.T) {
 // Such rows may fit into the table's last page, so its extent does not show them.
 func TestAScanIsForgottenIfMoreRowsFollowIt(t *testing.T) {
 	t.Parallel()
-	a, s := newAgenda(t.Context(), map[change.TableID]int64{1: 10, 2: 10}, 8), startScanner(1)
+	a, s := newAgenda(t.Context(), map[change.TableID]int64{1: 10, 2: 10}, 8), startScanner(history.NewContents(), 1)
 	defer s.stop()
 	for _, l := range []load{loadOf(0, 1, 10), loadOf(1, 2, 10)} {
 		a.skipLoad(l)

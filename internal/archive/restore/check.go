@@ -14,7 +14,7 @@ import (
 
 // check builds the indexes that are still off, and hashes every table that has not been hashed as it is now. It gives each
 // table's sum if all are the sync point's.
-func (n *node) check(ctx context.Context, scanner *scanner) (checksum.Sums, error) {
+func (n *node) check(ctx context.Context, scanner *scanner) (checksum.Tables, error) {
 	off, err := n.indexesOff(ctx)
 	if err == nil {
 		err = work(ctx, n, off, n.reindex)
@@ -46,14 +46,14 @@ func (n *node) check(ctx context.Context, scanner *scanner) (checksum.Sums, erro
 	}
 	scanner.stop()
 
-	sums := checksum.Sums{}
+	sums := checksum.Tables{}
 	for _, e := range extents {
 		if s := scanner.scans[e.Table]; s.err != nil {
 			return nil, s.err
 		} else if s.bytes > 0 {
-			sums[e.Table] = &s.sum
-			found.SetTable(e.Table, &s.sum)
-			n.result.Rows, n.result.Bytes = n.result.Rows+s.sum.Rows, n.result.Bytes+s.bytes
+			sums[e.Table] = s.sum
+			found.SetTable(e.Table, s.sum)
+			n.result.Rows, n.result.Bytes = n.result.Rows+s.sum.Rows(), n.result.Bytes+s.bytes
 		}
 	}
 	return sums, n.compare(found)

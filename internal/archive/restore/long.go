@@ -95,7 +95,7 @@ func (l longImages) open(image change.Image) *io.SectionReader {
 }
 
 // apply is sum.Apply for a delta that may have stand-ins. unread is a failure to read a file, and malformed one to parse the delta.
-func (l longImages) apply(sum *checksum.Sum, delta change.Delta) (unread, malformed error) {
+func (l longImages) apply(sum *checksum.Table, delta change.Delta) (unread, malformed error) {
 	malformed = delta.Each(func(p change.Pair) {
 		// shorten gives each image a pair of its own.
 		long := l.open(p.Old)

@@ -120,7 +120,7 @@ func (n *node) queueRecord(statements *pgx.Batch, shard string, memory int64) {
 func sieveRows(memory int64) int { return int(max(memory/goneBytes, 1)) }
 
 // run takes a node whose term we hold, and whose workers are connected, from wherever it is to a good check.
-func (n *node) run(ctx context.Context) (sums checksum.Sums, err error) {
+func (n *node) run(ctx context.Context) (sums checksum.Tables, err error) {
 	defer n.closeWorkers()
 	if n.record, err = readRecord(ctx, n.conn); err != nil {
 		return nil, err
@@ -140,7 +140,7 @@ func (n *node) run(ctx context.Context) (sums checksum.Sums, err error) {
 	if err := n.chooseTables(ctx); err != nil {
 		return nil, err
 	}
-	scanner := startScanner(n.jobs)
+	scanner := startScanner(n.Contents, n.jobs)
 	defer scanner.stop()
 	if n.stage == StageSchema || n.stage == StageRows {
 		if err := n.loadRows(ctx, scanner); err != nil {

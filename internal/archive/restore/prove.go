@@ -17,14 +17,14 @@ func Prove(ctx context.Context, a *archive.Archive, it *archive.Itinerary) error
 
 // prove keeps long rows in the folder scratch, unless that is empty.
 func prove(ctx context.Context, a *archive.Archive, it *archive.Itinerary, scratch string) error {
-	n, sums := &node{Itinerary: it}, checksum.Sums{}
+	n, sums := &node{Itinerary: it}, checksum.Tables{}
 	if err := fetch(ctx, a, sourcesOf(it, scratch), func(b block) error {
 		for _, c := range b.changes {
 			id := change.TableID(c.Table)
 			if !it.Contents.Definitions[id].IsTable() {
 				continue
 			}
-			unread, malformed := b.long.apply(sums.Of(id), c.Delta)
+			unread, malformed := b.long.apply(sums.Of(id, it.Contents.Definitions[id].Binding), c.Delta)
 			if unread != nil {
 				return unread
 			}
@@ -38,7 +38,7 @@ func prove(ctx context.Context, a *archive.Archive, it *archive.Itinerary, scrat
 	}
 	found := history.NewContents()
 	for id := range it.Contents.Definitions {
-		if found.SetTable(id, sums.Of(id)); found.Tables[id] != it.Contents.Tables[id] {
+		if found.SetTable(id, sums.Of(id, nil)); found.Tables[id] != it.Contents.Tables[id] {
 			return n.inconsistent(id, "Its archived rows do not give its checksum.")
 		}
 	}

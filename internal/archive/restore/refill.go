@@ -107,7 +107,7 @@ func Salvage(ctx context.Context, cfg *config.Config, server config.Server, conn
 }
 
 // replaceTables restores the itinerary in place of what the node holds, or goes on with that. It logs news once the old tables are given up.
-func (n *node) replaceTables(ctx context.Context, cfg *config.Config, news string) (sums checksum.Sums, err error) {
+func (n *node) replaceTables(ctx context.Context, cfg *config.Config, news string) (sums checksum.Tables, err error) {
 	n.scratch = scratchOf(cfg, n.server)
 	if err := n.openUnlessWaived(ctx, cfg); err != nil {
 		return nil, err

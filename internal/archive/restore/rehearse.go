@@ -107,7 +107,7 @@ func (n *node) rehearse(ctx context.Context) error {
 	if err := n.rehearsal.Complete(ctx); err != nil {
 		return n.rejected(err)
 	}
-	scanner := startScanner(n.jobs)
+	scanner := startScanner(n.Contents, n.jobs)
 	defer scanner.stop()
 	_, err = n.check(ctx, scanner)
 	return err

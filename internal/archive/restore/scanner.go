@@ -3,6 +3,7 @@ package restore
 import (
 	"context"
 	"maps"
+	"runtime"
 	"sync"
 
 	"github.com/jackc/pgx/v5"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/checksum"
+	"github.com/tidemark-db/tidemark/internal/history"
 )
 
 // scanPages is 8 MiB of a table.
@@ -28,7 +30,7 @@ const selectExtents = `
 // scan is what has been hashed of one extent.
 type scan struct {
 	extent
-	sum   checksum.Sum
+	sum   *checksum.Table
 	bytes int64
 	err   error
 }
@@ -48,6 +50,7 @@ type scanned struct {
 // scanner hashes stored rows apart from the connections, so that the server never waits for that. It keeps nothing in the
 // target, so a restore that is resumed scans every table again.
 type scanner struct {
+	contents history.Contents
 	unhashed chan scanned
 	spent    chan []byte
 	hashers  sync.WaitGroup
@@ -57,15 +60,17 @@ type scanner struct {
 }
 
 // startScanner must be followed by stop.
-func startScanner(jobs int) *scanner {
-	s := &scanner{unhashed: make(chan scanned, 2*jobs), spent: make(chan []byte, (loadsAhead+2)*jobs), scans: map[change.TableID]*scan{}}
-	for range 2 * jobs { // a row takes about twice as long to hash as to read
+func startScanner(contents history.Contents, jobs int) *scanner {
+	s := &scanner{
+		contents: contents, unhashed: make(chan scanned, 2*jobs), spent: make(chan []byte, (loadsAhead+2)*jobs), scans: map[change.TableID]*scan{},
+	}
+	for range max(2*jobs, min(runtime.GOMAXPROCS(0), 4*jobs)) { // a row takes several times as long to hash as to read
 		s.hashers.Go(func() {
 			for rows := range s.unhashed {
-				var sum checksum.Sum
+				sum := s.contents.BlankSum(rows.Table)
 				err := sum.Apply(rows.delta)
 				s.mu.Lock()
-				rows.sum.Add(&sum)
+				rows.sum.Add(sum)
 				if rows.bytes += int64(len(rows.delta)); err != nil {
 					rows.err = err
 				}
@@ -93,7 +98,7 @@ func (s *scanner) begin(e extent) (spans []span) {
 	if earlier := s.scans[e.Table]; earlier != nil && earlier.extent == e {
 		return nil
 	}
-	s.scans[e.Table] = &scan{extent: e}
+	s.scans[e.Table] = &scan{extent: e, sum: s.contents.BlankSum(e.Table)}
 	for first := int64(0); first < e.Pages; first += scanPages {
 		spans = append(spans, span{s.scans[e.Table], first, min(scanPages, e.Pages-first)})
 	}

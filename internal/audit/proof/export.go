@@ -76,7 +76,7 @@ func NewNode(name fleet.NodeName, contents history.Contents) Node {
 		}
 		shard, stored := &node.Shards[len(node.Shards)-1], contents.Tables[d.ID]
 		shard.Tables = append(shard.Tables, Table{
-			Name: d.Name, Rows: stored.Rows, Digest: cmp.Or(stored.Digest, emptyTable), Columns: d.Columns, Parents: d.Parents,
+			Name: d.Name, Rows: stored.Rows, Digest: cmp.Or(stored.Digest, emptyTable), Columns: d.Columns, Parents: d.Parents, Binding: d.Binding,
 		})
 	}
 	return node

@@ -18,9 +18,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
-// format is the first thing in every statement, so a signature cannot be taken for one on anything else.
-const format = "tidemark proof 1"
-
 // Invalid is the code for a bundle that does not prove what it says.
 const Invalid problem.Code = "invalid_proof"
 
@@ -59,7 +56,26 @@ type Table struct {
 	Digest  fleet.Digest    `json:"digest"`
 	Columns []change.Column `json:"columns"`
 	// Parents are the tables that it inherits from or is a partition of. A table's digest covers only its own rows.
-	Parents []string `json:"parents,omitempty"`
+	Parents []string          `json:"parents,omitempty"`
+	Binding []change.ColumnID `json:"binding,omitempty"`
+}
+
+func (t Table) heading() checksum.Heading {
+	return checksum.NewHeading(change.Definition{Columns: t.Columns, Parents: t.Parents, Binding: t.Binding})
+}
+
+// format is the first thing in every statement, so a signature cannot be taken for one on anything else. Its number is the
+// highest version among the tables' entries, so a checker that does not know that version refuses the statement.
+func (s Statement) format() string {
+	version := 1
+	for _, node := range s.Nodes {
+		for _, shard := range node.Shards {
+			for _, table := range shard.Tables {
+				version = max(version, table.heading().Version)
+			}
+		}
+	}
+	return fmt.Sprint("tidemark proof ", version)
 }
 
 // Rows counts the shard's rows.
@@ -88,7 +104,7 @@ func (s Statement) Rows() (rows int64) {
 
 // Sign gives the bundle. Its second line is exactly the signed bytes, so that ordinary tools can check the signature.
 func Sign(s Statement, key ed25519.PrivateKey) ([]byte, error) {
-	s.Format = format
+	s.Format = s.format()
 	if err := s.check(); err != nil {
 		return nil, err
 	}
@@ -126,8 +142,8 @@ func Open(bundle []byte, key ed25519.PublicKey) (s Statement, err error) {
 	if !ed25519.Verify(key, signed.Statement, signed.Signature) {
 		return s, invalid("It has been changed since it was signed.")
 	}
-	if err := json.Unmarshal(signed.Statement, &s); err != nil || s.Format != format {
-		return Statement{}, invalid("Its format is not %q.", format)
+	if err := json.Unmarshal(signed.Statement, &s); err != nil || s.Format != s.format() {
+		return Statement{}, invalid("Its format is not %q.", s.format())
 	}
 	if again, err := json.Marshal(s); err != nil || !bytes.Equal(again, signed.Statement) {
 		return Statement{}, invalid("Its statement is not in the one form that is allowed, so different programs could read it differently.")
@@ -153,6 +169,11 @@ func (s Statement) checkNames() error {
 			for _, table := range shard.Tables {
 				once = once && distinct(table.Columns, func(c change.Column) string { return c.Name }) &&
 					distinct(table.Columns, func(c change.Column) change.ColumnID { return c.ID })
+				for _, id := range table.Binding {
+					if !(change.Definition{Columns: table.Columns}).HasColumn(id) {
+						return invalid("The binding of table %s.%s names a column that it lacks.", shard.Name, table.Name)
+					}
+				}
 			}
 		}
 	}
@@ -177,7 +198,7 @@ func (s Statement) check() error {
 				if (table.Rows == 0) != (table.Digest == empty) {
 					return invalid("Table %s.%s has %d rows, and a digest that says otherwise.", shard.Name, table.Name, table.Rows)
 				} else if table.Rows != 0 {
-					entry := checksum.NewHeading(table.Columns, table.Parents).Entry(table.Rows, table.Digest)
+					entry := table.heading().Entry(table.Rows, table.Digest)
 					tables = append(tables, checksum.Part{Name: table.Name, Digest: entry})
 				}
 			}

@@ -27,7 +27,7 @@ func testStatement() Statement {
 		id := change.TableID(id)
 		contents.Definitions[id] = change.Definition{ID: id, Kind: "table", Schema: schema, Name: fmt.Sprint("t", id),
 			Columns: []change.Column{{ID: 1, Name: "debit"}, {ID: 2, Name: "credit"}}}
-		var sum checksum.Sum
+		var sum checksum.Table
 		for n := range byte(id) {
 			sum.Change(change.Pair{New: change.Image{1, 1, n}})
 		}
@@ -36,7 +36,7 @@ func testStatement() Statement {
 	node := NewNode("<n0>", contents)
 	sum := checksum.RollUp(checksum.Fleet, []checksum.Part{{Name: node.Name, Digest: node.Digest}})
 	marker := fleet.Marker{}.Next(1, 1000, 1, sum, time.UnixMicro(2000))
-	return Statement{Format: format, Marker: marker, Chain: []fleet.Marker{marker.Next(1, 3000, 1, sum, time.UnixMicro(4000))}, Nodes: []Node{node}}
+	return Statement{Format: "tidemark proof 1", Marker: marker, Chain: []fleet.Marker{marker.Next(1, 3000, 1, sum, time.UnixMicro(4000))}, Nodes: []Node{node}}
 }
 
 func TestAnyChangeToTheStatementBreaksTheSignature(t *testing.T) {

@@ -61,6 +61,9 @@ func (a *audit) compare(ctx context.Context, request *wire.ScanRequest) (c compa
 func (a *audit) compareOnce(ctx context.Context, request *wire.ScanRequest) (c comparison, err error) {
 	request.Twin = a.primaryID()
 	request.BytesPerSecond = a.meter.bytesPerSecond
+	if err := a.expectBindings(ctx, request); err != nil {
+		return c, err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	twin, err := dialLeader(ctx, a.config, a.Store, a.Transport, a.role.Primary, a.Server.Node)
@@ -102,6 +105,9 @@ func (a *audit) scanStandby(ctx context.Context, tables []int64, c comparison) (
 	}
 	defer r.close()
 	if contents, err = contentsAt(ctx, r, c.u); err != nil {
+		return contents, err
+	}
+	if err := a.confirmBindings(c.standby, contents.Definitions); err != nil {
 		return contents, err
 	}
 	if batch, _, err := history.Newest(ctx, r, c.u); err != nil {
@@ -225,7 +231,7 @@ func (a *audit) locate(ctx context.Context, id change.TableID) (d difference, er
 	}
 
 	// The checksum, not the sketch, says whether these are all the rows.
-	mended := *c.standby.sums[id]
+	mended := c.standby.sums[id].Clone()
 	if err := mended.Apply(d.delta); err != nil {
 		return d, err
 	}
@@ -252,7 +258,7 @@ func pairByKey(d change.Definition, old, new []change.Image) []change.Pair {
 			return string(image)
 		}
 		var key strings.Builder
-		for id, value := range image.Columns() {
+		for id, value := range d.Values(image) {
 			if slices.Contains(d.Key, id) {
 				fmt.Fprintf(&key, "%010d%s", len(value), value) // so that numbers sort as people expect
 			}
@@ -286,7 +292,7 @@ func show(d change.Definition, p change.Pair) Row {
 			return nil
 		}
 		byName := map[string]string{}
-		for id, value := range image.Columns() {
+		for id, value := range d.Values(image) {
 			name, text := cmp.Or(names[id], fmt.Sprint("#", id)), fmt.Sprintf("%.1000s", value)
 			if byName[name] = text; slices.Contains(d.Key, id) {
 				row.Key[name] = text

@@ -22,7 +22,7 @@ const batchesPerQuery = 50
 // walk goes back through history. It takes each batch's deltas out of the tables' sums, which must then have the digests
 // that the batch before recorded. Where a table stops agreeing, or starts to, the delta in between is damaged.
 type walk struct {
-	sums        checksum.Sums
+	sums        checksum.Tables
 	definitions map[change.TableID]change.Definition
 	last        map[change.TableID]sighting
 	breaks      map[change.TableID]span // the newest of each table
@@ -39,7 +39,7 @@ type span struct{ above, through fleet.Timestamp }
 
 // checkHistory walks all of this reign's history that has been published, and refuses reads that need a damaged part.
 func (a *audit) checkHistory(ctx context.Context, conn *pgx.Conn, shard string) error {
-	w := &walk{sums: checksum.Sums{}, last: map[change.TableID]sighting{}, breaks: map[change.TableID]span{}}
+	w := &walk{sums: checksum.Tables{}, last: map[change.TableID]sighting{}, breaks: map[change.TableID]span{}}
 	var top fleet.Timestamp
 	if err := pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}, func(tx pgx.Tx) (err error) {
 		top, err = w.start(ctx, tx)
@@ -117,21 +117,20 @@ func (w *walk) start(ctx context.Context, tx pgx.Tx) (top fleet.Timestamp, err e
 		int64(checkpoint)).Scan(&top); err != nil {
 		return 0, err
 	}
-	var id int64
-	rows, _ := tx.Query(ctx, `SELECT table_id, tidemark.pieces(delta) FROM tidemark.history WHERE u > $1 AND u <= $2 AND table_id <> 0`, int64(checkpoint), int64(top))
-	if err := database.EachDelta(rows, []any{&id}, func(delta change.Flow) error {
-		_ = w.sums.Of(change.TableID(id)).ApplyFlow(delta) // a delta that cannot be parsed shows as a break
-		return nil
-	}); err != nil {
+	contents, err := history.ContentsAt(ctx, tx, top)
+	if err != nil {
 		return 0, err
 	}
-	contents, err := history.ContentsAt(ctx, tx, top)
+	state := history.State{Position: fleet.Position{U: top}, Contents: contents, Sums: w.sums}
+	if err := state.CatchUp(ctx, tx, checkpoint, func(error) error { return nil }); err != nil { // a delta that cannot be parsed shows as a break
+		return 0, err
+	}
 	w.definitions = contents.Definitions
 	for id := range contents.Definitions {
-		w.sums.Of(id) // an empty table has a history too
+		state.Sum(id).ForgetColumns() // an empty table has a history too
 	}
 	w.seeAll(top, contents)
-	return top, err
+	return top, nil
 }
 
 // back goes from the batch at from to the last of these batches, which are in falling order.
@@ -143,17 +142,27 @@ func (w *walk) back(ctx context.Context, conn *pgx.Conn, batches []history.Batch
 		return err
 	}
 	var u fleet.Timestamp
-	var id int64
-	rows, _ := conn.Query(ctx, `SELECT u, table_id, tidemark.pieces(delta) FROM tidemark.history WHERE u > $1 AND u <= $2 AND table_id <> 0 ORDER BY u DESC`,
+	var id change.TableID
+	var isTurn bool
+	rows, _ := conn.Query(ctx, `
+		SELECT u, table_id, is_turn, tidemark.pieces(delta) FROM (
+			SELECT u, step, table_id, false AS is_turn, delta FROM tidemark.history
+			UNION ALL SELECT u, step, table_id, true, undo FROM tidemark.turns) steps
+		WHERE u > $1 AND u <= $2 AND table_id <> 0 ORDER BY u DESC, step DESC`,
 		int64(batches[len(batches)-1].U), int64(from))
-	if err := database.EachDelta(rows, []any{&u, &id}, func(delta change.Flow) error {
+	if err := database.EachDelta(rows, []any{&u, (*int64)(&id), &isTurn}, func(delta change.Flow) (err error) {
 		if err := seeFrom(u); err != nil {
 			return err
 		}
-		var sum checksum.Sum
+		after := w.sums.Of(id, nil)
+		if isTurn {
+			w.sums[id], err = history.TurnBack(after, delta.Head)
+			return err
+		}
+		sum := after.Blank()
 		counted := measured(&delta)
 		_ = sum.ApplyFlow(delta) // as above
-		w.sums.Of(change.TableID(id)).Subtract(&sum)
+		after.Subtract(sum)
 		bytes += counted.size
 		return nil
 	}); err != nil {
@@ -186,7 +195,7 @@ func (w *walk) see(b history.Batch) error {
 
 func (w *walk) seeAll(u fleet.Timestamp, contents history.Contents) {
 	for id := range contents.Tables {
-		w.sums.Of(id)
+		w.sums.Of(id, nil)
 	}
 	for id := range w.sums {
 		w.seeTable(u, contents, id)
@@ -194,7 +203,7 @@ func (w *walk) seeAll(u fleet.Timestamp, contents history.Contents) {
 }
 
 func (w *walk) seeTable(u fleet.Timestamp, contents history.Contents, id change.TableID) {
-	now := sighting{u, w.sums.Of(id).Digest() == recorded(contents, id)}
+	now := sighting{u, w.sums.Of(id, nil).Digest() == recorded(contents, id)}
 	before, seen := w.last[id]
 	if _, known := w.breaks[id]; !known && seen && before.agreed != now.agreed {
 		w.breaks[id] = span{u, before.u}

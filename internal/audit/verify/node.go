@@ -40,6 +40,8 @@ type audit struct {
 	found    []Mismatch
 	// uncompared says why the schemas could not be compared, if they were to be.
 	uncompared string
+	// definitions are those of the last comparison with the primary.
+	definitions map[change.TableID]change.Definition
 
 	quarantine *quarantine
 }
@@ -206,6 +208,7 @@ func recorded(contents history.Contents, id change.TableID) fleet.Digest {
 // checkRead hashes tables as an auditor reads them at the point.
 func (a *audit) checkRead(ctx context.Context, tables []int64, contents history.Contents, point fleet.Marker) error {
 	t := newTally(&wire.ScanRequest{Tables: tables})
+	t.bind(contents.Definitions)
 	r, err := openReader(ctx, a.Server, tables, a.onStandby(tables), t, &a.meter)
 	if err != nil {
 		return err

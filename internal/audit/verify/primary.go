@@ -153,6 +153,9 @@ func (c correction) follow(log *decode.Stream, fail context.CancelCauseFunc) err
 			if r.Kind == change.KindMark && r.Mark.Resolved >= max(c.clock, c.u) {
 				return resolved
 			}
+			if r.Kind == change.KindSchema {
+				return c.checkSchemaChange(r)
+			}
 			if r.Kind != change.KindRow {
 				return nil
 			}

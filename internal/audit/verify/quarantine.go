@@ -193,6 +193,7 @@ func (a *audit) examineOnce(ctx context.Context, tables []int64) (damaged []int6
 	if _, err := look.checkDefinitions(ctx, r, tables, contents, u); err != nil {
 		return nil, err
 	}
+	t.bind(contents.Definitions)
 	if err := r.countAt(ctx, tables, u); err != nil {
 		return nil, err
 	}

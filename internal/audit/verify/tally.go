@@ -20,7 +20,7 @@ type tally struct {
 	salt []byte
 
 	mu     sync.Mutex
-	sums   checksum.Sums
+	sums   checksum.Tables
 	sketch sketch
 	images map[uint64]change.Image // of the wanted rows; nil until one is met
 	room   int
@@ -33,11 +33,11 @@ type tally struct {
 
 func newTally(request *wire.ScanRequest) *tally {
 	t := &tally{
-		salt: request.Salt, sums: checksum.Sums{}, sketch: newSketch(int(min(request.Cells, largeSketch))),
+		salt: request.Salt, sums: checksum.Tables{}, sketch: newSketch(int(min(request.Cells, largeSketch))),
 		images: map[uint64]change.Image{}, room: maxImageBytes, unreadable: map[change.TableID]string{}, misplaced: map[change.TableID]int64{},
 	}
 	for _, id := range request.Tables {
-		t.sums.Of(change.TableID(id))
+		t.sums.Of(change.TableID(id), requestedBinding(request, id))
 	}
 	for _, key := range request.Wanted {
 		t.images[key] = nil
@@ -45,12 +45,19 @@ func newTally(request *wire.ScanRequest) *tally {
 	return t
 }
 
+// bind is for a scan of the standby alone. It must come before anything is counted.
+func (t *tally) bind(definitions map[change.TableID]change.Definition) {
+	for id := range t.sums {
+		t.sums[id] = checksum.NewTable(definitions[id].Binding)
+	}
+}
+
 // covers reports whether the table is one of the request's.
 func (t *tally) covers(id change.TableID) bool { return t.sums[id] != nil }
 
 // count makes a delta's changes to a table that it covers, or takes them back.
 func (t *tally) count(id change.TableID, delta change.Delta, back bool) error {
-	var sum checksum.Sum
+	sum := checksum.NewTable(t.sums[id].Binding())
 	if err := sum.Apply(delta); err != nil {
 		return err
 	}
@@ -59,9 +66,9 @@ func (t *tally) count(id change.TableID, delta change.Delta, back bool) error {
 	sign := int64(1)
 	if back {
 		sign = -1
-		t.sums[id].Subtract(&sum)
+		t.sums[id].Subtract(sum)
 	} else {
-		t.sums[id].Add(&sum)
+		t.sums[id].Add(sum)
 	}
 	if len(t.salt) == 0 {
 		return nil
@@ -82,7 +89,7 @@ func (t *tally) countLong(id change.TableID, delta change.Flow, back bool) (imag
 			}
 			return t.count(id, change.Delta{}.Append(change.Pair{New: held}), back == isNew)
 		}
-		var sum checksum.Sum
+		sum := checksum.NewTable(t.sums[id].Binding())
 		salted := blake3.New(32, nil)
 		salted.Write(t.salt)
 		if err := sum.ChangeFrom(io.TeeReader(image, salted), isNew != back); err != nil {
@@ -90,8 +97,8 @@ func (t *tally) countLong(id change.TableID, delta change.Flow, back bool) (imag
 		}
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if t.sums[id].Add(&sum); len(t.salt) > 0 && len(t.sketch) > 0 {
-			t.sketch.add(keyOf(salted.Sum(nil)), sum.Rows)
+		if t.sums[id].Add(sum); len(t.salt) > 0 && len(t.sketch) > 0 {
+			t.sketch.add(keyOf(salted.Sum(nil)), sum.Rows())
 		}
 		return nil
 	})

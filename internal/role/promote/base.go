@@ -20,8 +20,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// sumsPerPart keeps a message near 1 MiB.
-const sumsPerPart = 500
+// partBytes of sums fill a message.
+const partBytes = 512 << 10
 
 // Base is a node's state at the base of its reign. Its position is where the reign starts in the node's own log.
 type Base struct {
@@ -77,14 +77,16 @@ func (s *Service) Base(twin *wire.Twin, stream wire.Reign_BaseServer) error {
 	}
 	part := &wire.BasePart{Position: wire.NewPosition(state.Position), Summary: state.FullSummary(), Sums: map[int64][]byte{}}
 	part.CallersResume = uint64(state.TwinResume)
+	size := 0
 	for id, sum := range state.Sums {
-		if len(part.Sums) == sumsPerPart {
+		if size >= partBytes {
 			if err := stream.Send(part); err != nil {
 				return err
 			}
-			part = &wire.BasePart{Sums: map[int64][]byte{}}
+			part, size = &wire.BasePart{Sums: map[int64][]byte{}}, 0
 		}
 		part.Sums[int64(id)] = sum.AppendTo(nil)
+		size += len(part.Sums[int64(id)])
 	}
 	return stream.Send(part)
 }
@@ -136,7 +138,7 @@ func twinResume(ctx context.Context, q database.Querier, reign fleet.Epoch, u fl
 
 // FetchBase asks the twin of env.Server for its state at role's base.
 func FetchBase(ctx context.Context, env lease.Env, role fleet.Role, twin config.Server) (Base, error) {
-	state := Base{State: history.State{Contents: history.NewContents(), Sums: checksum.Sums{}}}
+	state := Base{State: history.State{Contents: history.NewContents(), Sums: checksum.Tables{}}}
 	conn, err := env.Transport.Dial(twin.Address)
 	if err != nil {
 		return state, err
@@ -176,7 +178,7 @@ func addPart(state *Base, part *wire.BasePart) (err error) {
 		}
 	}
 	for id, encoded := range part.Sums {
-		if state.Sums[change.TableID(id)], err = checksum.ParseSum(encoded); err != nil {
+		if state.Sums[change.TableID(id)], err = checksum.ParseTable(encoded); err != nil {
 			return err
 		}
 	}

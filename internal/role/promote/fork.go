@@ -8,7 +8,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/change"
-	"github.com/tidemark-db/tidemark/internal/checksum"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
@@ -119,12 +118,16 @@ func rewindCheckpoint(ctx context.Context, tx pgx.Tx, term history.Term, u fleet
 	if err != nil || at <= u {
 		return err
 	}
+	state := history.State{Sums: sums}
+	if state.Contents, err = history.ContentsAt(ctx, tx, u); err != nil {
+		return err
+	}
 	var id change.TableID
 	rows, _ := tx.Query(ctx, `SELECT table_id, tidemark.pieces(delta) FROM tidemark.history WHERE u > $1 AND u <= $2 AND table_id <> 0`, int64(u), int64(at))
 	if err := database.EachDelta(rows, []any{(*int64)(&id)}, func(delta change.Flow) error {
-		var sum checksum.Sum
+		sum := state.Sum(id).Blank()
 		err := sum.ApplyFlow(delta)
-		sums.Of(id).Subtract(&sum)
+		state.Sum(id).Subtract(sum)
 		return err
 	}); err != nil {
 		return err

@@ -59,7 +59,7 @@ func columns(d change.Definition, image change.Image) map[string]*Text {
 		return nil
 	}
 	values := map[change.ColumnID]*Text{}
-	for id, text := range image.Columns() {
+	for id, text := range d.Values(image) {
 		values[id] = new(Text(text))
 	}
 	return byName(d, values)

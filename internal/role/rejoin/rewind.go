@@ -2,6 +2,7 @@ package rejoin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -56,13 +57,13 @@ func (f *follower) compare(ctx context.Context, base history.State) error {
 	if err != nil {
 		return err
 	}
-	expected := checksum.Sums{}
+	expected := checksum.Tables{}
 	for id, sum := range base.Sums {
-		expected.Of(id).Add(sum)
+		expected[id] = sum.Clone()
 	}
 	var id change.TableID
 	rows, _ := f.conn.Query(ctx, `SELECT table_id, tidemark.pieces(delta) FROM tidemark.history WHERE u > $1 AND table_id <> 0`, int64(floor))
-	if err := database.EachDelta(rows, []any{(*int64)(&id)}, func(delta change.Flow) error { return expected.Of(id).ApplyFlow(delta) }); err != nil {
+	if err := database.EachDelta(rows, []any{(*int64)(&id)}, func(delta change.Flow) error { return expected.Of(id, nil).ApplyFlow(delta) }); err != nil {
 		return err
 	}
 	own, err := f.definitions(ctx)
@@ -70,7 +71,7 @@ func (f *follower) compare(ctx context.Context, base history.State) error {
 		return err
 	}
 	for id, sum := range expected {
-		if _, exists := own[id]; !exists && *sum != (checksum.Sum{}) {
+		if _, exists := own[id]; !exists && !sum.IsEmpty() {
 			return f.giveUp(ctx, "its log does not show what became of the rows of a table that it no longer has")
 		}
 	}
@@ -127,7 +128,7 @@ func (f *follower) compareDefinitions(ctx context.Context, base history.State) e
 	return nil
 }
 
-func (f *follower) compareRows(ctx context.Context, definitions map[change.TableID]change.Definition, expected checksum.Sums) error {
+func (f *follower) compareRows(ctx context.Context, definitions map[change.TableID]change.Definition, expected checksum.Tables) error {
 	tables := make(chan change.Definition, len(definitions))
 	for _, d := range definitions {
 		if d.IsTable() {
@@ -144,15 +145,12 @@ func (f *follower) compareRows(ctx context.Context, definitions map[change.Table
 			}
 			defer database.Close(conn)
 			for d := range tables {
-				var sum, want checksum.Sum
-				rows, _ := conn.Query(ctx, `SELECT tidemark.pieces(delta) FROM (SELECT tidemark.images($1) delta) deltas`, int64(d.ID))
-				if err := database.EachDelta(rows, nil, sum.ApplyFlow); err != nil {
+				want := cmp.Or(expected[d.ID], checksum.NewTable(nil))
+				sum := checksum.NewTable(want.Binding())
+				if err := history.HashRows(ctx, conn, d.ID, f.Config.Agent.CopyWorkers, sum); err != nil {
 					return fmt.Errorf("could not scan %v: %w", d, err)
 				}
-				if theirs := expected[d.ID]; theirs != nil {
-					want = *theirs
-				}
-				if sum != want {
+				if sum.Digest() != want.Digest() {
 					return mismatch(fmt.Sprintf("with its log undone, %v still differs from sync point %d", d, f.role.Origin().Number))
 				}
 			}

@@ -54,6 +54,7 @@ type Applier struct {
 	state       history.State
 	roller      *history.Roller         // follows state from the first seal on
 	unsaved     map[change.TableID]bool // tables changed since the last Checkpoint
+	grown       []change.TableID        // see hashGrownTables
 	summaryDebt int                     // bytes of partial summaries since the last full one
 	fullSummary int                     // the size of that one
 
@@ -105,7 +106,7 @@ type Sealed struct {
 func (a *Applier) Through(ctx context.Context, source Source, u fleet.Timestamp) (Sealed, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	b := &batch{
-		Applier: a, end: a.state.Position, expected: map[change.TableID]checksum.Tag{}, changed: checksum.Sums{}, changes: map[string]int64{},
+		Applier: a, end: a.state.Position, expected: map[change.TableID]checksum.Tag{}, changed: checksum.Effects{}, changes: map[string]int64{},
 		rewritten: map[change.TableID]bool{}, renewed: map[change.TableID]bool{},
 	}
 	b.end.U, b.lastCut = u, a.state.U
@@ -113,6 +114,9 @@ func (a *Applier) Through(ctx context.Context, source Source, u fleet.Timestamp)
 		cancel()
 		_ = b.join()
 	}()
+	if err := a.hashGrownTables(ctx); err != nil {
+		return Sealed{}, b.explain(err)
+	}
 	if err := a.mend(ctx, u); err != nil {
 		return Sealed{}, b.explain(err)
 	}
@@ -131,12 +135,11 @@ func (a *Applier) mend(ctx context.Context, u fleet.Timestamp) error {
 	}
 	mends, err := history.ApplyMends(ctx, a.conn, a.term, a.state.U, u)
 	for _, m := range mends {
-		sum := a.state.Sums.Of(m.Table)
+		sum := a.state.Sum(m.Table)
 		if err := sum.Apply(m.Delta); err != nil {
 			return err
 		}
-		a.state.SetTable(m.Table, sum)
-		a.unsaved[m.Table] = true
+		a.setSum(m.Table, sum)
 	}
 	return err
 }
@@ -151,9 +154,9 @@ func (a *Applier) Release(ctx context.Context) error {
 
 // Checkpoint copies the Sums that have changed since the last call. Each must be saved before the next is.
 func (a *Applier) Checkpoint() history.Checkpoint {
-	c := history.Checkpoint{U: a.state.U, Sums: checksum.Sums{}}
+	c := history.Checkpoint{U: a.state.U, Sums: checksum.Tables{}}
 	for id := range a.unsaved {
-		*c.Sums.Of(id) = *a.state.Sums.Of(id)
+		c.Sums[id] = a.state.Sum(id).Clone()
 		if _, exists := a.state.Definitions[id]; !exists {
 			delete(a.state.Sums, id)
 		}

@@ -32,8 +32,8 @@ type batch struct {
 	long    *io.PipeWriter // takes the rest of the message instead, if it is a long row
 	chunk   chunk
 	step    int32
-	flight  *flight       // the chunk before, while its lanes work
-	changed checksum.Sums // by the chunks that are done
+	flight  *flight          // the chunk before, while its lanes work
+	changed checksum.Effects // by the chunks that are done
 
 	schemaChanges checksum.Sum // of those that were replayed, as rows of change.SchemaChanges
 	schemaOrder   change.SchemaOrder
@@ -46,7 +46,7 @@ type batch struct {
 
 type flight struct {
 	lanes *errgroup.Group
-	sums  []checksum.Sums // one for each lane
+	sums  []checksum.Effects // one for each lane
 }
 
 func (b *batch) addFrame(ctx context.Context, f *wire.Frame) error {
@@ -173,7 +173,7 @@ func (b *batch) flush(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	f := &flight{sums: make([]checksum.Sums, len(shares))}
+	f := &flight{sums: make([]checksum.Effects, len(shares))}
 	f.lanes, ctx = errgroup.WithContext(ctx)
 	b.flight = f
 	for i, s := range shares {
@@ -185,9 +185,10 @@ func (b *batch) flush(ctx context.Context) error {
 				return err
 			}
 		}
+		f.sums[i] = b.blankEffects(s.tables...)
 		f.lanes.Go(func() error {
 			results := conn.SendBatch(ctx, &statements)
-			f.sums[i] = s.hash() // while the server works
+			s.hash(f.sums[i]) // while the server works
 			return results.Close()
 		})
 	}
@@ -206,15 +207,6 @@ func (b *batch) join() error {
 		b.count(sums)
 	}
 	return err
-}
-
-func (b *batch) count(sums checksum.Sums) {
-	for id, sum := range sums {
-		if earlier := b.changed[id]; earlier != nil {
-			sum.Add(earlier)
-		}
-		b.changed[id] = sum
-	}
 }
 
 func (b *batch) changeSchema(ctx context.Context, committed fleet.Timestamp, text []byte) error {
@@ -247,6 +239,9 @@ func (b *batch) changeSchema(ctx context.Context, committed fleet.Timestamp, tex
 		return err
 	}
 	b.step++
+	if err := b.turnSums(ctx, s); err != nil {
+		return err
+	}
 	if err := b.replay(ctx, committed, s, text); err != nil {
 		return err
 	}

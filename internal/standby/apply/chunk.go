@@ -99,14 +99,13 @@ func (s share) queue(statements *pgx.Batch, term history.Term, u fleet.Timestamp
 	statements.Queue(`SELECT tidemark.apply($1, $2, $3, $4, $5)`, int64(term), int64(u), step, s.tables, s.deltas)
 }
 
-// hash gives what the share does to its tables' Sums. The extension refuses a delta unless the rows that it replaces
+// hash adds what the share does to its tables' effects. The extension refuses a delta unless the rows that it replaces
 // and stores are these very images, so this is the hash of what the tables held and now hold.
-func (s share) hash() checksum.Sums {
-	sums := make(checksum.Sums, len(s.tables))
+func (s share) hash(effects checksum.Effects) checksum.Effects {
 	for i, table := range s.tables {
-		if err := sums.Of(change.TableID(table)).Apply(s.deltas[i]); err != nil {
+		if err := effects[change.TableID(table)].Apply(s.deltas[i]); err != nil {
 			panic(err) // we encoded it
 		}
 	}
-	return sums
+	return effects
 }

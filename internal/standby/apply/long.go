@@ -33,12 +33,12 @@ func (b *batch) startLong(ctx context.Context, row *change.LongRow) (err error) 
 
 	rest, long := io.Pipe()
 	row.Delta.Rest, b.long = rest, long
-	sums := checksum.Sums{}
-	b.flight = &flight{lanes: &errgroup.Group{}, sums: []checksum.Sums{sums}}
+	sums := b.blankEffects(int64(row.Table))
+	b.flight = &flight{lanes: &errgroup.Group{}, sums: []checksum.Effects{sums}}
 	b.flight.lanes.Go(func() error {
 		defer context.AfterFunc(ctx, func() { long.CloseWithError(context.Cause(ctx)) })()
 		err := database.ExecLong(ctx, conn, sql, row.Size, func(server io.Writer) error {
-			return sums.Of(row.Table).ApplyFrom(io.TeeReader(row.Delta.Reader(), server))
+			return sums[row.Table].ApplyFrom(io.TeeReader(row.Delta.Reader(), server))
 		})
 		rest.CloseWithError(err)
 		return err

@@ -31,7 +31,7 @@ func (b *batch) expectRows(tables []change.TableID) {
 func losingColumns(before map[change.TableID]change.Definition, s change.SchemaChange) (tables []change.TableID) {
 	for _, after := range s.Defined {
 		if slices.ContainsFunc(before[after.ID].Columns, func(was change.Column) bool {
-			return !slices.ContainsFunc(after.Columns, func(is change.Column) bool { return is.ID == was.ID })
+			return !after.HasColumn(was.ID) && !s.UnloggedDrops[after.ID][was.ID]
 		}) {
 			tables = append(tables, after.ID)
 		}
@@ -51,7 +51,7 @@ func (b *batch) takeWholeTables() (whole share, _ error) {
 			return whole, err
 		}
 		sealed := b.state.Sums.Rows(id)
-		if f.replaced() != sealed+b.changed.Rows(id) || max(sealed, int64(len(f.rows))) < rewriteRows {
+		if f.replaced() != b.soFar(id).Rows() || max(sealed, int64(len(f.rows))) < rewriteRows {
 			continue
 		}
 		if !b.renewed[id] && len(b.renewed) == rewriteTables {
@@ -77,6 +77,6 @@ func (b *batch) replace(ctx context.Context, whole share) error {
 	var statements pgx.Batch
 	statements.Queue(`SELECT tidemark.replace_rows($1, $2, $3, $4, $5)`, int64(b.term), int64(b.end.U), b.step, whole.tables, whole.deltas)
 	results := b.conn.SendBatch(ctx, &statements)
-	b.count(whole.hash()) // while the server works
+	b.count(whole.hash(b.blankEffects(whole.tables...))) // while the server works
 	return results.Close()
 }

@@ -34,7 +34,7 @@ func (b *batch) seal(ctx context.Context) (Sealed, error) {
 	}
 	for _, s := range rest {
 		s.queue(statements, b.term, b.end.U, b.step)
-		b.count(s.hash())
+		b.count(s.hash(b.blankEffects(s.tables...)))
 	}
 	if err := b.reconcile(); err != nil {
 		return Sealed{}, err
@@ -59,19 +59,18 @@ func (b *batch) reconcile() error {
 		return b.stopAt(&Divergence{}, "The schema changes that the standby was given are not those of the primary's log.")
 	}
 	delete(b.expected, change.SchemaChanges)
-	for id, sum := range b.changed {
+	for id, effect := range b.changed {
 		if _, ok := b.expected[id]; !ok {
 			return b.diverged(id, "The standby changed this table, and the primary's log did not.")
 		}
-		whole := b.state.Sums.Of(id)
-		whole.Add(sum)
-		b.state.SetTable(id, whole)
-		b.unsaved[id] = true
+		whole := b.state.Sum(id)
+		whole.Add(effect.Table)
+		b.setSum(id, whole)
 	}
 	for id, tag := range b.expected {
 		var stored checksum.Tag
-		if sum := b.changed[id]; sum != nil {
-			stored = sum.Tag()
+		if effect := b.changed[id]; effect != nil {
+			stored = effect.Tag
 		}
 		if stored != tag {
 			return b.diverged(id, "The checksum of what the standby stored is not that of the primary's log.")

@@ -1,0 +1,65 @@
+# A checksum that can lose a column
+
+## The problem
+
+A table's checksum was an LtHash of whole rows. So whatever changed the text of every row had to be logged row by row: adding a column with a
+default, or dropping one. On 2 million rows either took age to 11 or 12 s. And an update of one number beside a document of 40 kB shipped, hashed, kept
+and archived that document twice.
+
+The bytes below were designed together, because a published checksum can never be changed.
+
+## The bytes
+
+**The version belongs to a table.** Markers and roll-ups are as before, and so is the entry of a table that uses nothing new. No ledger is rewritten,
+and an old base snapshot restores with new segments. No message and no object of the archive gets a field: a definition travels as the extension's JSON.
+
+**Generations need no bytes.** A table's id is in no hash. A table that is emptied goes on under a new id, and the sum of the old one is thrown away.
+
+**Birth values.** An image has no entry for a column that equals its birth value, so adding the column changes no image. NULL in such a column is
+`0x00 N id`; no column has the id 0. The birth value is in the heading, or it could be changed under one checksum. It is hexadecimal in JSON, because a
+value need not be valid UTF-8.
+
+**Bindings.** With a binding, the elements of the LtHash are each row's key, and each other entry followed by that key. The key comes last so that a
+long value can be hashed as it streams by. An element begins with a column of the binding only if it is a key, so the two kinds cannot be confused.
+
+| Digest | For | Against |
+|---|---|---|
+| A hash over one hash for each column's sum | It was the first design. | Each seal hashes 2 KiB for each column of each changed table. Every checker holds 2 KiB a column. Adding a column changes the digest, and the empty table has many. |
+| One LtHash over all elements (chosen) | A seal costs what it did. The columns' shares are the standby's private notes, which it may forget and compute again. | None found. |
+
+**Distinct keys.** Two rows with one key could exchange a value unseen. The keys are themselves elements, so rows that match a digest have exactly the
+keys that the standby had, under a unique index. A restore builds that index again. The auditor's script and the oracle trust no index, and count the keys.
+
+**Unchanged large values.** An update that keeps a row's key has `0x00 L id` in both images for each value of over 512 bytes that it left alone. The
+checksum needs no rule for that, since equal entries under one key cancel.
+
+An image's *outline* is the image with every large value so replaced. Nothing is omitted unless the table has a binding and the row's key has no large
+value. So wherever a value is omitted, the outline names exactly one row, and readers follow a row by its outline without knowing the key.
+
+| Rejected | Why |
+|---|---|
+| A prefix with the key on every image that has a large value | It changes whole images too, so older ones must be converted as they are read. |
+| A digest of the value in its place | Readers could go on counting equal images, but the primary would print and hash the value each time. |
+
+The primary's tags stay over images as they are shipped.
+
+**A change of binding** keeps the table's id. The standby reads the table once before the statement, computes both forms, and requires the old one to
+equal its books. A column that has ever been in a binding is never dropped without its rows being logged. Otherwise a reader that takes it out of
+older images could no longer tell their outlines apart.
+
+## The chain of commits, for an exact restore
+
+This is designed, and not built. An LtHash sees neither timestamps nor the values in between, so it cannot vouch for a state between two sync points.
+
+    commit = H("tidemark commit 1" || 0x00 || u64 timestamp || its records R and S, in the log's order, less those that a savepoint took back)
+    link   = H("tidemark link 1" || 0x00 || the link before || commit)
+    chain  = roll_up("chain", each node's last link at or below U)
+    marker = H("tidemark marker 2" || 0x00 || the fields of version 1, with back_to always present || chain)
+
+- Commits are linked in order of timestamp, and then of their own digests. Frames, pieces, transaction ids and positions in the log are left out,
+  because they differ between two readings or two leaders.
+- Whether a value is omitted depends only on the log and the definition, so every reading gives the same records.
+- A transaction that is shipped while it runs keeps one state of the hash for each open savepoint.
+- A node's first link in a reign, and after a copy, follows its node digest at that point. A restore to a commit starts from a sync point, and checks the
+  links up to the next one.
+- The chain has a field of its own, because the checksum must stay a function of the rows.
