@@ -2,7 +2,7 @@
 
 2027-01-06
 
-**Open in part.** The case in `test/known-bugs` compiles a type whose input function looks its value up in a table. It stores a value, deletes that row, and has the node copied. The copy fails at the value, and says so.
+**Mended for lookups by a query. The rest cannot be.** The first case compiled a type whose input function looks its value up in a table. It stores a value, deletes that row, and has the node copied. The copy fails at the value, and says so.
 A restore reads values by the same function. `pg_dump` has the same flaw.
 
 **The cause.** Values travel as text, and the input function is the only way back. It is C code, so the primary cannot tell which later commit makes which stored value unreadable, short of reading every such value again at every commit.
@@ -23,4 +23,9 @@ That changes the stream, the archive and the checksum, which an auditor recomput
 reads a table meanwhile marks the type for that session (`admit/lookups.c`). The session then cannot commit a write to a replicated table with that type. That catches the type that remembers, and reads no value back.
 Looking for `SPI_connect` among a library's imports would have needed no call, but also refuses every type whose library runs queries for another purpose.
 
-**What is left.** A session that makes its values by a function or a cast, and never reads one from text; values from before `init`; and a lookup that uses no query.
+**Values that no session reads from text.** One that a cast or a function made, or that was older than `init`, escaped that. Such values are now read back after all, but only for a type whose library names `SPI_connect`
+(`image/libraries.c`). That is a filter and no verdict: the type is refused only if the reading then queries a table. `citext`, `hstore` and the like still cost nothing.
+
+**What is left cannot be mended.** C code can consult a file, a table's pages, another library or the clock, and the server has no hook for those. Take two types whose input functions do the same in every call before a commit,
+and of which one fails later. The primary cannot tell them apart, and must accept the first. The only ways out are to refuse every extension's type, or to carry stored bytes in place of text,
+which no auditor could recompute and no server of another version could read. The case in `test/known-bugs` now reads a file.

@@ -20,3 +20,7 @@ A correction of the collation was built too, and not kept. With it, the query fo
 
 **The fix, on 2027-01-08, is a refusal.** The primary simplifies the key as PostgreSQL does, inside the gate, and refuses it if a query reads a table meanwhile (`admit/constants.c`). That goes by what the function does
 and not by its words. It is done for a new key, in `init`, and for the caller's own keys whenever a function is replaced. Another role's keys are not run, since their code would run as the caller.
+
+**The rest is mended in the copy.** No check on the primary can see every way in which a key comes to read a table. The flaw of the `CASE` was that PostgreSQL derived the key's type and collation from it.
+Now the second try analyses each expression itself, and hands PostgreSQL a placeholder node that has exactly that type and collation (`copy/partition_keys.c`). The expression and its dependencies are stored afterwards.
+`TestACopyTakesAPartitionKeyThatLooksUpAConstant` compares the catalogs with those of a table that needed no second try, for keys of the type `name`, of a domain, and with `COLLATE`. A key of a domain's type has its row in `pg_depend` twice, which changes nothing.

@@ -20,3 +20,14 @@
 We looked for ordinary schemas that these rules now refuse, and found none. One table had citext, hstore, ltree, cube, isn, seg and PostGIS columns, and 28 indexes on expressions or with predicates, among them
 wrappers of `unaccent` with pg_trgm. It was written in another time zone and date style than its owner's. Partition keys called such a wrapper and `ST_Transform`. Up to 180 random `ALTER TABLE` statements of
 two to four subcommands, on parents, children and partitions, all replicated. `past/bound.c` and `repair` were only read.
+
+## What these rules had left
+
+| How it showed | The fix | Not chosen |
+|---|---|---|
+| `REINDEX`, `CLUSTER` or `VACUUM FULL` in another time zone gave the primary other entries than the standby has. | Each of their transactions compares the indexes that it has built (`admit/entries.c`). | Putting the owner's settings in force for the build. There is no hook for each index, and parallel workers would escape it. |
+| An index from before `init` had entries that were made under unknown settings. | `init` looks up each row's entry in a B-tree, in one descent. Other kinds must give the same entries under far-apart settings. | Refusing every function that depends on a setting, although most such B-trees are right. |
+| `nextval(16402)` in the body of a function drew on another sequence. | Refused if the number is some object's OID, and the words around it use it as one. | Refusing every number that is an OID, which would hit `86400` by chance. |
+
+A body that computes an OID, or reads it from an integer column, cannot be mended (V10b). What a program will compute cannot be told from its text, and a cast from `integer` to `oid` calls nothing that could be watched.
+The only way out is to give every object the same OID on both sides, which is physical replication: each server draws OIDs for its own temporary tables and TOAST values too.

@@ -15,3 +15,16 @@ CREATE FUNCTION tidemark.bodies_reached(function oid) RETURNS TABLE (language na
     SELECT lanname, body FROM reached JOIN pg_language l ON l.oid = language
 $$;
 REVOKE ALL ON FUNCTION tidemark.bodies_reached FROM PUBLIC;
+
+-- The numbers in a function's body that are OIDs of this server's objects, and that it uses as such. See src/admit/numbered.c.
+CREATE FUNCTION tidemark.oids_in_body(function oid) RETURNS SETOF oid
+    LANGUAGE sql STABLE STRICT SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
+    SELECT number FROM pg_proc p, regexp_matches(prosrc, replace(
+        '\m(\d{5,10})[''\s)]*(?:::\s*\w+\s*)*(?:::|as\s)\s*(?:pg_catalog\.)?(?:oid|REG)\M'
+        '|(?:\m(?:nextval|currval|setval|REG|pg_get_\w+|pg_\w+_size)\s*\(?|(?:\moid|tableoid|relid|typid|REG)\s*(?::?=|<>|!=))[''\s]*(\d{5,10})\M',
+        'REG', 'reg(?:class|type|proc|procedure|oper|operator|config|dictionary|namespace|role|collation)'), 'gi') found,
+        oid(least(coalesce(found[1], found[2])::bigint, 4294967295)) number
+    WHERE p.oid = function AND number >= 16384 AND number IN (
+        SELECT objid FROM pg_depend UNION ALL SELECT oid FROM pg_namespace UNION ALL SELECT oid FROM pg_roles)
+$$;
+REVOKE ALL ON FUNCTION tidemark.oids_in_body FROM PUBLIC;

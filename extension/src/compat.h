@@ -155,6 +155,15 @@
 #define tm_local_backend_entry pgstat_fetch_stat_local_beentry
 #endif
 
+/* Locks the leaf of a B-tree where a key belongs, for reading. */
+#if PG_VERSION_NUM >= 170000
+#define tm_find_leaf(index, table, key, leaf) _bt_search(index, table, key, leaf, BT_READ)
+#elif PG_VERSION_NUM >= 160000
+#define tm_find_leaf(index, table, key, leaf) _bt_search(index, table, key, leaf, BT_READ, NULL)
+#else
+#define tm_find_leaf(index, table, key, leaf) _bt_search(index, key, leaf, BT_READ, NULL)
+#endif
+
 /* Keeps the database's login triggers from firing for this session. */
 #if PG_VERSION_NUM >= 170000
 #define tm_forget_login_triggers() (MyDatabaseHasLoginEventTriggers = false)

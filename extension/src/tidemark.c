@@ -35,6 +35,7 @@ static int	format;
  */
 static void (*const parts[]) (void) = {
 	tm_quiet_init,				/* emit_log */
+	tm_partition_keys_init,		/* ProcessUtility, object_access */
 	tm_dumped_init,				/* object_access */
 	tm_xid_epoch_init,			/* resource manager */
 	tm_planner_init,			/* planner */

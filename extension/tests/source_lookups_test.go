@@ -33,12 +33,16 @@ func TestAValueWhoseTypeLooksUpARowIsRefused(t *testing.T) {
 	w.exec(w.admin, `CREATE TABLE s.units AS SELECT 1 AS id; CREATE TYPE s.unit;
 		CREATE FUNCTION s.unit_in(cstring) RETURNS s.unit IMMUTABLE STRICT LANGUAGE c AS '`+w.compile(unitFromC)+`';
 		CREATE FUNCTION s.unit_out(s.unit) RETURNS cstring IMMUTABLE STRICT LANGUAGE internal AS 'int4out';
-		CREATE TYPE s.unit (INPUT = s.unit_in, OUTPUT = s.unit_out, LIKE = int4);
+		CREATE TYPE s.unit (INPUT = s.unit_in, OUTPUT = s.unit_out, LIKE = int4); CREATE CAST (int AS s.unit) WITHOUT FUNCTION;
 		CREATE TABLE s.readings (unit s.unit); CREATE TABLE s.lists (units s.unit[]); CREATE TABLE scratch.own (unit s.unit);
 		CREATE EXTENSION citext SCHEMA s; CREATE TABLE s.names (name s.citext)`)
 	w.exec(w.admin, `SELECT '1'::s.unit`) // from here on the type remembers
 	for _, sql := range []string{`INSERT INTO s.readings VALUES ('1')`, `INSERT INTO s.lists VALUES ('{1}')`, `CREATE TABLE s.more AS SELECT '1'::s.unit`} {
 		w.refuses(w.admin, sql)
+	}
+	// These sessions read no value from text.
+	for _, sql := range []string{`INSERT INTO s.readings VALUES (1::s.unit)`, `INSERT INTO s.lists VALUES (ARRAY[1::s.unit])`, `CREATE TABLE s.more AS SELECT 1::s.unit`} {
+		w.refuses(w.primary.Connect(pgserver.Superuser), sql)
 	}
 	loader := w.primary.Connect(pgserver.Superuser)
 	if _, err := loader.PgConn().CopyFrom(t.Context(), strings.NewReader("1\n"), `COPY s.readings FROM STDIN`); err == nil || !strings.Contains(err.Error(), "cannot replicate") {
@@ -48,4 +52,8 @@ func TestAValueWhoseTypeLooksUpARowIsRefused(t *testing.T) {
 		`SET tidemark.lookup_types = other, unit; INSERT INTO s.readings VALUES ('1')`)
 	w.replicates()
 	w.expect(w.reader, `TABLE s.readings`, "1")
+
+	enroller := w.primary.Connect(pgserver.Superuser)
+	w.exec(enroller, `SET tidemark.internal = on`)
+	w.refuses(enroller, `SELECT tidemark.admit_pages(id, 0, 1) FROM tidemark.tables WHERE relid = 's.readings'::regclass`)
 }

@@ -20,6 +20,23 @@ func TestAStatementMayNotNameAnObjectByItsOID(t *testing.T) {
 		ALTER TABLE t ALTER id SET DEFAULT #; CREATE TEMP TABLE own (id bigint DEFAULT nextval(#))`, "#", oid))
 }
 
+func TestABodyMayNotNameAnObjectByItsOID(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates(`CREATE SEQUENCE invoices`)
+	oid := w.text(w.admin, `'s.invoices'::regclass::oid`)
+	function := func(body string) string {
+		return `CREATE OR REPLACE FUNCTION f() RETURNS text LANGUAGE plpgsql AS $$` + strings.ReplaceAll(body, "#", oid) + `$$`
+	}
+	for _, use := range []string{
+		`nextval(#)`, `NEXTVAL ('#')`, `#::regclass`, `'#'::bigint::oid`, `CAST(# AS pg_catalog.regclass)`, `regclass '#'`, `pg_relation_size(#)`,
+		`(SELECT relname FROM pg_class WHERE oid = #)`,
+	} {
+		w.refuses(w.app, function(`BEGIN RETURN `+use+`; END`))
+	}
+	w.refuses(w.app, function(`DECLARE s regclass := #; BEGIN RETURN nextval(s); END`))
+	w.replicates(function(`BEGIN RETURN # + nextval('invoices') + register(#) + 1259::regclass::int; END`))
+}
+
 func TestAStatementMayNotNameAConstraintsTrigger(t *testing.T) {
 	w := startSchemaTwins(t)
 	w.replicates(`CREATE TABLE accounts (id int PRIMARY KEY); CREATE TABLE payments (account int REFERENCES accounts)`)

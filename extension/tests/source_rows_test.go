@@ -124,18 +124,37 @@ func TestAUniqueIndexMustNotDependOnItsBuildersSettings(t *testing.T) {
 	}
 	w.replicates(`DROP INDEX half`, `CREATE INDEX ON keyed (i)`)
 
-	// Only the primary repeats this. It then accepts a row whose entry the standby has already.
-	w.exec(w.app, `REINDEX TABLE keyed`, `INSERT INTO keyed VALUES (1, '2027-01-01 14:00 UTC')`)
+	for _, sql := range []string{
+		`REINDEX TABLE keyed`, `REINDEX SCHEMA s`, `VACUUM FULL keyed`, `CLUSTER keyed USING keyed_i_idx`, `REINDEX INDEX CONCURRENTLY keyed_day_idx`,
+	} {
+		w.refuses(w.app, sql)
+	}
+	w.exec(w.app, `DROP INDEX keyed_day_idx_ccnew`, `REINDEX INDEX keyed_i_idx`,
+		`SET TimeZone = 'UTC'`, `REINDEX TABLE CONCURRENTLY keyed`, `VACUUM FULL keyed`, `SET TimeZone = 'Asia/Tokyo'`)
+
+	// Only a session that passes the checks can repeat this. The primary then accepts a row whose entry the standby has already.
+	w.exec(w.admin, `SET LOCAL tidemark.internal = on; SET LOCAL TimeZone = 'Asia/Tokyo'; REINDEX TABLE s.keyed`)
+	w.exec(w.app, `INSERT INTO keyed VALUES (1, '2027-01-01 14:00 UTC')`)
 	w.ship()
 	w.expect(w.reader, `SELECT count(*) FROM s.keyed`, "202")
 
 	// The standby builds that index again when it rids the table of a deleted row that a new index cannot hold, and when it renews it.
 	w.exec(w.app, `INSERT INTO keyed VALUES (0, '1999-01-01 12:00')`)
 	w.ship()
-	w.exec(w.app, `DELETE FROM keyed WHERE i = 0`, `VACUUM FULL keyed`, `SET TimeZone = 'UTC'`, `CREATE INDEX ON keyed ((1 / i))`)
+	w.exec(w.app, `DELETE FROM keyed WHERE i = 0`, `SET TimeZone = 'UTC'`, `VACUUM FULL keyed`, `CREATE INDEX ON keyed ((1 / i))`)
 	w.ship()
 	w.exec(w.applier, `SELECT tidemark.renew_index('s.keyed_day_idx')`)
 	w.expect(w.reader, `SELECT count(*) FROM s.keyed`, "202")
+}
+
+func TestADatabasesOwnerRebuildsAnotherRolesIndexOnlyUnderThatRolesSettings(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.admin, `ALTER ROLE app SET TimeZone = 'UTC'; CREATE ROLE keeper LOGIN; ALTER DATABASE postgres OWNER TO keeper`)
+	w.exec(w.app, `CREATE FUNCTION day(timestamptz) RETURNS date IMMUTABLE LANGUAGE sql AS 'SELECT $1::date'; SET TimeZone = 'UTC';
+		CREATE TABLE t AS SELECT timestamptz '2027-01-01 16:00' AS at; CREATE INDEX ON t (day(at)); GRANT USAGE ON SCHEMA s TO keeper`)
+	keeper := w.primary.Connect("keeper")
+	w.exec(keeper, `SET TimeZone = 'UTC'`, `VACUUM FULL s.t`, `SET TimeZone = 'Asia/Tokyo'`)
+	w.refuses(keeper, `VACUUM FULL s.t`)
 }
 
 // JDBC sends its time zone as it connects, which makes that the session's default.

@@ -1,6 +1,9 @@
 package initcopy_test
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestACopyTakesFunctionsThatNameOthersWithoutASchema(t *testing.T) {
 	t.Parallel()
@@ -77,5 +80,39 @@ func TestACopyTakesAnImmutableFunctionThatLooksUpAConstant(t *testing.T) {
 	w.ask(`set_config('enable_seqscan', 'off', false)`)
 	if got := w.ask(`SELECT p::text FROM public.payments p WHERE net - public.fee() = 3`); got != `(10,17)` {
 		t.Errorf("the copy has %s", got)
+	}
+}
+
+func TestACopyTakesAPartitionKeyThatLooksUpAConstant(t *testing.T) {
+	t.Parallel()
+	// Each table has a double whose key needs no care, and must get the same rows in the catalogs as that.
+	const tables = `
+		CREATE TABLE #_payments (id int, note text, n serial) PARTITION BY LIST ((id / #()));
+		CREATE TABLE #_low PARTITION OF #_payments FOR VALUES IN (0);
+		CREATE TABLE #_high PARTITION OF #_payments DEFAULT
+			PARTITION BY RANGE (n, (note COLLATE "POSIX"), ((id % #())::bucket), (note || #()) COLLATE "C", ((note || #())::name));
+		CREATE TABLE #_rest PARTITION OF #_high DEFAULT;
+		CREATE INDEX ON #_payments (id); INSERT INTO #_payments VALUES (1, 'low'), (101, 'high');`
+	w := startTwins(t, `CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app`, `SET ROLE app;
+		CREATE TABLE settings AS SELECT 100 AS size; CREATE DOMAIN bucket AS int;
+		CREATE FUNCTION fixed() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 100';
+		CREATE FUNCTION size() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
+		DECLARE n int = 100; BEGIN
+			IF to_regclass('public.settings') IS NULL OR pg_relation_size('public.settings') = 0 THEN -- so the primary sees no lookup
+				SELECT size INTO STRICT n FROM public.settings;
+			END IF;
+			RETURN n;
+		END $$;`+strings.ReplaceAll(tables, "#", "size")+strings.ReplaceAll(tables, "#", "fixed"))
+	w.finish()
+	const described = `SELECT string_agg(concat_ws(' ', pg_get_partkeydef(partrelid), partattrs, partclass, partcollation, ARRAY(
+			SELECT DISTINCT concat(pg_describe_object(classid, objid, objsubid), deptype, pg_describe_object(refclassid, refobjid, refobjsubid))
+			FROM pg_depend WHERE partrelid IN (objid, refobjid) ORDER BY 1)), ' ' ORDER BY partnatts)
+		FROM pg_partitioned_table WHERE partrelid::regclass::text ~ '#'`
+	got, want := w.ask(strings.ReplaceAll(described, "#", "size")), w.ask(strings.ReplaceAll(described, "#", "fixed"))
+	if strings.ReplaceAll(got, "size", "fixed") != want {
+		t.Errorf("the copy has\n%s beside\n%s", got, want)
+	}
+	if got := w.ask(`SELECT note FROM public.size_payments WHERE id / public.size() = 0`); got != "low" {
+		t.Errorf("the copy finds %s", got)
 	}
 }

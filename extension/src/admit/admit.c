@@ -367,6 +367,7 @@ check_value(TmAdmission *admission, Relation rel, TmColumn *column, Datum value)
 	if (failure != NULL)
 		tm_refuse_row(rel, psprintf("The standby could not read column \"%s\" back from its text: %s.", name, failure),
 					  "Store the value as text. For regproc and regoper, use regprocedure and regoperator. Cast a tsquery or a seg to text and back.");
+	tm_check_lookups(RelationGetRelid(rel), column->type);
 }
 
 /* A row is encoded to learn its size only if the most that its values could grow to is over the limit. */

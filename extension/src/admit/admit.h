@@ -77,6 +77,9 @@ extern void tm_admit_logged(List *relids, XLogRecPtr start, XLogRecPtr end);
 extern void tm_admit_logged_since(List *relids, XLogRecPtr earliest, XLogRecPtr end);
 extern void tm_copied_init(void);
 
+/* entries.c */
+extern void tm_admit_maintained_indexes(void);
+
 /* lacking.c */
 extern bool tm_standby_lacks(Oid class, Oid object);
 extern void tm_begin_lacking(void);
@@ -84,6 +87,7 @@ extern void tm_end_lacking(void);	/* also after an error */
 extern void tm_lacking_init(void);
 
 /* lookups.c */
+extern void tm_check_lookups(Oid relid, Oid column_type);
 extern void tm_lookups_init(void);
 
 /* members.c */

@@ -3,9 +3,11 @@
  *		Refuses a partition key that looks up a constant in a table.
  *
  * PostgreSQL calls an immutable function with constant arguments when it creates
- * a partitioned table.  A copy and a restore do that before any table has rows.
- * An answer of NULL makes the key a constant, which PostgreSQL refuses, and no
- * other can stand in.  A function's text does not tell whether it reads a table,
+ * a partitioned table.  The standby may lack the row that it reads, and a change
+ * to that row would leave the stored rows in the wrong partitions.  A key that
+ * escapes this check can still be copied: see copy/partition_keys.c.
+ *
+ * A function's text does not tell whether it reads a table,
  * so the key is simplified here as it would be there, while we watch.
  */
 #include "postgres.h"
@@ -97,7 +99,7 @@ tm_check_key_constants(Oid relid)
 	relation_close(rel, AccessShareLock);
 	if (OidIsValid(read_table))
 		tm_refuse(psprintf("the partition key of \"%s\"", get_rel_name(relid)),
-				  psprintf("It calls a function with constant arguments that reads \"%s\". A copy and a restore must create the table while that is empty.",
+				  psprintf("It calls a function with constant arguments that reads \"%s\". The standby, a copy or a restore could find other rows there.",
 						   get_rel_name(read_table)),
 				  "Write the value into the key, or into the function's body.");
 }

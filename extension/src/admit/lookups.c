@@ -9,18 +9,18 @@
  * Such a type often remembers what it has found, so reading a value back shows
  * nothing.  But the first lookup in a session does show, wherever it happens.  So
  * every call of such an input function is watched, and a session that has seen a
- * type look something up cannot commit a write to a table that stores it.
+ * type look something up cannot commit a write to a table that stores it.  A
+ * value that was never read from text, because a function made it or because it is
+ * older than Tidemark, is read back for this purpose: see image/libraries.c.
  */
 #include "postgres.h"
 
 #include "access/htup_details.h"
 #include "access/transam.h"
 #include "access/xact.h"
-#include "catalog/dependency.h"
 #include "catalog/pg_language.h"
 #include "catalog/pg_proc.h"
 #include "catalog/pg_type.h"
-#include "commands/extension.h"
 #include "executor/executor.h"
 #include "fmgr.h"
 #include "storage/lmgr.h"
@@ -35,6 +35,7 @@
 #include "admit/admit.h"
 #include "ddl/ddl.h"
 #include "gate/gate.h"
+#include "image/image.h"
 #include "tables/tables.h"
 
 static needs_fmgr_hook_type next_needs_hook;
@@ -75,7 +76,9 @@ type_read_by(Oid function)
 static bool
 needs_hook(Oid function)
 {
-	return (next_needs_hook != NULL && next_needs_hook(function)) || (OidIsValid(type_read_by(function)) && tm_is_captured());
+	Oid			type = type_read_by(function);
+
+	return (next_needs_hook != NULL && next_needs_hook(function)) || (OidIsValid(type) && (tm_is_captured() || tm_input_may_query(type)));
 }
 
 static void
@@ -103,22 +106,39 @@ on_executor_start(QueryDesc *query, int flags)
 	(next_executor_start ? next_executor_start : standard_ExecutorStart) (query, flags);
 }
 
-/* PostGIS's values are read back without their reference systems: see image/geography.c. */
 static bool
 is_allowed(Oid type)
 {
-	Oid			extension = getExtensionOfObject(TypeRelationId, type);
 	HeapTuple	tuple = SearchSysCacheCopy1(TYPEOID, ObjectIdGetDatum(type));
 	List	   *names;
 	ListCell   *cell;
 
-	if (tuple == NULL || (OidIsValid(extension) && extension == get_extension_oid("postgis", true)))
+	if (tuple == NULL || tm_is_of_postgis(type))
 		return true;
 	if (SplitIdentifierString(pstrdup(lookup_types_setting), ',', &names))
 		foreach(cell, names)
 			if (namestrcmp(&((Form_pg_type) GETSTRUCT(tuple))->typname, lfirst(cell)) == 0)
 				return true;
 	return false;
+}
+
+static void
+refuse_type(Oid relid, Oid type)
+{
+	tm_refuse(psprintf("a row of \"%s\", which has a value of type %s", get_rel_name(relid), format_type_be(type)),
+			  "That type looks up a row as it reads a value. Once that row is gone, no copy and no restore could store the value.",
+			  "Store it as text, or in an excluded schema. If such rows are never changed or deleted, add the type to tidemark.lookup_types.");
+}
+
+/* Call this after a value of a table's column has been read back. */
+void
+tm_check_lookups(Oid relid, Oid column_type)
+{
+	ListCell   *cell;
+
+	foreach(cell, looking_types != NIL ? tm_types_within(column_type) : NIL)
+		if (list_member_oid(looking_types, lfirst_oid(cell)) && !is_allowed(lfirst_oid(cell)))
+			refuse_type(relid, lfirst_oid(cell));
 }
 
 /* A lock shows that this transaction may have written.  The session's counts tell a deletion from that, if they are kept. */
@@ -144,9 +164,7 @@ before_commit(XactEvent event, void *arg)
 	foreach(type, looking_types)
 		foreach(table, is_allowed(lfirst_oid(type)) ? NIL : tm_query_oids("SELECT tidemark.tables_using(ARRAY[$1])", lfirst_oid(type)))
 			if (may_have_stored_rows(lfirst_oid(table)))
-				tm_refuse(psprintf("a row of \"%s\", which has a value of type %s", get_rel_name(lfirst_oid(table)), format_type_be(lfirst_oid(type))),
-						  "That type looks up a row as it reads a value. Once that row is gone, no copy and no restore could store the value.",
-						  "Store it as text, or in an excluded schema. If such rows are never changed or deleted, add the type to tidemark.lookup_types.");
+				refuse_type(lfirst_oid(table), lfirst_oid(type));
 	PopActiveSnapshot();
 }
 

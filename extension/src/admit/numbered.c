@@ -27,6 +27,7 @@
 #include "nodes/nodeFuncs.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
+#include "utils/lsyscache.h"
 #include "utils/rel.h"
 
 #include "admit/admit.h"
@@ -66,6 +67,13 @@ constant_oid(Node *node)
 	return DatumGetObjectId(constant->constvalue);
 }
 
+static void
+refuse_number(const char *what, Oid number)
+{
+	tm_refuse(psprintf("%s that names an object by its OID, %u", what, number),
+			  "The standby has other OIDs, so there it would mean another object or none.", "Write the object's name.");
+}
+
 static bool
 check_constants(Node *node, void *sql)
 {
@@ -74,9 +82,22 @@ check_constants(Node *node, void *sql)
 	if (IsA(node, Query))
 		return query_tree_walker((Query *) node, check_constants, sql, 0);
 	if (constant_oid(node) >= FirstNormalObjectId && tm_is_name_type(exprType(node)) && has_number(sql, constant_oid(node)))
-		tm_refuse(psprintf("a statement that names an object by its OID, %u", constant_oid(node)),
-				  "The standby has other OIDs, so there it would mean another object or none.", "Write the object's name.");
+		refuse_number("a statement", constant_oid(node));
 	return expression_tree_walker(node, check_constants, sql);
+}
+
+/*
+ * A body in a string is not parsed until it runs, so this goes by its words: a
+ * number that is some object's OID, and that is cast to, passed as or compared
+ * with an OID.
+ */
+static void
+check_body(Oid function)
+{
+	ListCell   *cell;
+
+	foreach(cell, tm_query_oids("SELECT ARRAY(SELECT tidemark.oids_in_body($1))", function))
+		refuse_number(psprintf("a body of \"%s\"", get_func_name(function)), lfirst_oid(cell));
 }
 
 /* Looks through the expressions that the catalogs keep for an object that the statement has made or altered. */
@@ -96,6 +117,8 @@ tm_check_numbered_objects(TmStatement *statement, const ObjectAddress *address)
 			index = holders[i][1];
 	if (!OidIsValid(index))
 		return;
+	if (class == ProcedureRelationId && IsA(statement->tree, CreateFunctionStmt))
+		check_body(object);
 	catalog = table_open(class, AccessShareLock);
 	ScanKeyInit(&key, 1, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(object));
 	scan = systable_beginscan(catalog, index, true, NULL, 1, &key);
@@ -112,6 +135,19 @@ tm_check_numbered_objects(TmStatement *statement, const ObjectAddress *address)
 	}
 	systable_endscan(scan);
 	table_close(catalog, AccessShareLock);
+}
+
+/* For "tidemark init". */
+PG_FUNCTION_INFO_V1(tidemark_admit_bodies);
+Datum
+tidemark_admit_bodies(PG_FUNCTION_ARGS)
+{
+	ListCell   *cell;
+
+	foreach(cell, tm_query_oids("SELECT ARRAY(SELECT oid FROM pg_proc WHERE oid >= $1 AND prosrc ~ '[0-9]{5}')", FirstNormalObjectId))
+		if (tm_object_scope(ProcedureRelationId, lfirst_oid(cell)) == TM_REPLICATED)
+			check_body(lfirst_oid(cell));
+	PG_RETURN_VOID();
 }
 
 static void

@@ -371,14 +371,14 @@ conclude(bool wrote)
 /*
  * REINDEX CONCURRENTLY, and a REINDEX, VACUUM FULL or CLUSTER of several tables,
  * commit as they go, and may fail later.  So each of their transactions logs
- * the indexes that it has made valid.
+ * the indexes that it has made valid, and checks those that it has built.
  */
 static void
 log_maintenance_so_far(void)
 {
 	TmChange	part = {.memory = tm_change->memory,.invalid_indexes = tm_change->invalid_indexes};
 
-	CommandCounterIncrement();
+	tm_admit_maintained_indexes();
 	tm_log_change(&part);
 	tm_change->invalid_indexes = 0;
 	tm_note_invalid_indexes(tm_change);
@@ -551,6 +551,7 @@ follow_maintenance(Utility *utility)
 	tm_statement = NULL;
 	tm_note_invalid_indexes(tm_change);
 	run(utility);
+	tm_admit_maintained_indexes();
 	if (IsA(tree, ClusterStmt) && ((ClusterStmt *) tree)->indexname != NULL)
 		tm_record_clustering(tm_change, (ClusterStmt *) tree);
 }

@@ -10,6 +10,9 @@
 /* dumped.c */
 extern void tm_dumped_init(void);
 
+/* partition_keys.c */
+extern void tm_partition_keys_init(void);
+
 /* restored.c */
 extern void tm_restored_init(void);
 

@@ -58,6 +58,12 @@ tm_in_gated_call(void)
 	return calls > 0;
 }
 
+bool
+tm_calls_are_blank(void)
+{
+	return blank_calls;
+}
+
 static void
 cancel_call(void)
 {

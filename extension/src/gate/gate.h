@@ -70,6 +70,9 @@ extern bool tm_internal;
 /* The extension's schema, or InvalidOid if this database lacks the extension.  Never look it up by its name alone. */
 extern Oid	tm_own_schema(void);
 
+/* The setting tidemark.blank_calls: see calls.c. */
+extern bool tm_calls_are_blank(void);
+
 /* Runs work in a subtransaction, and gives false if it failed: see attempt.c. */
 extern bool tm_attempt_code(void (*work) (void *), void *arg);
 

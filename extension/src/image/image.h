@@ -233,6 +233,10 @@ extern TmLayout *tm_layout(Relation rel);	/* NULL if not a tracked table */
 extern TmLayout *tm_require_layout(Relation rel);
 extern Relation tm_open_table(int64 id, LOCKMODE lockmode);
 
+/* libraries.c */
+extern bool tm_input_may_query(Oid type);
+extern bool tm_is_of_postgis(Oid type);
+
 /* parts.c */
 extern bool tm_has_parts(Oid type);
 extern char *tm_list_parts(Oid type, Datum value, char *text);

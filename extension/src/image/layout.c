@@ -100,7 +100,8 @@ compare_ids(const void *a, const void *b)
 /*
  * Might a value of this type fail to read back from its text?  A domain's check
  * may refuse it, a name may be ambiguous, and some types have no input at all.
- * An extension's types are trusted, as pg_dump trusts them, except for seg.
+ * An extension's types are trusted, as pg_dump trusts them, except for seg
+ * and those that could look up a row.
  */
 static bool
 is_doubtful(Oid type)
@@ -114,7 +115,7 @@ is_doubtful(Oid type)
 	char		kind = get_typtype(type);
 
 	if (kind != TYPTYPE_BASE || type >= FirstNormalObjectId)
-		return kind == TYPTYPE_DOMAIN || tm_is_seg(type);
+		return kind == TYPTYPE_DOMAIN || tm_is_seg(type) || (kind == TYPTYPE_BASE && tm_input_may_query(type));
 	for (int i = 0; i < lengthof(reliable); i++)
 		if (type == reliable[i])
 			return false;

@@ -38,8 +38,10 @@ func TestARestoreBuildsIndexesThatCallFunctionsAsTheStandbyDoes(t *testing.T) {
 	}
 
 	t.Log("an index that was rebuilt under another time zone lets in a row that conflicts under its owner's")
-	s.write(`INSERT INTO shard_0000.days VALUES ('2027-01-01 16:00 UTC')`,
-		`SET TimeZone = 'Asia/Tokyo'`, `REINDEX TABLE shard_0000.days`, `INSERT INTO shard_0000.days VALUES ('2027-01-01 14:00 UTC')`)
+	s.write(`INSERT INTO shard_0000.days VALUES ('2027-01-01 16:00 UTC')`)
+	pgtest.Must(t, trial.Exec(t.Context(), s.Leaders("east")[0].AdminConninfo,
+		`SET tidemark.internal = on`, `SET TimeZone = 'Asia/Tokyo'`, `REINDEX TABLE shard_0000.days`))
+	s.write(`SET TimeZone = 'Asia/Tokyo'`, `INSERT INTO shard_0000.days VALUES ('2027-01-01 14:00 UTC')`)
 	restores("days_key")
 
 	t.Log("a new body for a function makes rows conflict")

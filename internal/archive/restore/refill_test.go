@@ -100,13 +100,18 @@ func TestARefillEvaluatesNoDefaultAndDropsNothingThatItCannotBuild(t *testing.T)
 		`CREATE TABLE public.fees_listed (currencies public.accepted[] DEFAULT '{EUR}')`,
 		`CREATE FUNCTION public.home() RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN public.currency(); END'`,
 		`ALTER TABLE public.fees ADD CHECK (id::text <> public.home())`, `CREATE UNIQUE INDEX ON public.fees ((id::text || public.home()))`,
+		`CREATE FUNCTION public.suffix() RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$ -- the primary sees no lookup
+			BEGIN IF current_setting('session_replication_role') = 'replica' THEN RETURN public.currency(); END IF; RETURN 'EUR'; END $$`,
+		`CREATE TABLE public.fees_by (id int) PARTITION BY LIST ((id::text || public.suffix()))`,
+		`CREATE TABLE public.fees_one PARTITION OF public.fees_by FOR VALUES IN ('1EUR')`, `INSERT INTO public.fees_by VALUES (1)`,
 		`ALTER TABLE public.payments ADD a text NOT NULL DEFAULT public.currency(), ADD b public.code, ADD c text DEFAULT public.currency(),
 			ALTER c SET DEFAULT 'USD', ADD IF NOT EXISTS old text DEFAULT public.currency(), ADD d serial`,
 		`ALTER TABLE public.fees DROP replaced, ADD replaced text DEFAULT public.currency() CHECK (replaced <> '')`)
 	const described = `
 		SELECT (SELECT string_agg(concat_ws(' ', table_name, column_name, column_default, is_nullable), ', ' ORDER BY table_name, column_name)
 		        FROM information_schema.columns WHERE table_schema = 'public' AND table_name ~ '^(payments|fees)')
-		       || (SELECT max(p::text) FROM public.payments p) || (SELECT max(f::text) FROM public.fees f)`
+		       || (SELECT max(p::text) FROM public.payments p) || (SELECT max(f::text) FROM public.fees f)
+		       || pg_get_partkeydef('public.fees_by'::regclass) || (SELECT id FROM public.fees_by WHERE id::text || public.suffix() = '1EUR')`
 	want := ask[string](s, s.Leaders("east")[0], described)
 	s.restore(s.archived())
 	if got := ask[string](s, s.target(), described); got != want {

@@ -13,8 +13,8 @@ import (
 // pagesAtOnce is how much of a table is checked under one snapshot.
 const pagesAtOnce = 4096
 
-// checkOldRows refuses a primary that has a row which no standby could store. It reads every table that could hold such a row,
-// which takes only a column of no fixed length, and keeps no writer waiting.
+// checkOldRows refuses a primary that has a row which no standby could store, or an index or a function that would answer otherwise
+// there. It reads every table that could hold such a row, which takes only a column of no fixed length, and keeps no writer waiting.
 //
 // A server gets its slot only after it has passed. So one that has a slot is not read again.
 func checkOldRows(ctx context.Context, conn *pgx.Conn, server config.Server) error {
@@ -29,18 +29,30 @@ func checkOldRows(ctx context.Context, conn *pgx.Conn, server config.Server) err
 	}
 	for _, table := range tables {
 		for page := int64(0); page < table.Pages; page += pagesAtOnce {
-			_, err := conn.Exec(ctx, `SELECT tidemark.admit_pages($1, $2, $3)`, table.ID, page, pagesAtOnce)
-			if e := database.ServerError(err); e.Code == featureNotSupported {
-				return problem.New(problem.Refused, "cannot replicate server %q: %s", server.Name, e.Message).
-					WithDetail("%s It was met while %s.", e.Detail, e.Where).
-					WithHint(`Update or delete that row, and run "tidemark init" again. %s`, e.Hint)
+			part := []any{table.ID, page, pagesAtOnce}
+			if err := admit(ctx, conn, server, "Update or delete that row", `SELECT tidemark.admit_pages($1, $2, $3)`, part...); err != nil {
+				return err
 			}
-			if err != nil {
+			if err := admit(ctx, conn, server, "Mend that index", `SELECT tidemark.admit_entries($1, $2, $3)`, part...); err != nil {
 				return err
 			}
 		}
 	}
-	return nil
+	return admit(ctx, conn, server, "Replace that function", `SELECT tidemark.admit_bodies()`)
+}
+
+// admit runs one of the extension's checks, and words its refusal.
+func admit(ctx context.Context, conn *pgx.Conn, server config.Server, remedy, sql string, args ...any) error {
+	_, err := conn.Exec(ctx, sql, args...)
+	e := database.ServerError(err)
+	if e.Code != featureNotSupported {
+		return err
+	}
+	if e.Where != "" {
+		e.Detail += " It was met while " + e.Where + "."
+	}
+	return problem.New(problem.Refused, "cannot replicate server %q: %s", server.Name, e.Message).
+		WithDetail("%s", e.Detail).WithHint(`%s, and run "tidemark init" again. %s`, remedy, e.Hint)
 }
 
 const featureNotSupported = "0A000"
