@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**This is open.** It is what is left after two fixes, [C10](C10-commits-out-of-order.md) and [C10b](C10b-order-while-an-agent-is-down.md), which hold replies for every difference that has been measured.
+**All but [a part that cannot be mended](#what-cannot-be-mended) is closed.** It was what is left after two fixes, [C10](C10-commits-out-of-order.md) and [C10b](C10b-order-while-an-agent-is-down.md), which hold replies for every difference that has been measured.
 
 **How it shows.** A node's agent is down, and only then does a wall clock step by 200 ms. A client commits A on the faster node and then B on the other, and passes no timestamp. A sync point can hold B without A. The same can happen
 in the first tenths of a second after a step, with a difference too small to measure, and if the agents that had seen the difference start anew during the silence.
@@ -16,3 +16,21 @@ That wait exists: `tidemark.order_delay` gives it to a session, a role or a whol
 An application that passes timestamps, as the Go package does, has the order with no wait.
 
 **Later.** [A wait at grid lines](commits-wait-at-grid-lines.md) has since closed most of it, and shows where the argument above goes wrong.
+
+## A start with a wrong clock
+
+2027-01-08. A server that starts takes its time from its wall clock, which may be 100 ms off and still agree. If it was ahead, its commits overtook later ones elsewhere. If it was
+behind, which the script did not show, its commits fell before earlier ones.
+
+- Until its agent has compared it, a new clock allows for 350 ms on both sides. A transaction lasts that long before it takes its timestamp, and its reply is held as long after its grid line.
+- It has been compared once its agent has met one whose clock had been. After a start of the whole fleet, the gossip carries the names of the nodes that are in the estimate, until all are. Rounds take 10 ms meanwhile.
+- A clock that was ahead takes the others with it, but not a silent node. Those who ask that node know how far it had come, and have all replies held by the difference.
+
+The price is paid when a node stays silent after a start of the whole fleet, or a server starts while its own agent is down: commits take 0.7 s until it is back, unless the application passes timestamps
+and sets `tidemark.order_delay = 0`. Withholding the lease would have been simpler, and stops all writes there. Reading every other server's clock by SQL needs no agent, but makes 3,540 connections in a failover of 60 nodes.
+
+## What cannot be mended
+
+Take two runs. In one, the machine of node B is paused for 80 ms with all its clocks, just before a client's write arrives. In the other it is not paused, and the write comes 80 ms sooner, from another client.
+B reads the same clocks and has had the same messages, so it gives the same timestamp. In the first run that client has meanwhile committed on A, which cannot know of the pause, and has a timestamp up to 80 ms higher.
+No fixed wait covers this, since a pause can be longer. The only way out is to ask another machine for the time *before* each timestamp, with the transaction's locks held, and it fails if both are paused. The script now shows this case.

@@ -259,7 +259,13 @@ type ClockReading struct {
 	SpreadUntil int64 `protobuf:"varint,4,opt,name=spread_until,json=spreadUntil,proto3" json:"spread_until,omitempty"`
 	DriftUntil  int64 `protobuf:"varint,5,opt,name=drift_until,json=driftUntil,proto3" json:"drift_until,omitempty"`
 	// The sender is keeping its server's clock level.
-	Steering      bool `protobuf:"varint,6,opt,name=steering,proto3" json:"steering,omitempty"`
+	Steering bool `protobuf:"varint,6,opt,name=steering,proto3" json:"steering,omitempty"`
+	// Its server's clock has been compared with the others since it started. Until then, these are the nodes whose clocks it has heard of.
+	Compared bool     `protobuf:"varint,7,opt,name=compared,proto3" json:"compared,omitempty"`
+	Present  []string `protobuf:"bytes,8,rep,name=present,proto3" json:"present,omitempty"`
+	// Up to a timestamp, some node may not have followed a jump of the fastest wall clock by so many microseconds.
+	Leap          int64 `protobuf:"varint,9,opt,name=leap,proto3" json:"leap,omitempty"`
+	LeapUntil     int64 `protobuf:"varint,10,opt,name=leap_until,json=leapUntil,proto3" json:"leap_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +342,34 @@ func (x *ClockReading) GetSteering() bool {
 	return false
 }
 
+func (x *ClockReading) GetCompared() bool {
+	if x != nil {
+		return x.Compared
+	}
+	return false
+}
+
+func (x *ClockReading) GetPresent() []string {
+	if x != nil {
+		return x.Present
+	}
+	return nil
+}
+
+func (x *ClockReading) GetLeap() int64 {
+	if x != nil {
+		return x.Leap
+	}
+	return 0
+}
+
+func (x *ClockReading) GetLeapUntil() int64 {
+	if x != nil {
+		return x.LeapUntil
+	}
+	return 0
+}
+
 var File_internal_wire_role_proto protoreflect.FileDescriptor
 
 const file_internal_wire_role_proto_rawDesc = "" +
@@ -360,7 +394,7 @@ const file_internal_wire_role_proto_rawDesc = "" +
 	"\x0ecallers_resume\x18\x05 \x01(\x04R\rcallersResume\x1a7\n" +
 	"\tSumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xce\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xb7\x02\n" +
 	"\fClockReading\x12\x18\n" +
 	"\afastest\x18\x01 \x01(\x03R\afastest\x12!\n" +
 	"\funeven_until\x18\x02 \x01(\x03R\vunevenUntil\x12!\n" +
@@ -368,7 +402,13 @@ const file_internal_wire_role_proto_rawDesc = "" +
 	"\fspread_until\x18\x04 \x01(\x03R\vspreadUntil\x12\x1f\n" +
 	"\vdrift_until\x18\x05 \x01(\x03R\n" +
 	"driftUntil\x12\x1a\n" +
-	"\bsteering\x18\x06 \x01(\bR\bsteering2\x85\x01\n" +
+	"\bsteering\x18\x06 \x01(\bR\bsteering\x12\x1a\n" +
+	"\bcompared\x18\a \x01(\bR\bcompared\x12\x18\n" +
+	"\apresent\x18\b \x03(\tR\apresent\x12\x12\n" +
+	"\x04leap\x18\t \x01(\x03R\x04leap\x12\x1d\n" +
+	"\n" +
+	"leap_until\x18\n" +
+	" \x01(\x03R\tleapUntil2\x85\x01\n" +
 	"\x05Reign\x122\n" +
 	"\x04Base\x12\x11.tidemark.v1.Twin\x1a\x15.tidemark.v1.BasePart0\x01\x12H\n" +
 	"\tAbandoned\x12\x1d.tidemark.v1.AbandonedRequest\x1a\x1a.tidemark.v1.AbandonedPart0\x012J\n" +

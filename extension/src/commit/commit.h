@@ -54,6 +54,7 @@ extern void tm_nextval_forget(void);
 
 /* order.c */
 extern void tm_order_init(void);
+extern void tm_order_await_clock(void);
 extern void tm_order_begin(int64 ts);
 extern void tm_order_await(bool committed);
 

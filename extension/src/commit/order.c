@@ -16,11 +16,18 @@
  * others no longer hear of our clock, and fall back from it by 1% of the time
  * that passes, until they have reached their own wall clocks.  So the bound grows
  * by as much.
+ *
+ * A clock that has just started may be ahead of the others or behind them.  Until
+ * the agent has compared it, we allow for the worst on both sides: a transaction
+ * also lasts that long before it takes its timestamp.  As a rule the comparison
+ * is over before the first lease.
  */
 #include "postgres.h"
 
 #include "fmgr.h"
+#include "miscadmin.h"
 #include "utils/guc.h"
+#include "utils/timestamp.h"
 #include "utils/wait_event.h"
 
 #include "commit/commit.h"
@@ -29,10 +36,21 @@
 /* The wait cannot be cancelled, because the transaction has committed. */
 #define MAX_DELAY_MS 1000
 
+/* How far a clock that has just started can be from another node's. */
+#define START_DOUBT_US (TM_WALL_AGREES_US + TM_WALL_TOLERANCE_US)
+#define COMPARISON_POLL_MS 5
+
 #define AS_THE_AGENTS_SAY (-1)
 
 static int	order_delay_ms = AS_THE_AGENTS_SAY;
 static int64 reply_at;			/* on the monotonic clock; 0 if no reply is held */
+
+/* Under a lease that was granted by hand there is no agent to wait for. */
+static bool
+awaits_comparison(void)
+{
+	return unlikely(!tm_shared->clock_compared) && tm_mode() == TM_ARMED && tm_hearing_is_required();
+}
 
 /* How far another node's clock can be behind ours, in microseconds. */
 static int64
@@ -46,10 +64,29 @@ greatest_lag(int64 ts)
 	/* After Tidemark has been removed, no agent comes back to end the delay. */
 	if (tm_mode() != TM_ARMED)
 		return tm_mode() == TM_UNARMED ? unseen : 0;
+	if (awaits_comparison())
+		return Max(uneven, START_DOUBT_US);
 	if (spread == 0 && ts >= tm_get(&tm_shared->uneven_until) && !tm_clock_is_unwatched())
 		return unseen;
 	drift = (tm_monotonic() - tm_get(&tm_shared->steered_at)) / 100;
 	return uneven + Min(drift, spread);
+}
+
+/* An application's commit is about to take its timestamp, which must lie above all that was acknowledged before it began. */
+void
+tm_order_await_clock(void)
+{
+	int64		until;
+
+	if (order_delay_ms == 0 || !awaits_comparison())
+		return;
+	tm_fence_check(TM_NEED_OPEN);
+	until = tm_monotonic() + START_DOUBT_US - Max(GetCurrentTimestamp() - GetCurrentTransactionStartTimestamp(), 0);
+	while (awaits_comparison() && tm_monotonic() < until)
+	{
+		(void) WaitLatch(NULL, WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, COMPARISON_POLL_MS, PG_WAIT_EXTENSION);
+		CHECK_FOR_INTERRUPTS();
+	}
 }
 
 /* An application's commit has just taken its timestamp. */
@@ -91,6 +128,15 @@ tm_hold_replies(PG_FUNCTION_ARGS)
 	pg_atomic_write_u32(&tm_shared->unseen_lag, Min(Max(PG_GETARG_INT32(3), 0), MAX_DELAY_MS * 1000));
 	pg_atomic_write_u32(&tm_shared->peer_is_silent, PG_GETARG_BOOL(4));
 	PG_RETURN_VOID();
+}
+
+PG_FUNCTION_INFO_V1(tm_clock_compared);
+Datum
+tm_clock_compared(PG_FUNCTION_ARGS)
+{
+	if (PG_GETARG_BOOL(0))
+		tm_shared->clock_compared = true;
+	PG_RETURN_BOOL(tm_shared->clock_compared);
 }
 
 void

@@ -317,6 +317,8 @@ before_commit(void)
 	 */
 	if (need == TM_NEED_NOTHING && tm_is_stalled())
 		local = true;
+	if (need == TM_NEED_OPEN)
+		tm_order_await_clock();
 
 	/*
 	 * A write that changed nothing is given a timestamp too.  It has told its

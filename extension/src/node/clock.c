@@ -43,12 +43,6 @@
 /* How far a client's timestamp may lie beyond all that gossip could raise the clock to. */
 #define MAX_CATCH_UP_US	2000000
 
-/* How far the wall clock may be from the agreed time, and still be believed. */
-#define WALL_TOLERANCE_US	250000
-
-/* How close it must be for the believed time to start from it.  Agents count such clocks as agreeing. */
-#define WALL_AGREES_US	100000
-
 /* The believed time gains or loses one part in so many, towards the wall clock. */
 #define SLEW_FORWARD	10000
 #define SLEW_BACK		1000
@@ -102,7 +96,7 @@ is_known_not_primary(void)
 static bool
 is_near(int64 time, int64 agreed)
 {
-	return time >= agreed - WALL_TOLERANCE_US && time <= agreed + WALL_TOLERANCE_US;
+	return time >= agreed - TM_WALL_TOLERANCE_US && time <= agreed + TM_WALL_TOLERANCE_US;
 }
 
 /* The agreed time is only as exact as its agent is quick, so a wall clock that agrees with it is the better one. */
@@ -111,7 +105,7 @@ starting_time(int64 agreed)
 {
 	int64		wall = wall_clock();
 
-	return wall >= agreed - WALL_AGREES_US && wall <= agreed + WALL_AGREES_US ? wall : agreed;
+	return wall >= agreed - TM_WALL_AGREES_US && wall <= agreed + TM_WALL_AGREES_US ? wall : agreed;
 }
 
 /*
@@ -234,7 +228,10 @@ tm_clock_keep_pace(void)
 	if (tm_get(&tm_shared->agreed_offset) == 0)
 		return;
 	if (is_known_not_primary())
+	{
 		pg_atomic_write_u64(&tm_shared->slewed_offset, 0);
+		tm_shared->clock_compared = false;
+	}
 	else
 		slew();
 	tm_raise(&tm_shared->run_on, believed_time() - slow_monotonic());

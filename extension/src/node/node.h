@@ -24,6 +24,10 @@
 
 #define TM_DEFAULT_GRID_US	20000
 #define TM_DEFAULT_UNSEEN_LAG_US 3000
+/* How far the wall clock may be from the agreed time, and still be believed. */
+#define TM_WALL_TOLERANCE_US 250000
+/* How close it must be for the believed time to start from it.  Agents count such clocks as agreeing. */
+#define TM_WALL_AGREES_US	100000
 #define TM_CEILING_LEAD_US	1000000
 /* Leases that can be in the making at once.  One more voids the oldest token. */
 #define TM_MAX_TOKENS		32
@@ -148,6 +152,7 @@ typedef struct TmShared
 	pg_atomic_uint32 uneven_delay_ms;
 	pg_atomic_uint32 unseen_lag;	/* in microseconds */
 	pg_atomic_uint32 peer_is_silent;
+	volatile bool clock_compared;
 	pg_atomic_uint64 wall_spread;
 	pg_atomic_uint64 steered_at;	/* on the monotonic clock */
 	pg_atomic_uint64 grid;

@@ -55,6 +55,11 @@ const (
 	answerTimeout = 5 * round
 	// unevenFor is how long one such raise makes the fleet hold its replies.
 	unevenFor = 5 * time.Second
+	// leapFor is longer than news takes to reach every node.
+	leapFor = 10 * round
+	// Rounds are hurried for so long at most, while a new clock waits to be compared.
+	hurriedRound = round / 10
+	hurryFor     = 3 * time.Second
 	// widestSpread is how far apart two wall clocks can be, and both be used.
 	widestSpread = 2 * truetime.Tolerance
 )
@@ -151,6 +156,10 @@ type Service struct {
 	spread      fading
 	drift       fading
 	steeredAt   time.Time
+	roll        rollCall
+	hurryUntil  time.Time
+	leap        leap
+	followers   followers
 	sightings   map[fleet.NodeName]sighting
 	trips       map[fleet.NodeName]time.Duration // about the quickest of the recent exchanges with each peer
 }
@@ -159,7 +168,7 @@ type Service struct {
 func NewService(cfg *config.Config, server config.Server, t *transport.Transport, agreed *truetime.Clock) *Service {
 	return &Service{
 		config: cfg, server: server, transport: t, time: agreed,
-		sightings: map[fleet.NodeName]sighting{}, trips: map[fleet.NodeName]time.Duration{},
+		sightings: map[fleet.NodeName]sighting{}, trips: map[fleet.NodeName]time.Duration{}, followers: followers{},
 	}
 }
 
@@ -191,10 +200,12 @@ func (s *Service) exchange(r *wire.ClockReading) *wire.ClockReading {
 			s.drift.hear(fastest, int64(fadingFrom(fastest, seen.drift(now))))
 		}
 	}
-	return &wire.ClockReading{
+	known := &wire.ClockReading{
 		Fastest: int64(fastest), FastestWall: int64(s.fastestWall.readWith(wallDrag, now)), UnevenUntil: int64(s.unevenUntil),
 		SpreadUntil: int64(s.spread), DriftUntil: int64(s.drift), Steering: now.Sub(s.steeredAt) < 2*round,
 	}
+	s.exchangeStarts(now, r, known)
+	return known
 }
 
 // hearPeer takes the reply of an agent of another node.
@@ -205,6 +216,7 @@ func (s *Service) hearPeer(node fleet.NodeName, reply *wire.ClockReading) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.followers.answered(node, s.wallAt(time.Now()))
 	s.sightings[node] = sighting{time.Now(), fading(known.SpreadUntil).read(fleet.Timestamp(known.Fastest))}
 }
 
@@ -222,6 +234,7 @@ func (s *Service) noteTrip(node fleet.NodeName, trip time.Duration) {
 func (s *Service) expect(node fleet.NodeName) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.followers.expect(node, s.wallAt(time.Now()))
 	if _, known := s.sightings[node]; !known {
 		s.sightings[node] = sighting{at: time.Now()}
 	}
@@ -243,10 +256,12 @@ func (s *Service) keepSightings(members []fleet.NodeName) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.sightings, func(node fleet.NodeName, _ sighting) bool { return !slices.Contains(members, node) })
+	maps.DeleteFunc(s.followers, func(node fleet.NodeName, _ following) bool { return !slices.Contains(members, node) })
 }
 
 // Run gossips for the leader of a primary node until ctx ends or its server fails.
 func (s *Service) Run(ctx context.Context, members []fleet.NodeName) error {
+	s.callRoll(members)
 	group, ctx := errgroup.WithContext(ctx)
 	nodes := s.config.Cluster(s.server.Cluster).Nodes
 	group.Go(func() error { return s.steer(ctx, len(nodes), orderDelay(len(nodes))) })
@@ -254,7 +269,7 @@ func (s *Service) Run(ctx context.Context, members []fleet.NodeName) error {
 		turn := 0
 		defer s.keepSightings(nil) // an agent that no longer asks would find every peer silent
 		group.Go(func() error {
-			return supervise.Every(ctx, round, func(ctx context.Context) error {
+			return s.everyRound(ctx, func(ctx context.Context) error {
 				turn++
 				asked := nodes[peer(self, len(nodes), turn)]
 				s.expect(asked.Name)
@@ -270,6 +285,18 @@ func (s *Service) Run(ctx context.Context, members []fleet.NodeName) error {
 	return group.Wait()
 }
 
+func (s *Service) everyRound(ctx context.Context, work func(context.Context) error) error {
+	for {
+		began := time.Now()
+		if err := work(ctx); err != nil {
+			return err
+		}
+		if err := supervise.Pause(ctx, s.pace()-time.Since(began)); err != nil {
+			return err
+		}
+	}
+}
+
 func (s *Service) tell(ctx context.Context, server config.Server) error {
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
@@ -279,7 +306,11 @@ func (s *Service) tell(ctx context.Context, server config.Server) error {
 	}
 	// A peer that is away misses a round.
 	asked := time.Now()
-	if reply, err := wire.NewGossipClient(conn).Exchange(ctx, s.exchange(nil)); err == nil {
+	told := s.exchange(nil)
+	if reply, err := wire.NewGossipClient(conn).Exchange(ctx, told); err == nil {
+		if !told.Steering { // the peer has not had our server's reading
+			reply.Compared, reply.Present = false, nil
+		}
 		if reply.Steering {
 			s.noteTrip(server.Node, time.Since(asked))
 		}
@@ -296,19 +327,21 @@ func (s *Service) steer(ctx context.Context, nodes int, delay time.Duration) err
 		return err
 	}
 	defer database.Close(conn)
-	return supervise.Every(ctx, round, func(ctx context.Context) error {
+	return s.everyRound(ctx, func(ctx context.Context) error {
 		known := s.exchange(nil)
 		now := fleet.Timestamp(known.Fastest)
-		hold := delay + fading(known.DriftUntil).read(now)
+		hold := delay + fading(known.DriftUntil).read(now) + time.Duration(known.Leap)*time.Microsecond
 		spread := fading(known.SpreadUntil).read(now)
 		trip, silent := s.survey(nodes)
 		var before int64
+		var compared bool
 		var news wire.ClockReading
 		err := conn.QueryRow(ctx, `
-			SELECT tidemark.clock(), tidemark.follow_clock($1), tidemark.running_time(), tidemark.believed_time()
+			SELECT tidemark.clock(), tidemark.follow_clock($1), tidemark.running_time(), tidemark.believed_time(), tidemark.clock_compared($7)
 			FROM tidemark.hold_replies($2, $3, $4, $5, $6)`,
-			known.Fastest, max(known.UnevenUntil, known.DriftUntil), hold.Milliseconds(), spread.Microseconds(), unseenLag(nodes, trip).Microseconds(), silent).
-			Scan(&before, nil, &news.Fastest, &news.FastestWall)
+			known.Fastest, max(known.UnevenUntil, known.DriftUntil, known.LeapUntil), hold.Milliseconds(), spread.Microseconds(),
+			unseenLag(nodes, trip).Microseconds(), silent, known.Compared).
+			Scan(&before, nil, &news.Fastest, &news.FastestWall, &compared)
 		if err != nil {
 			return err
 		}
@@ -319,10 +352,16 @@ func (s *Service) steer(ctx context.Context, nodes int, delay time.Duration) err
 		if news.FastestWall != 0 && wallLag >= evenWithin {
 			news.SpreadUntil = int64(fadingFrom(now, wallLag+evenWithin))
 		}
-		s.mu.Lock()
-		s.steeredAt = time.Now()
-		s.mu.Unlock()
 		s.exchange(&news)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if news.FastestWall != 0 { // else the server has not been told the time, and its clock is yet to start
+			s.steeredAt = time.Now()
+			s.roll.hear(&wire.ClockReading{Compared: compared, Present: []string{string(s.server.Node)}})
+		}
+		if compared {
+			s.hurryUntil = time.Time{}
+		}
 		return nil
 	})
 }

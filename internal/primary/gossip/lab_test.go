@@ -1,0 +1,61 @@
+package gossip_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/lab/labtest"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+// With two nodes the new clock meets no other. With three it meets one, which knows how far the silent node has come.
+func TestCommitsStayInOrderAfterAStartWithAWrongClockWhileAnAgentIsDown(t *testing.T) {
+	for name, c := range map[string]struct {
+		nodes  int
+		offset time.Duration
+	}{"ahead": {2, 80 * time.Millisecond}, "behind": {2, -80 * time.Millisecond}, "ahead and followed": {3, 80 * time.Millisecond}} {
+		t.Run(name, func(t *testing.T) {
+			lab, ctx := labtest.Start(t, rig.Options{Nodes: c.nodes, Shards: c.nodes, FakeClocks: true}), t.Context()
+			leaders := lab.Leaders("east")
+			await := func(node int, condition string) {
+				pgtest.Eventually(t, condition, func() bool {
+					holds, _ := trial.Ask[bool](ctx, leaders[node].AdminConninfo, "SELECT "+condition)
+					return holds
+				})
+			}
+			for node := range leaders {
+				await(node, "tidemark.clock_compared(false)")
+			}
+			pgtest.Must(t, lab.Kill(ctx, "agent:east-n1"))
+			pgtest.Must(t, lab.SetClock(ctx, c.offset, "server:east-n0"))
+			pgtest.Must(t, lab.Restart(ctx, "server:east-n0"))
+			await(0, "writable FROM tidemark.state()")
+
+			var conns []*pgx.Conn
+			for _, leader := range leaders {
+				conn, err := pgx.Connect(ctx, leader.AdminConninfo)
+				pgtest.Must(t, err)
+				defer conn.Close(ctx)
+				conns = append(conns, conn)
+			}
+			var last int64
+			for turn := range 5 * c.nodes {
+				node := c.nodes - 1 - turn%c.nodes
+				_, err := conns[node].Exec(ctx, "SELECT pg_current_xact_id(); NOTIFY probe")
+				pgtest.Must(t, err)
+				var interval int64
+				pgtest.Must(t, conns[node].QueryRow(ctx, "SELECT (tidemark.last_commit_ts() - 1) / 20000").Scan(&interval))
+				if interval < last {
+					t.Fatalf("a commit on node %d lies %d intervals before one that had been acknowledged", node, last-interval)
+				}
+				last = interval
+			}
+			pgtest.Must(t, lab.Start(ctx, "agent:east-n1"))
+			await(0, "tidemark.clock_compared(false)")
+		})
+	}
+}
