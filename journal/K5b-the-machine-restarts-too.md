@@ -27,3 +27,19 @@ virtual machine that is taken back together with its memory still passes.
 etcd that was rebuilt from nothing. If the machine has restarted then too, a disk passes as long as it holds what the standby has received.
 
 The gap in sequences at a failover is not of this kind. It is left on purpose, for values that the lost transactions may have drawn, and the failover says that those are lost.
+
+## A partner that has forgotten
+
+2027-01-08. A partner that answered with no note was taken to say that the disk was whole. That could be told apart, and now is.
+
+- A partner's file has an edition, which starts at random and rises with what it hears. Each renewal records in etcd one that is synced. A partner with an empty or older disk cannot vouch, and the server waits for `tidemark unfence`.
+- A rebuilt etcd names no partner. A server whose machine has restarted since its last lease then waits until every candidate has answered, and one has notes.
+- The test found that `rebuild` itself counted as the operator's consent to such a disk, without saying so. Only `unfence` does now.
+
+The first version raised the edition with each request to attend. But a server that is refused asks too, so a partner's old disk would have caught up.
+
+**What cannot be mended.** Both machines lose their power at time t. Or they run on, a commit is acknowledged before the next renewal, and both restart with their disks from t. Every disk, every memory and etcd are the same in the two runs.
+Refusing both keeps each node closed after a plain loss of power in the region. A third listener only adds a machine to the argument; `tidemark.commit_awaits_renewal` makes it etcd, for 230 ms a commit.
+
+**What is left by choice.** A partner answers before it syncs, so a plain crash takes its disk back by up to 250 ms, and only the server's must be faulty. Syncing first would put a second flush, after the server's, into
+every commit. That is a synchronous replica's cost, and a replica also keeps the commit. Before its first lease a node is a plain PostgreSQL: to cover that time, `init` would have to stop its writes.

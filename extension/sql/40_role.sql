@@ -107,6 +107,9 @@ BEGIN
         INSERT INTO tidemark.lives
         VALUES (OLD.life, NEW.marked, tidemark.started_short(), (SELECT reign FROM tidemark.node), tidemark.log_end_at_start(), tidemark.started_whole(OLD.life))
         ON CONFLICT DO NOTHING;
+        IF NOT tidemark.started_whole(OLD.life) THEN
+            NEW.doubted := OLD.vouched;
+        END IF;
         -- Until its first lease a server is not fenced. No commit of this life is acknowledged before this transaction has ended.
         IF tidemark.started_short() THEN
             UPDATE tidemark.node SET armed = true WHERE NOT armed;

@@ -40,6 +40,24 @@ LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
      WHERE c.life::text = $1 AND c.life <> tidemark.incarnation();
 $$;
 
+-- What "vouched" was when the last life ended that was not whole. The disk is in doubt until that moves on.
+ALTER TABLE tidemark.clock_ceiling ADD doubted bigint;
+
+-- Has a life ended, since the last one that was admitted, of which the machine cannot tell that the log has all its commits?
+CREATE FUNCTION tidemark.lease_disk_in_doubt() RETURNS boolean
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT tidemark.require_login('tidemark_lease');
+    SELECT (c.vouched = c.doubted OR c.life <> tidemark.incarnation() AND NOT tidemark.started_whole(c.life)) IS TRUE
+      FROM tidemark.clock_ceiling c;
+$$;
+
+-- Says that there is no other node's clock to compare this one with.
+CREATE FUNCTION tidemark.lease_alone() RETURNS void
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT tidemark.require_login('tidemark_lease');
+    SELECT tidemark.clock_compared(true);
+$$;
+
 -- What a replica has of its leader's log: it has replayed this far, and no later life's first commit lies before there. The position
 -- is read before the snapshot in which the life is. A leader answers with no row.
 CREATE FUNCTION tidemark.lease_replayed() RETURNS TABLE (life text, through bigint, timeline bigint)

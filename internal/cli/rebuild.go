@@ -196,7 +196,8 @@ the standby, and is refused if it fails.`,
 		}
 		clock := truetime.New(d.config, d.transport)
 		clock.Ask(cmd.Context())
-		if err := rebuild.Unfence(cmd.Context(), lease.Env{Config: d.config, Store: d.store, Transport: d.transport, Time: clock}, role, leaders); err != nil {
+		env := lease.Env{Config: d.config, Store: d.store, Transport: d.transport, Time: clock, TakeDisk: true}
+		if err := rebuild.Unfence(cmd.Context(), env, role, leaders); err != nil {
 			return err
 		}
 		return o.print(told, func(w io.Writer) { fmt.Fprintf(w, "%s takes writes.\n", role.Primary) })

@@ -36,6 +36,8 @@ type Env struct {
 	Memory *Memory
 	// ByOperator says that an operator has given their word that the standby was not promoted.
 	ByOperator bool
+	// TakeDisk says that they also go on with a disk for which nobody can vouch.
+	TakeDisk bool
 }
 
 // Admit makes the server its node's leader, or says why it may not be. conn is to the server, which is out of recovery.

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +25,8 @@ import (
 // can name a life and a position. So a disk holds all those commits if its log, when that life ended, reached every such position.
 // model/hearing.pml checks this rule.
 
-// Unconfirmed is the code for a primary's server that has crashed with its machine, while the one that knows its last commit is away.
+// Unconfirmed is the code for a primary's server that has crashed with its machine, while the one that knows its last commit is away
+// or has forgotten.
 const Unconfirmed problem.Code = "disk_unconfirmed"
 
 // replicaCatchesUp is how long a replica may seem to be ahead of a sound disk. It has then replayed the first records of the
@@ -90,16 +92,14 @@ func FormerPrimaryLacks(ctx context.Context, env Env, q database.Querier, role f
 }
 
 // lacksHeard says how a disk falls short of what its node's partners have heard in role's reign, or gives "" if it does not. It also
-// lists the candidates that are silent. It needs nothing of etcd, which may have been restored: heard only names more whom to ask.
-func lacksHeard(ctx context.Context, env Env, q database.Querier, role fleet.Role, heard store.Heard) (lack string, silent []string, err error) {
+// gives what the candidates said. It needs nothing of etcd, which may have been restored: heard only names more whom to ask.
+func lacksHeard(ctx context.Context, env Env, q database.Querier, role fleet.Role, heard store.Heard) (lack string, all []partner.Recollection, err error) {
 	lastLeased, err := endOfLife(ctx, q, heard.Life)
 	if err != nil {
 		return "", nil, err
 	}
-	for _, said := range recall(ctx, env, role, heard) {
-		if said.Silent {
-			silent = append(silent, said.By)
-		}
+	all = recall(ctx, env, role, heard)
+	for _, said := range all {
 		for _, note := range said.Notes {
 			var signed bool
 			if err := q.QueryRow(ctx, `SELECT tidemark.lease_signed($1, $2, $3, $4)`, note.Reign, note.Life, note.Through, note.Signature).Scan(&signed); err != nil {
@@ -118,7 +118,7 @@ func lacksHeard(ctx context.Context, env Env, q database.Querier, role fleet.Rol
 			}
 		}
 	}
-	return "", silent, nil
+	return "", all, nil
 }
 
 // recall asks nobody for a caller who has no transport. That one only forecasts what the server's agent will find.
@@ -193,22 +193,26 @@ func askReplayed(ctx context.Context, server config.Server) (r replayed) {
 }
 
 // requireAllHeard refuses a server of the primary whose disk lacks a commit that a partner or a replica has heard of. It waits for one
-// that is silent, if that may have heard of the last commits and the server's own machine cannot tell. confirmed says that no doubt is left.
+// that is silent or has forgotten, if that may have heard of the last commits and the server's own machine cannot tell.
+// confirmed says that no doubt is left.
 func requireAllHeard(ctx context.Context, env Env, q database.Querier, role fleet.Role, candidate Observation, incumbent store.Incumbent) (confirmed bool, err error) {
 	me, heard := candidate.Leader, incumbent.Heard
 	last, err := endOfLife(ctx, q, heard.Life)
 	if err != nil {
 		return false, err
 	}
-	lack, silent, err := lacksHeard(ctx, env, q, role, heard)
-	awaited := slices.DeleteFunc(slices.Clone(silent), func(name string) bool { return !slices.Contains(heard.Partners, name) })
+	lack, said, err := lacksHeard(ctx, env, q, role, heard)
+	doubt := doubtOfPartners(said, heard, incumbent.Leased.Server == me.Server)
+	if err == nil && heard.Life == "" {
+		doubt, err = doubtWithoutRecord(ctx, env, q, role, candidate, said)
+	}
 	// A replica that was promoted is itself the second machine. Asking would only wait for its old leader, which may be frozen.
 	promoted := incumbent.Server != "" && incumbent.Timeline < me.Timeline
 	if err == nil && lack == "" && !promoted && candidate.Side == fleet.Primary {
 		var away []string
 		lack, away, err = lacksReplicated(ctx, env, q, me.Timeline)
-		if heard.Life != "" && incumbent.Leased.Server == me.Server {
-			awaited = append(awaited, away...)
+		if heard.Life != "" && incumbent.Leased.Server == me.Server && len(away) > 0 {
+			doubt = cmp.Or(doubt, silence(away[0]))
 		}
 	}
 	switch {
@@ -216,12 +220,12 @@ func requireAllHeard(ctx context.Context, env Env, q database.Querier, role flee
 		return false, err
 	case lack != "":
 		return false, oldDisk(me.Server).WithDetail("It is refused because %s.", lack)
-	case len(awaited) > 0 && !last.whole && !env.ByOperator:
-		return false, problem.New(Unconfirmed, "cannot admit server %q yet: its machine has restarted, and %q does not answer", me.Server, awaited[0]).
-			WithDetail("Only that one knows whether the disk has the node's last commits.").
-			WithHint(`Start it. If it is lost for good, take it out of the configuration, or run "tidemark unfence" to go on with the disk as it is.`)
+	case doubt != "" && !last.whole && !env.TakeDisk:
+		return false, problem.New(Unconfirmed, "cannot admit server %q yet: its machine has restarted, and %s", me.Server, doubt).
+			WithDetail("Nobody else knows whether the disk has the node's last commits.").
+			WithHint(`Start what is away. If it or its disk is lost for good, run "tidemark unfence" to go on with the disk as it is.`)
 	}
-	return len(silent) == 0 || last.whole, nil
+	return last.whole || doubt == "" && !slices.ContainsFunc(said, isSilent), nil
 }
 
 // RequireUnheard refuses to fill an empty server anew if a partner has heard from its node in this reign. etcd would know of that

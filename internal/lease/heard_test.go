@@ -84,6 +84,33 @@ func TestADiskThatLacksOnlyWhatThePartnerHeardIsRefused(t *testing.T) {
 	expectAnotherRefusal()
 }
 
+func TestADiskIsNotTakenForWholeOnTheWordOfAPartnerThatHasForgotten(t *testing.T) {
+	n := startOneNode(t, 0)
+	ctx := t.Context()
+	pgtest.Must(t, n.write(primary))
+	pgtest.Must(t, n.SnapshotDisk(ctx, "coordinator:east"))
+	for range 3 { // renewals, by the last of which etcd knows of a later edition
+		end, err := trial.Ask[string](ctx, n.conninfo(primary), "SELECT (clock + 1000 * lease_ms + 500000)::text FROM tidemark.state()")
+		pgtest.Must(t, err)
+		pgtest.Eventually(t, "the lease is renewed", func() bool { return n.is(primary, "clock + 1000 * lease_ms > "+end+" FROM tidemark.state()") })
+	}
+	n.loseLastCommit()
+	pgtest.Must(t, n.RollBackDisk(ctx, "coordinator:east"))
+	pgtest.Must(t, n.Mend(ctx))
+	n.expectRefusal(primary, "has lost its notes")
+
+	// A new etcd does not know who the partner was.
+	pgtest.Must(t, n.Kill(ctx, "coordinator:east"))
+	pgtest.Must(t, n.Restart(ctx, "server:east"))
+	pgtest.Must(t, n.LoseEtcd(ctx))
+	pgtest.Eventually(t, "etcd is rebuilt", func() bool { return n.Tidemark(ctx, "rebuild", "--yes").Run() == nil })
+	n.expectRefusal(primary, "may have been its partner")
+	pgtest.Must(t, n.EmptyDisk(ctx, "coordinator:east"))
+	n.expectRefusal(primary, "nobody has notes")
+	pgtest.Eventually(t, "it is unfenced", func() bool { return n.Tidemark(ctx, "unfence", "--yes").Run() == nil })
+	n.awaitWritable(primary)
+}
+
 func TestALossThatAnOperatorHasAcceptedIsNotHeldAgainstALaterLife(t *testing.T) {
 	n := startOneNode(t, 0)
 	ctx := t.Context()

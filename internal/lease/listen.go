@@ -33,11 +33,18 @@ func (k *keeper) listen(ctx context.Context, token int64, o Observation) (store.
 		k.reportPartner(found.Name)
 	}
 	heard := store.Heard{Life: o.Incarnation}
+	// The clock of a cluster's only node need not wait for an agent to compare it.
+	if len(k.role.Nodes) == 1 && (o.LeaseLeft <= 0 || o.Epoch != k.role.Epoch) {
+		if _, err := k.conn.Exec(ctx, `SELECT tidemark.lease_alone()`); err != nil {
+			return store.Heard{}, err
+		}
+	}
 	err := k.conn.QueryRow(ctx, `SELECT coalesce(serial, 0), coalesce(through, 0), partners FROM tidemark.lease_listen($1, $2, $3, $4, $5)`,
 		token, found.Name, found.Secret, found.Clock, found.Patience.Milliseconds()).Scan((*int64)(&heard.Serial), &heard.Through, &heard.Partners)
 	if err != nil || heard.Serial == 0 {
 		return store.Heard{}, err
 	}
+	heard.Editions = k.finder.Editions(heard.Partners)
 	return heard, nil
 }
 

@@ -3,6 +3,7 @@ package partner
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -33,6 +34,14 @@ type Found struct {
 // Finder chooses one server's partner, anew for each lease. The zero Finder is ready, and belongs to one goroutine.
 type Finder struct {
 	demotedUntil map[string]time.Time
+	editions     map[string]int64
+}
+
+// Editions gives the last Edition that each of these partners has shown, of those that have been found.
+func (f *Finder) Editions(names []string) map[string]int64 {
+	shown := maps.Clone(f.editions)
+	maps.DeleteFunc(shown, func(name string, _ int64) bool { return !slices.Contains(names, name) })
+	return shown
 }
 
 // Demote puts a candidate behind the others of its region for a while.
@@ -116,6 +125,10 @@ func (f *Finder) first(ctx context.Context, candidates []Candidate, ask func(con
 			if candidates[a.place].Far {
 				found.Patience = farPatience
 			}
+			if f.editions == nil {
+				f.editions = map[string]int64{}
+			}
+			f.editions[found.Name] = a.attendance.Edition
 			return found
 		}
 	}

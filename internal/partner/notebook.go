@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -37,13 +38,31 @@ const (
 // storedNote is the whole content of a note's file, big-endian. It lies within one sector, and is overwritten in place.
 type storedNote struct {
 	Version  uint32
-	Note     Note
+	Page     page
 	Checksum uint32
 }
 
-func seal(n Note) storedNote {
-	text, _ := binary.Append(nil, binary.BigEndian, n) // it has a fixed size
-	return storedNote{Version: noteVersion, Note: n, Checksum: crc32.ChecksumIEEE(text)}
+// page is a note, which is zero before the first, and the edition of the file that holds it.
+type page struct {
+	Note    Note
+	Edition Edition
+}
+
+// Edition names a state of a file of notes. It is drawn at random for a new file, and rises by one whenever the server has been heard.
+// etcd records one that has been synced, which shows if the partner's disk later goes back or is emptied.
+type Edition int64
+
+// mostEditions is more than a file has in a century.
+const mostEditions = 1 << 39
+
+func firstEdition() Edition { return 1 + rand.N[Edition](1<<62) }
+
+// Continues reports whether this is the same file as it was at another edition, or later.
+func (e Edition) Continues(earlier Edition) bool { return earlier <= e && e-earlier < mostEditions }
+
+func seal(p page) storedNote {
+	text, _ := binary.Append(nil, binary.BigEndian, p) // it has a fixed size
+	return storedNote{Version: noteVersion, Page: p, Checksum: crc32.ChecksumIEEE(text)}
 }
 
 // notebook keeps the last note from one server, in memory and in a file.
@@ -51,17 +70,17 @@ type notebook struct {
 	path    string
 	last    atomic.Pointer[Note]
 	changed chan struct{}
+	// synced is an edition that outlasts a loss of power. opened is closed once there is one.
+	synced atomic.Int64
+	opened chan struct{}
 }
 
 func newNotebook(path string) *notebook {
-	return &notebook{path: path, changed: make(chan struct{}, 1)}
+	return &notebook{path: path, changed: make(chan struct{}, 1), opened: make(chan struct{})}
 }
 
 // take never blocks.
 func (b *notebook) take(n Note) {
-	if last := b.last.Load(); last != nil && *last == n {
-		return
-	}
 	b.last.Store(&n)
 	select {
 	case b.changed <- struct{}{}:
@@ -69,60 +88,75 @@ func (b *notebook) take(n Note) {
 	}
 }
 
-// read gives nil if this process has never heard from the server.
-func (b *notebook) read() (*Note, error) {
-	if last := b.last.Load(); last != nil {
-		return last, nil
+// read gives the zero page if this process has no trace of the server.
+func (b *notebook) read() (page, error) {
+	if last, edition := b.last.Load(), b.synced.Load(); last != nil && edition != 0 {
+		return page{*last, Edition(edition)}, nil
 	}
 	text, err := os.ReadFile(b.path)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(text) == 0 {
-		return nil, nil
+		return page{}, nil
 	} else if err != nil {
-		return nil, err
+		return page{}, err
 	}
 	var stored storedNote
-	if size, err := binary.Decode(text, binary.BigEndian, &stored); err != nil || size != len(text) || stored != seal(stored.Note) {
-		return nil, problem.New(problem.Corrupt, "cannot read %s: it is damaged, or a later release wrote it", b.path).
+	if size, err := binary.Decode(text, binary.BigEndian, &stored); err != nil || size != len(text) || stored != seal(stored.Page) {
+		return page{}, problem.New(problem.Corrupt, "cannot read %s: it is damaged, or a later release wrote it", b.path).
 			WithHint("Run the release that wrote it. If it is damaged, remove it.")
 	}
-	return &stored.Note, nil
+	return stored.Page, nil
 }
 
 // store keeps the file up to date until ctx ends, and writes the last note before it returns.
 func (b *notebook) store(ctx context.Context) error {
+	newest, err := b.read()
+	if err != nil {
+		return err
+	}
 	file, err := b.open()
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	var unsynced atomic.Bool
+	var written atomic.Int64
+	var taken *Note
+	newest.Edition = cmp.Or(newest.Edition, firstEdition())
 	write := func() error {
-		last := b.last.Load()
-		if last == nil {
+		if last := b.last.Load(); last != taken {
+			newest, taken = page{*last, newest.Edition + 1}, last
+		}
+		err := binary.Write(io.NewOffsetWriter(file, 0), binary.BigEndian, seal(newest))
+		if err == nil {
+			written.Store(int64(newest.Edition))
+		}
+		return err
+	}
+	sync := func(context.Context) error {
+		edition := written.Load()
+		if edition <= b.synced.Load() {
 			return nil
 		}
-		defer unsynced.Store(true)
-		return binary.Write(io.NewOffsetWriter(file, 0), binary.BigEndian, seal(*last))
+		err := unix.Fdatasync(int(file.Fd()))
+		if err == nil && b.synced.Swap(edition) == 0 {
+			close(b.opened)
+		}
+		return err
+	}
+	if err := write(); err != nil {
+		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return supervise.Every(ctx, syncEvery, sync) })
 	group.Go(func() error {
 		for {
-			if err := cmp.Or(write(), supervise.Pause(ctx, writeEvery)); err != nil {
-				return err
-			}
 			select {
 			case <-ctx.Done():
 			case <-b.changed:
 			}
-		}
-	})
-	group.Go(func() error {
-		return supervise.Every(ctx, syncEvery, func(context.Context) error {
-			if !unsynced.Swap(false) {
-				return nil
+			if err := cmp.Or(write(), supervise.Pause(ctx, writeEvery)); err != nil {
+				return err
 			}
-			return unix.Fdatasync(int(file.Fd()))
-		})
+		}
 	})
 	return errors.Join(group.Wait(), write(), file.Sync())
 }

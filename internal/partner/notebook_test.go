@@ -12,7 +12,7 @@ import (
 
 func TestANoteOutlivesItsProcessAndIsNeverMisread(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "agent", "partner", "east-n0")
-	if n, err := newNotebook(path).read(); n != nil || err != nil {
+	if n, err := newNotebook(path).read(); n != (page{}) || err != nil {
 		t.Fatalf("with no file it read %v, %v", n, err)
 	}
 	notes := newNotebook(path)
@@ -21,7 +21,7 @@ func TestANoteOutlivesItsProcessAndIsNeverMisread(t *testing.T) {
 	go func() { stopped <- notes.store(ctx) }()
 	stored := func(want Note) bool {
 		n, _ := newNotebook(path).read()
-		return n != nil && *n == want
+		return n.Note == want
 	}
 	notes.take(Note{1, 2, 3, 4})
 	pgtest.Eventually(t, "the note is stored", func() bool { return stored(Note{1, 2, 3, 4}) })

@@ -18,6 +18,8 @@ type Recollection struct {
 	Silent bool
 	// Notes are those of the reign that was asked about. A stolen machine may have invented them, which their signatures show.
 	Notes []Note
+	// Edition is that of its notes of the server.
+	Edition Edition
 }
 
 // Recall asks what the servers of a node have told their partners in a reign, until ctx ends. It asks the processes that etcd has
@@ -29,7 +31,7 @@ func Recall(ctx context.Context, cfg *config.Config, t *transport.Transport, rol
 			asked = append(asked, c)
 		}
 	}
-	request := &wire.RecallRequest{Cluster: string(server.Cluster), Node: string(server.Node)}
+	request := &wire.RecallRequest{Cluster: string(server.Cluster), Node: string(server.Node), Server: string(server.Name)}
 	said := make([]Recollection, len(asked))
 	var all sync.WaitGroup
 	for i, c := range asked {
@@ -40,7 +42,7 @@ func Recall(ctx context.Context, cfg *config.Config, t *transport.Transport, rol
 				return
 			}
 			reply, err := wire.NewPartnerClient(conn).Recall(ctx, request)
-			said[i].Silent = err != nil
+			said[i].Silent, said[i].Edition = err != nil, Edition(reply.GetEdition())
 			for _, n := range reply.GetNotes() {
 				if fleet.Epoch(n.Reign) == role.Reign {
 					said[i].Notes = append(said[i].Notes, Note{Reign: n.Reign, Life: n.Life, Through: n.Through, Signature: n.Signature})

@@ -56,6 +56,7 @@ type ward struct {
 // attendance lasts as long as one connection to a server.
 type attendance struct {
 	secret int64
+	notes  *notebook
 	// expiry ends it, unless another request comes first.
 	expiry  *time.Timer
 	askedAt atomic.Pointer[time.Time]
@@ -111,7 +112,7 @@ func (s *Service) Attend(ctx context.Context, request *wire.AttendRequest) (*wir
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	case <-a.settled:
-		return &wire.Attendance{Secret: a.secret, Clock: clock()}, a.err
+		return &wire.Attendance{Secret: a.secret, Clock: clock(), Edition: a.notes.synced.Load()}, a.err
 	}
 }
 
@@ -134,12 +135,12 @@ func (s *Service) prolong(server config.Server, span time.Duration) (*attendance
 		return w.attendance, nil
 	}
 	ctx, cancel := context.WithCancel(s.life)
-	a := &attendance{secret: newSecret(), expiry: time.AfterFunc(span, cancel), settled: make(chan struct{})}
+	a := &attendance{secret: newSecret(), notes: w.notes, expiry: time.AfterFunc(span, cancel), settled: make(chan struct{})}
 	a.askedAt.Store(&now)
 	w.attendance = a
 	s.running.Go(func() {
 		defer cancel()
-		if err := a.run(ctx, server.As(s.login), w.notes); err != nil && ctx.Err() == nil && a.err == nil {
+		if err := a.run(ctx, server.As(s.login)); err != nil && ctx.Err() == nil && a.err == nil {
 			s.log.Info("no longer hearing commits", "of", server.Name, "error", err)
 		}
 		s.mu.Lock()
@@ -163,7 +164,11 @@ func newSecret() int64 {
 }
 
 // run answers the server's questions until ctx ends, the connection fails, or the server has another partner.
-func (a *attendance) run(ctx context.Context, server config.Server, notes *notebook) error {
+func (a *attendance) run(ctx context.Context, server config.Server) error {
+	select {
+	case <-ctx.Done(): // Connect says so
+	case <-a.notes.opened:
+	}
 	var e *exchange
 	conn, err := database.Connect(ctx, server, "partner")
 	if err == nil {
@@ -177,7 +182,7 @@ func (a *attendance) run(ctx context.Context, server config.Server, notes *noteb
 	for heard := int64(0); err == nil && ctx.Err() == nil; {
 		var next *question
 		if next, err = e.answer(heard); next != nil {
-			notes.take(next.Note)
+			a.notes.take(next.Note)
 			heard = next.Number
 		} else if time.Since(*a.askedAt.Load()) > unnamedFor {
 			break
@@ -200,12 +205,15 @@ func (s *Service) Recall(ctx context.Context, request *wire.RecallRequest) (*wir
 			notes = w.notes
 		}
 		s.mu.Unlock()
-		n, err := notes.read()
+		kept, err := notes.read()
 		if err != nil {
 			s.log.Error("could not say what was heard", "of", server.Name, "error", problem.Render(err))
 			return nil, err
 		}
-		if n != nil {
+		if string(server.Name) == request.Server {
+			reply.Edition = int64(kept.Edition)
+		}
+		if n := kept.Note; n != (Note{}) {
 			reply.Notes = append(reply.Notes, &wire.PartnerNote{Reign: n.Reign, Life: n.Life, Through: n.Through, Signature: n.Signature})
 		}
 	}

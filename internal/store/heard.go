@@ -18,6 +18,8 @@ type Heard struct {
 
 	Through  fleet.LSN `json:"through"`
 	Partners []string  `json:"partners,omitempty"`
+	// Editions has the edition of its notes that each had synced, as far as the renewer knew.
+	Editions map[string]int64 `json:"editions,omitempty"`
 }
 
 // TokenSerial numbers the renewals of one life. It is written so that the order of the texts is that of the numbers.

@@ -78,7 +78,9 @@ type Attendance struct {
 	// What the partner shows to the server with each answer.
 	Secret int64 `protobuf:"fixed64,1,opt,name=secret,proto3" json:"secret,omitempty"`
 	// The partner's monotonic clock, in microseconds.
-	Clock         int64 `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
+	Clock int64 `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
+	// The edition of its file of notes that it has synced.
+	Edition       int64 `protobuf:"varint,3,opt,name=edition,proto3" json:"edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,10 +129,18 @@ func (x *Attendance) GetClock() int64 {
 	return 0
 }
 
+func (x *Attendance) GetEdition() int64 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
 type RecallRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Node          string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	Server        string                 `protobuf:"bytes,3,opt,name=server,proto3" json:"server,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,9 +189,18 @@ func (x *RecallRequest) GetNode() string {
 	return ""
 }
 
+func (x *RecallRequest) GetServer() string {
+	if x != nil {
+		return x.Server
+	}
+	return ""
+}
+
 type PartnerNotes struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Notes         []*PartnerNote         `protobuf:"bytes,1,rep,name=notes,proto3" json:"notes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Notes []*PartnerNote         `protobuf:"bytes,1,rep,name=notes,proto3" json:"notes,omitempty"`
+	// Of the file for the server that was named.
+	Edition       int64 `protobuf:"varint,2,opt,name=edition,proto3" json:"edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +240,13 @@ func (x *PartnerNotes) GetNotes() []*PartnerNote {
 		return x.Notes
 	}
 	return nil
+}
+
+func (x *PartnerNotes) GetEdition() int64 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
 }
 
 // PartnerNote says that a life of a server may have acknowledged its log up to a position. The server has signed it.
@@ -299,16 +325,19 @@ const file_internal_wire_partner_proto_rawDesc = "" +
 	"\x1binternal/wire/partner.proto\x12\vtidemark.v1\">\n" +
 	"\rAttendRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x15\n" +
-	"\x06for_ms\x18\x02 \x01(\x03R\x05forMs\":\n" +
+	"\x06for_ms\x18\x02 \x01(\x03R\x05forMs\"T\n" +
 	"\n" +
 	"Attendance\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\x10R\x06secret\x12\x14\n" +
-	"\x05clock\x18\x02 \x01(\x03R\x05clock\"=\n" +
+	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x18\n" +
+	"\aedition\x18\x03 \x01(\x03R\aedition\"U\n" +
 	"\rRecallRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\tR\x04node\">\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
+	"\x06server\x18\x03 \x01(\tR\x06server\"X\n" +
 	"\fPartnerNotes\x12.\n" +
-	"\x05notes\x18\x01 \x03(\v2\x18.tidemark.v1.PartnerNoteR\x05notes\"o\n" +
+	"\x05notes\x18\x01 \x03(\v2\x18.tidemark.v1.PartnerNoteR\x05notes\x12\x18\n" +
+	"\aedition\x18\x02 \x01(\x03R\aedition\"o\n" +
 	"\vPartnerNote\x12\x14\n" +
 	"\x05reign\x18\x01 \x01(\x03R\x05reign\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x03R\x04life\x12\x18\n" +

@@ -123,7 +123,8 @@ func TestAnApplicationGainsNothing(t *testing.T) {
 	open, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	must(t, err)
 	if want := []string{"admit", "at", "at_keeps", "at_restores", "clock", "current_epoch", "decide", "enrolment_required", "last_commit_ts",
-		"lease_admit", "lease_await_commit", "lease_await_drain", "lease_begin", "lease_end", "lease_facts", "lease_grant", "lease_life", "lease_life_end",
+		"lease_admit", "lease_alone", "lease_await_commit", "lease_await_drain", "lease_begin", "lease_disk_in_doubt",
+		"lease_end", "lease_facts", "lease_grant", "lease_life", "lease_life_end",
 		"lease_listen", "lease_monotonic", "lease_note", "lease_replayed", "lease_sees_agent", "lease_set_time", "lease_signed",
 		"observe", "peer_decision", "peer_hear", "peer_markers", "peer_resolve", "peer_settle", "setval", "shards", "sync_points", "ticket"}; !slices.Equal(open, want) {
 		t.Errorf("an application may use %v, not %v", open, want)

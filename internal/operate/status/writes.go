@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/lease"
 )
 
 const codeWriteStall = "write_stall"
@@ -26,6 +27,8 @@ func (p pair) whyFenced(epoch fleet.Epoch) (code, fact, hint string) {
 		b := db.Blocker
 		return "fenced", fmt.Sprintf("%s: its renewal waits for a lock on %s, held by pid %d (%s)", noLease, cmp.Or(b.Table, "a row"), b.Pid, b.Name),
 			fmt.Sprintf("End that transaction on %s: SELECT pg_terminate_backend(%d).", p.primary.server, b.Pid)
+	case failure.GetCode() == string(lease.Unconfirmed): // no retry need mend this, so it has a code of its own
+		return failure.Code, noLease + ": " + oneLine(failure.Fact), failure.Hint
 	case failure != nil:
 		return "fenced", noLease + ": " + oneLine(failure.Fact), cmp.Or(failure.Hint, "The agent keeps trying. Its log has the detail.")
 	}
