@@ -51,15 +51,20 @@ DECLARE
     former jsonb;
     taken text;
     until bigint;
+    ids bigint[]; -- that the table has had
 BEGIN
-    FOR present IN SELECT jsonb_array_elements(change->'defined') LOOP
+    FOR present IN SELECT jsonb_array_elements(change->'defined') WHERE NOT change ? 'truncates' LOOP
+        SELECT id || ARRAY(SELECT table_id FROM tidemark.discarded_tables d WHERE d.relid = t.relid AND u >= since) INTO ids
+        FROM tidemark.tables t WHERE id = (present->>'id')::bigint;
+
         -- A partitioned table has no definition of its own. Its name shows among the parents of its partitions.
-        SELECT definition INTO former FROM tidemark.former_definitions WHERE table_id = (present->>'id')::bigint AND u = batch;
+        SELECT definition INTO former FROM tidemark.former_definitions WHERE table_id = ANY (ids) AND u = batch ORDER BY table_id LIMIT 1;
         FOR taken IN SELECT tidemark.family_names(present) WHERE former IS NOT NULL EXCEPT SELECT tidemark.family_names(former) LOOP
             INSERT INTO tidemark.regroupings AS r
-            SELECT to_regclass(taken), max(u) FROM tidemark.former_definitions
+            SELECT to_regclass(taken), max(u) FROM tidemark.former_definitions f
             WHERE taken IN (SELECT tidemark.family_names(definition)) AND table_id <> -to_regclass(taken)::oid::bigint AND NOT EXISTS (
-                SELECT FROM tidemark.tables WHERE id = table_id AND to_regclass(taken) = ANY (relid::oid || parents))
+                SELECT FROM tidemark.tables t WHERE to_regclass(taken) = ANY (relid::oid || parents)
+                  AND (id = f.table_id OR relid = (SELECT d.relid FROM tidemark.discarded_tables d WHERE d.table_id = f.table_id)))
             HAVING count(*) > 0
             ON CONFLICT (parent) DO UPDATE SET u = excluded.u WHERE r.u < excluded.u;
 
@@ -73,11 +78,11 @@ BEGIN
 
         SELECT max(u) INTO until FROM (
             SELECT u FROM tidemark.former_definitions
-            WHERE name = (present->>'schema') || '.' || (present->>'name') AND table_id <> (present->>'id')::bigint
+            WHERE name = (present->>'schema') || '.' || (present->>'name') AND table_id <> ALL (ids)
             UNION ALL
             SELECT u FROM tidemark.former_definitions,
                 jsonb_array_elements(definition->'columns') was, jsonb_array_elements(present->'columns') now
-            WHERE table_id = (present->>'id')::bigint AND was->'name' = now->'name' AND was->'id' <> now->'id') reused;
+            WHERE table_id = ANY (ids) AND was->'name' = now->'name' AND was->'id' <> now->'id') reused;
         CONTINUE WHEN until IS NULL;
         INSERT INTO tidemark.regroupings AS r
         SELECT unnest(relid::oid || parents), until FROM tidemark.tables WHERE id = (present->>'id')::bigint

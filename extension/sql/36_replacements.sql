@@ -62,7 +62,7 @@ BEGIN
         ORDER BY role->>'name', n) named;
     replaced := jsonb_build_object('emptied', original->'emptied', 'defined', original->'defined', 'dropped', original->'dropped',
                                    'replaces', f.statements, 'replaced_by', f.replaced_by)
-        || jsonb_strip_nulls(jsonb_build_object('local_roles', roles))
+        || jsonb_strip_nulls(jsonb_build_object('local_roles', roles, 'discarded', original->'discarded'))
         || coalesce(records->0, jsonb_build_object('sql', original->'sql', 'skipped', 'true'))
         || CASE WHEN jsonb_array_length(records) > 1 THEN jsonb_build_object('then', records - 0) ELSE '{}' END;
     RETURN convert_to(replaced::text, 'UTF8');
@@ -82,6 +82,9 @@ DECLARE
 BEGIN
     IF NOT replaced ? 'skipped' THEN
         SELECT jsonb_object_agg(id, ARRAY[name, state]) INTO before FROM tidemark.replacement_invariants(replaced);
+        -- A table that goes on under a new id must be empty.
+        SELECT coalesce(before, '{}') || coalesce(jsonb_object_agg(d->>'next', ARRAY[relid::text, '0 ']), '{}') INTO before
+        FROM jsonb_array_elements(replaced->'discarded') d JOIN tidemark.tables ON id = (d->>'id')::bigint WHERE d ? 'next';
     END IF;
     PERFORM tidemark.apply_schema_change(term, u, step, replacement);
     IF NOT replaced ? 'skipped' THEN

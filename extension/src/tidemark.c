@@ -44,6 +44,7 @@ static void (*const parts[]) (void) = {
 	tm_fields_init,				/* object_access */
 	tm_naming_init,				/* post_parse_analyze */
 	tm_bound_init,				/* object_access */
+	tm_aside_init,				/* object_access, ProcessUtility */
 	tm_whole_init,				/* ExecutorStart, ProcessUtility */
 	tm_publications_init,		/* ProcessUtility */
 	tm_geography_init,			/* fmgr */

@@ -91,9 +91,24 @@ type SchemaChange struct {
 	SQL     string
 	Defined []Definition
 	Dropped []TableID
-	Emptied []TableID // all their rows are logged as deleted before it, and as inserted after it
+	Emptied []TableID // they hold no rows when it runs, and all their rows are logged as inserted after it
 	// UnloggedDrops has, for each table, the columns that it loses although no record removes their values.
 	UnloggedDrops map[TableID]map[ColumnID]bool
+	// Discarded are those of the dropped ids whose rows were not logged as deleted.
+	Discarded []Generation
+	// Truncates says that it has no statement to replay: it only discards rows.
+	Truncates bool
+}
+
+// Generation is an id that ends without its rows being logged. Next is the id under which its table goes on, or 0.
+type Generation struct {
+	ID   TableID `json:"id"`
+	Next TableID `json:"next,omitempty"`
+}
+
+// Discards reports whether the change ends an id without its rows being logged.
+func (s SchemaChange) Discards(id TableID) bool {
+	return slices.ContainsFunc(s.Discarded, func(g Generation) bool { return g.ID == id })
 }
 
 // SchemaChangeLocks gives about how many locks the standby needs for a schema change, or 0 if the change does not say.
@@ -114,6 +129,9 @@ func ParseSchemaChange(text []byte) (SchemaChange, error) {
 		Dropped []TableID         `json:"dropped"`
 		Emptied []TableID         `json:"emptied"`
 
+		Discarded []Generation `json:"discarded"`
+		Truncates bool         `json:"truncates,string"`
+
 		UnloggedDrops []struct {
 			ID     TableID  `json:"id"`
 			Column ColumnID `json:"column"`
@@ -124,7 +142,7 @@ func ParseSchemaChange(text []byte) (SchemaChange, error) {
 	} else if err != nil {
 		return SchemaChange{}, malformed("schema change", len(text))
 	}
-	s := SchemaChange{SQL: raw.SQL, Dropped: raw.Dropped, Emptied: raw.Emptied}
+	s := SchemaChange{SQL: raw.SQL, Dropped: raw.Dropped, Emptied: raw.Emptied, Discarded: raw.Discarded, Truncates: raw.Truncates}
 	s.UnloggedDrops = map[TableID]map[ColumnID]bool{}
 	for _, drop := range raw.UnloggedDrops {
 		if s.UnloggedDrops[drop.ID] == nil {

@@ -94,5 +94,8 @@ func (r Retention) Enforce(ctx context.Context, q database.Querier, term Term, u
 	if err := Prune(ctx, q, term, rows); err != nil {
 		return err
 	}
+	if err := pruneDiscarded(ctx, q, term); err != nil {
+		return err
+	}
 	return PruneMarkers(ctx, q, markers)
 }

@@ -80,7 +80,7 @@ func (c *copier) begin(ctx context.Context, plan *wire.CopyPlan) error {
 			return err
 		}
 		if _, err := tx.Exec(ctx, `UPDATE tidemark.copy SET reign = $1, slot_lsn = pg_lsn($2::bigint), fingerprint = $3, summary = $4, schema = $5`,
-			int64(c.TwinID.Reign), int64(plan.Slot), fingerprint(plan.Schema), contents.FullSummary(), schema); err != nil {
+			int64(c.TwinID.Reign), int64(plan.Slot), fingerprint(plan), contents.FullSummary(), schema); err != nil {
 			return err
 		}
 		var tables []int64
@@ -116,9 +116,13 @@ func dropScript(ctx context.Context, q database.Querier, wantPublic bool) ([]str
 	if err := RequireNoLocalData(ctx, q); err != nil {
 		return nil, err
 	}
-	rows, _ := q.Query(ctx, dropStatements)
-	script, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	rows, _ := q.Query(ctx, `SELECT format('SELECT tidemark.drop_set_aside(%s, true)', id) FROM tidemark.set_aside_tables`)
+	script, err := pgx.AppendRows([]string{`DELETE FROM tidemark.discarded_tables`}, rows, pgx.RowTo[string])
 	if err != nil {
+		return nil, err
+	}
+	rows, _ = q.Query(ctx, dropStatements)
+	if script, err = pgx.AppendRows(script, rows, pgx.RowTo[string]); err != nil {
 		return nil, err
 	}
 	script = append(script, resetDefaultPrivileges, `DELETE FROM tidemark.tables; DELETE FROM tidemark.regroupings`, pruneMadeTables)

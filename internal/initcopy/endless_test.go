@@ -171,3 +171,25 @@ func TestACopyEndsThoughTablesAreEmptiedWithoutPause(t *testing.T) {
 		})
 	}
 }
+
+func TestTheTruncateOfALargeTableDoesNotCostTheTablesBeforeIt(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, twoTables)
+	w.config.Agent.CopyWorkers = 6 // every piece is in flight at once
+	stage := ""
+	w.onProgress = func(p initcopy.Progress) {
+		if p.Stage == "rows" && stage != "rows" {
+			w.primary.Exec(`SET tidemark.small_table_size = 0; TRUNCATE second; INSERT INTO second SELECT * FROM first LIMIT 3`)
+		}
+		stage = p.Stage
+	}
+	w.finish()
+	overlap, err := initcopy.Overlap(t.Context(), w.admin)
+	pgtest.Must(t, err)
+	if s := overlap.Snapshots; len(s) != 2 || len(s[0].Tables) != 1 {
+		t.Errorf("the first table should have been kept, and the overlap is %v", overlap)
+	}
+	if held := w.ask(`(SELECT count(*) FROM public.second)`); held != "0" {
+		t.Errorf("the rows since the TRUNCATE are the stream's to bring, and the copy has %s", held)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -203,7 +204,7 @@ func (c *copier) copyUnder(ctx context.Context, state state, plan *wire.CopyPlan
 		if err := c.runSteps(ctx, "schema", true); err != nil {
 			return err
 		}
-		if err := c.bind(ctx, plan); err != nil {
+		if err := c.bindFirst(ctx); err != nil {
 			return err
 		}
 	}
@@ -217,6 +218,19 @@ func (c *copier) copyUnder(ctx context.Context, state state, plan *wire.CopyPlan
 		return err
 	}
 	return c.copyPieces(ctx, plan.Handle)
+}
+
+// bindFirst gives the tables the ids that the copy's first snapshot saw. See fingerprint.
+func (c *copier) bindFirst(ctx context.Context) error {
+	var stored []byte
+	if err := c.Conn.QueryRow(ctx, `SELECT schema FROM tidemark.copy`).Scan(&stored); err != nil {
+		return err
+	}
+	first := &wire.CopyPlan{Schema: &wire.CopySchema{}}
+	if err := proto.Unmarshal(stored, first.Schema); err != nil {
+		return err
+	}
+	return c.bind(ctx, first)
 }
 
 func (c *copier) open(ctx context.Context, handle string) (*wire.CopyPlan, error) {
@@ -248,13 +262,21 @@ func (s state) obstacle(plan *wire.CopyPlan, reign uint64) string {
 		return "it was made in an earlier reign"
 	case plan.Slot > s.slot:
 		return "the primary's slot was lost"
-	case !bytes.Equal(s.fingerprint, fingerprint(plan.Schema)):
+	case !bytes.Equal(s.fingerprint, fingerprint(plan)):
 		return "the primary's schema has changed"
 	}
 	return ""
 }
 
-func fingerprint(schema *wire.CopySchema) []byte {
+// fingerprint goes by the primary's OIDs and not by ids, so that a copy can go on after the TRUNCATE of a large table. It keeps the ids
+// of its first snapshot. A later one has no rows for an id that has ended, and the stream brings the TRUNCATE and all that followed.
+func fingerprint(plan *wire.CopyPlan) []byte {
+	schema := proto.CloneOf(plan.Schema)
+	for i, text := range schema.Definitions {
+		d, _ := change.ParseDefinition(text) // begin reports one that is malformed
+		schema.Definitions[i] = bytes.Replace(text, fmt.Appendf(nil, `"%d"`, d.ID), fmt.Append(nil, plan.Oids[int64(d.ID)]), 1)
+	}
+	slices.SortFunc(schema.Definitions, bytes.Compare)
 	b, _ := proto.MarshalOptions{Deterministic: true}.Marshal(schema)
 	digest := blake3.Sum256(b)
 	return digest[:]

@@ -203,10 +203,16 @@ func (s *snapshot) describe(ctx context.Context, server config.Server, folder st
 	s.tables = map[change.TableID]storedTable{}
 	var text []byte
 	var file uint32
+	var oid int64
+	s.plan.Oids = map[int64]int64{}
+	// Nothing keeps a TRUNCATE out, so a table may have another id by now than the snapshot saw.
 	rows, _ := s.holder.Query(ctx, `
-		SELECT tidemark.definition(t.id)::text, c.relfilenode FROM tidemark.tables t JOIN pg_class c ON c.oid = t.relid ORDER BY t.id`)
-	if _, err := pgx.ForEachRow(rows, []any{&text, &file}, func() error {
+		SELECT (d || jsonb_build_object('id', t.id::text))::text, c.relfilenode, c.oid::bigint
+		FROM tidemark.definitions() d JOIN tidemark.tables t ON t.relid = format('%I.%I', d->>'schema', d->>'name')::regclass
+		JOIN pg_class c ON c.oid = t.relid ORDER BY t.id`)
+	if _, err := pgx.ForEachRow(rows, []any{&text, &file, &oid}, func() error {
 		d, err := change.ParseDefinition(slices.Clone(text))
+		s.plan.Oids[int64(d.ID)] = oid
 		s.tables[d.ID], schema.Definitions = storedTable{d, file}, append(schema.Definitions, d.JSON)
 		return err
 	}); err != nil {
@@ -280,6 +286,13 @@ func (s *snapshot) read(ctx context.Context, server config.Server, pieces []*wir
 				return err
 			}
 			s.spoilers.forget(id)
+			continue
+		}
+		if _, exists := s.tables[change.TableID(piece.Table)]; !exists { // see fingerprint
+			digest := new(checksum.Sum).Digest()
+			if err := out.send(&wire.Parcel{Digest: digest[:]}); err != nil {
+				return err
+			}
 			continue
 		}
 		if err := s.lockUnchanged(ctx, conn, change.TableID(piece.Table)); err != nil {

@@ -377,6 +377,8 @@ type CopyPlan struct {
 	// The length of each table.
 	Pages     map[int64]int64             `protobuf:"bytes,6,rep,name=pages,proto3" json:"pages,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Sequences map[int64]*SequencePosition `protobuf:"bytes,8,rep,name=sequences,proto3" json:"sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The OID of each table and sequence on the primary. A TRUNCATE can change an id, and keeps this.
+	Oids map[int64]int64 `protobuf:"bytes,9,rep,name=oids,proto3" json:"oids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// A database.Locale.
 	Locale        string `protobuf:"bytes,20,opt,name=locale,proto3" json:"locale,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -458,6 +460,13 @@ func (x *CopyPlan) GetPages() map[int64]int64 {
 func (x *CopyPlan) GetSequences() map[int64]*SequencePosition {
 	if x != nil {
 		return x.Sequences
+	}
+	return nil
+}
+
+func (x *CopyPlan) GetOids() map[int64]int64 {
+	if x != nil {
+		return x.Oids
 	}
 	return nil
 }
@@ -711,7 +720,7 @@ const file_internal_wire_seed_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\x03R\x05table\x12\x1d\n" +
 	"\n" +
 	"first_page\x18\x02 \x01(\x03R\tfirstPage\x12\x14\n" +
-	"\x05pages\x18\x03 \x01(\x03R\x05pages\"\xca\x03\n" +
+	"\x05pages\x18\x03 \x01(\x03R\x05pages\"\xb8\x04\n" +
 	"\bCopyPlan\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x12\n" +
@@ -719,7 +728,8 @@ const file_internal_wire_seed_proto_rawDesc = "" +
 	"\x05clock\x18\x04 \x01(\x03R\x05clock\x12/\n" +
 	"\x06schema\x18\x05 \x01(\v2\x17.tidemark.v1.CopySchemaR\x06schema\x126\n" +
 	"\x05pages\x18\x06 \x03(\v2 .tidemark.v1.CopyPlan.PagesEntryR\x05pages\x12B\n" +
-	"\tsequences\x18\b \x03(\v2$.tidemark.v1.CopyPlan.SequencesEntryR\tsequences\x12\x16\n" +
+	"\tsequences\x18\b \x03(\v2$.tidemark.v1.CopyPlan.SequencesEntryR\tsequences\x123\n" +
+	"\x04oids\x18\t \x03(\v2\x1f.tidemark.v1.CopyPlan.OidsEntryR\x04oids\x12\x16\n" +
 	"\x06locale\x18\x14 \x01(\tR\x06locale\x1a8\n" +
 	"\n" +
 	"PagesEntry\x12\x10\n" +
@@ -727,7 +737,10 @@ const file_internal_wire_seed_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a[\n" +
 	"\x0eSequencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x123\n" +
-	"\x05value\x18\x02 \x01(\v2\x1d.tidemark.v1.SequencePositionR\x05value:\x028\x01J\x04\b\a\x10\b\"\xa8\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.tidemark.v1.SequencePositionR\x05value:\x028\x01\x1a7\n" +
+	"\tOidsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\a\x10\b\"\xa8\x01\n" +
 	"\n" +
 	"CopySchema\x12\x14\n" +
 	"\x05roles\x18\x01 \x01(\fR\x05roles\x12\x1d\n" +
@@ -768,7 +781,7 @@ func file_internal_wire_seed_proto_rawDescGZIP() []byte {
 	return file_internal_wire_seed_proto_rawDescData
 }
 
-var file_internal_wire_seed_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_wire_seed_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_wire_seed_proto_goTypes = []any{
 	(*SeedOpen)(nil),         // 0: tidemark.v1.SeedOpen
 	(*SeedRead)(nil),         // 1: tidemark.v1.SeedRead
@@ -782,32 +795,34 @@ var file_internal_wire_seed_proto_goTypes = []any{
 	(*CopyStep)(nil),         // 9: tidemark.v1.CopyStep
 	nil,                      // 10: tidemark.v1.CopyPlan.PagesEntry
 	nil,                      // 11: tidemark.v1.CopyPlan.SequencesEntry
-	nil,                      // 12: tidemark.v1.SchemaSecrets.StepsEntry
-	(*Twin)(nil),             // 13: tidemark.v1.Twin
-	(*SequencePosition)(nil), // 14: tidemark.v1.SequencePosition
+	nil,                      // 12: tidemark.v1.CopyPlan.OidsEntry
+	nil,                      // 13: tidemark.v1.SchemaSecrets.StepsEntry
+	(*Twin)(nil),             // 14: tidemark.v1.Twin
+	(*SequencePosition)(nil), // 15: tidemark.v1.SequencePosition
 }
 var file_internal_wire_seed_proto_depIdxs = []int32{
-	13, // 0: tidemark.v1.SeedOpen.twin:type_name -> tidemark.v1.Twin
-	13, // 1: tidemark.v1.SeedRead.twin:type_name -> tidemark.v1.Twin
+	14, // 0: tidemark.v1.SeedOpen.twin:type_name -> tidemark.v1.Twin
+	14, // 1: tidemark.v1.SeedRead.twin:type_name -> tidemark.v1.Twin
 	5,  // 2: tidemark.v1.SeedRead.pieces:type_name -> tidemark.v1.CopyPiece
-	13, // 3: tidemark.v1.SeedRelease.twin:type_name -> tidemark.v1.Twin
+	14, // 3: tidemark.v1.SeedRelease.twin:type_name -> tidemark.v1.Twin
 	7,  // 4: tidemark.v1.CopyPlan.schema:type_name -> tidemark.v1.CopySchema
 	10, // 5: tidemark.v1.CopyPlan.pages:type_name -> tidemark.v1.CopyPlan.PagesEntry
 	11, // 6: tidemark.v1.CopyPlan.sequences:type_name -> tidemark.v1.CopyPlan.SequencesEntry
-	9,  // 7: tidemark.v1.CopySchema.steps:type_name -> tidemark.v1.CopyStep
-	12, // 8: tidemark.v1.SchemaSecrets.steps:type_name -> tidemark.v1.SchemaSecrets.StepsEntry
-	14, // 9: tidemark.v1.CopyPlan.SequencesEntry.value:type_name -> tidemark.v1.SequencePosition
-	0,  // 10: tidemark.v1.Seed.Open:input_type -> tidemark.v1.SeedOpen
-	1,  // 11: tidemark.v1.Seed.Read:input_type -> tidemark.v1.SeedRead
-	2,  // 12: tidemark.v1.Seed.Release:input_type -> tidemark.v1.SeedRelease
-	4,  // 13: tidemark.v1.Seed.Open:output_type -> tidemark.v1.Parcel
-	4,  // 14: tidemark.v1.Seed.Read:output_type -> tidemark.v1.Parcel
-	3,  // 15: tidemark.v1.Seed.Release:output_type -> tidemark.v1.SeedReleased
-	13, // [13:16] is the sub-list for method output_type
-	10, // [10:13] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 7: tidemark.v1.CopyPlan.oids:type_name -> tidemark.v1.CopyPlan.OidsEntry
+	9,  // 8: tidemark.v1.CopySchema.steps:type_name -> tidemark.v1.CopyStep
+	13, // 9: tidemark.v1.SchemaSecrets.steps:type_name -> tidemark.v1.SchemaSecrets.StepsEntry
+	15, // 10: tidemark.v1.CopyPlan.SequencesEntry.value:type_name -> tidemark.v1.SequencePosition
+	0,  // 11: tidemark.v1.Seed.Open:input_type -> tidemark.v1.SeedOpen
+	1,  // 12: tidemark.v1.Seed.Read:input_type -> tidemark.v1.SeedRead
+	2,  // 13: tidemark.v1.Seed.Release:input_type -> tidemark.v1.SeedRelease
+	4,  // 14: tidemark.v1.Seed.Open:output_type -> tidemark.v1.Parcel
+	4,  // 15: tidemark.v1.Seed.Read:output_type -> tidemark.v1.Parcel
+	3,  // 16: tidemark.v1.Seed.Release:output_type -> tidemark.v1.SeedReleased
+	14, // [14:17] is the sub-list for method output_type
+	11, // [11:14] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_seed_proto_init() }
@@ -822,7 +837,7 @@ func file_internal_wire_seed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_seed_proto_rawDesc), len(file_internal_wire_seed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -91,7 +91,7 @@ tm_build_indexes(Relation rel)
 	foreach(cell, RelationGetIndexList(rel))
 	{
 		Relation	index = index_open(lfirst_oid(cell), AccessExclusiveLock);
-		bool		unchecked = !index->rd_index->indimmediate || list_member_oid(lenient, lfirst_oid(cell));
+		bool		unchecked = !index->rd_index->indimmediate || !index->rd_index->indisvalid || list_member_oid(lenient, lfirst_oid(cell));
 
 		index_close(index, NoLock);
 		tm_rebuild_index(lfirst_oid(cell), unchecked, rel->rd_rel->relpersistence);

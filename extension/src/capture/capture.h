@@ -40,6 +40,11 @@ extern void tm_elsewhere_init(void);
 extern void tm_log_role_changes(void);
 extern void tm_lock_schema_changes_when_logged(void);
 
+/* generation.c */
+extern bool tm_end_generation(TmChange *change, Oid relid);
+extern char *tm_truncation_sql(TmChange *change);
+extern int	tm_put_discarded(StringInfo json, TmChange *change);
+
 /* held.c */
 extern bool tm_hold_rows(TmChange *change, Oid relid);
 extern void tm_release_held_rows(TmChange *change);

@@ -6,6 +6,7 @@
  * is logged as deleted, row by row, before the statement changes it, and
  * whatever it holds afterwards is logged as inserted.  The standby thus runs
  * the statement on an empty table, and history and checksums see only rows.
+ * A large table is emptied by ending its id instead: see generation.c.
  *
  * The rows must be read while their types still describe them.  Drops and
  * TRUNCATE call the object hook in time, cascades included.  ALTER TABLE
@@ -163,8 +164,9 @@ has_logged_rows(TmChange *change, Oid relid)
 		!list_member_oid(change->emptied, relid);
 }
 
+/* Unless their text is about to change, the rows of a large table need not be logged: see generation.c. */
 static void
-empty_table(TmChange *change, Oid relid)
+take_rows_away(TmChange *change, Oid relid, bool text_stays)
 {
 	if (!has_logged_rows(change, relid))
 		return;
@@ -173,18 +175,27 @@ empty_table(TmChange *change, Oid relid)
 		return;
 	remember(change, &change->emptied, relid);
 	change->newest_subxact = GetCurrentSubTransactionId();
+	if (text_stays && !creating_extension && tm_end_generation(change, relid))
+		return;
 	tm_log_rows(relid, true);
 	if (creating_extension)
 		tm_keep_rows_for_script(change, relid);
 }
 
 static void
+empty_table(TmChange *change, Oid relid)
+{
+	take_rows_away(change, relid, true);
+}
+
+/* For tables whose stored values will print otherwise after the statement. */
+static void
 empty_tables(TmChange *change, List *relids)
 {
 	ListCell   *cell;
 
 	foreach(cell, relids)
-		empty_table(change, lfirst_oid(cell));
+		take_rows_away(change, lfirst_oid(cell), false);
 }
 
 /* Empties the tables that store values of a type, at any depth. */

@@ -817,17 +817,26 @@ log_records(TmChange *change, List *records, List **filled)
 {
 	StringInfoData json;
 	StringInfoData message;
+	bool		only_truncates = records == NIL;
+	int			locks = change->dropped_objects + list_length(change->touched) + list_length(change->emptied);
 	ListCell   *cell;
 
+	if (only_truncates)
+	{
+		records = list_make1(record_derived(tm_truncation_sql(change), GetUserId()));
+		put_member(linitial(records), "truncates", "true");
+	}
 	initStringInfo(&json);
 	appendStringInfo(&json, "{%s", ((StringInfo) linitial(records))->data);
 	for_each_from(cell, records, 1)
 		appendStringInfo(&json, "%s{%s}%s", foreach_current_index(cell) == 1 ? ",\"then\":[" : ",",
 						 ((StringInfo) lfirst(cell))->data, lnext(records, cell) ? "" : "]");
 	appendStringInfo(&json, ",\"format\":%d", TM_FORMAT);
-	put_local_roles(&json, change);
+	if (!only_truncates)
+		put_local_roles(&json, change);
 	put_member(&json, "database", get_database_name(MyDatabaseId));
-	appendStringInfo(&json, ",\"locks\":%d", change->dropped_objects + list_length(change->touched) + list_length(change->emptied));
+	locks += tm_put_discarded(&json, change);
+	appendStringInfo(&json, ",\"locks\":%d", locks);
 	put_emptied(&json, change);
 	tm_put_script_rows(&json, change);
 	put_identities(&json, change, filled);
@@ -889,7 +898,7 @@ tm_log_change(TmChange *change)
 		add_revived_indexes(change);
 	foreach(cell, change->statements)
 		records = list_concat(records, ((TmStatement *) lfirst(cell))->records);
-	if (records != NIL)
+	if (records != NIL || change->generations != NIL)
 		log_records(change, records, &filled);
 	else if (change->retired != NIL)
 		elog(ERROR, "a table lost its identity in a statement that is not replicated");

@@ -71,6 +71,7 @@ typedef struct TmChange
 	List	   *touched;		/* relations whose definition may have changed */
 	List	   *emptied;		/* tables whose rows were logged as deleted */
 	List	   *retired;		/* ids, as JSON, of emptied tables that get new ones */
+	List	   *generations;	/* of emptied tables whose rows were not logged; see generation.c */
 	List	   *script_rows;	/* what small emptied tables held before a script; see scripts.c */
 	List	   *held;			/* tables whose rows the output plugin holds back; see held.c */
 	bool		holds_rows;		/* or leaves out */

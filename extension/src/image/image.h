@@ -231,6 +231,7 @@ extern bool tm_is_seg(Oid type);
 /* layout.c */
 extern TmLayout *tm_layout(Relation rel);	/* NULL if not a tracked table */
 extern TmLayout *tm_require_layout(Relation rel);
+extern Relation tm_try_open_table(int64 id, LOCKMODE lockmode);
 extern Relation tm_open_table(int64 id, LOCKMODE lockmode);
 
 /* libraries.c */

@@ -200,7 +200,7 @@ build(Relation rel)
 	TmLayout   *layout;
 
 	if (rel->rd_rel->relkind != RELKIND_RELATION || !tm_has_registry() ||
-		(identity = tm_identity_of(RelationGetRelid(rel))) == NULL)
+		(identity = tm_identity_of_rows(rel)) == NULL)
 		return NULL;
 
 	memory = AllocSetContextCreate(CurrentMemoryContext, "tidemark layout", ALLOCSET_SMALL_SIZES);
@@ -293,14 +293,25 @@ open_if_identical(Oid relid, int64 id, LOCKMODE lockmode)
 	return NULL;
 }
 
+/* A reader also gets files that were set aside. */
 Relation
-tm_open_table(int64 id, LOCKMODE lockmode)
+tm_try_open_table(int64 id, LOCKMODE lockmode)
 {
 	RelidEntry *hint = relids ? hash_search(relids, &id, HASH_FIND, NULL) : NULL;
 	Relation	rel = hint ? open_if_identical(hint->relid, id, lockmode) : NULL;
 
 	if (rel == NULL)
 		rel = open_if_identical(tm_table_relid(id), id, lockmode);
+	if (rel == NULL && lockmode == AccessShareLock)
+		rel = open_if_identical(tm_holder_of(id), id, lockmode);
+	return rel;
+}
+
+Relation
+tm_open_table(int64 id, LOCKMODE lockmode)
+{
+	Relation	rel = tm_try_open_table(id, lockmode);
+
 	if (rel == NULL)
 		ereport(ERROR,
 				(errcode(ERRCODE_UNDEFINED_TABLE),

@@ -41,6 +41,7 @@ PG_FUNCTION_INFO_V1(tidemark_at_restores);
 typedef struct Member
 {
 	Oid			relid;
+	bool		renewed;		/* none of its present rows was there */
 	tm_multiset_hash *net;		/* in the statement's snapshot, once needed */
 	HTAB	   *hidden;			/* TIDs that have used up a count of net */
 } Member;
@@ -138,7 +139,7 @@ find_members(Reading *reading)
 			ereport(ERROR,
 					(errcode(ERRCODE_WRONG_OBJECT_TYPE),
 					 errmsg("\"%s\" is not a replicated table", get_rel_name(relid))));
-		tm_check_quarantine(identity->id, reading->u);
+		tm_check_quarantine(tm_id_at(relid, reading->u, NULL), reading->u);
 		if (identity->since <= reading->u)
 			relids = lappend_oid(relids, relid);
 		else
@@ -177,6 +178,7 @@ open_reading(Oid relid, int64 d, MemoryContext parent)
 		Member	   *member = palloc0(sizeof(Member));
 
 		member->relid = lfirst_oid(cell);
+		member->renewed = tm_id_at(member->relid, reading->u, GetActiveSnapshot()) != tm_table_id(member->relid);
 		reading->members = lappend(reading->members, member);
 	}
 	MemoryContextSwitchTo(caller);
@@ -327,12 +329,11 @@ return_members(FunctionCallInfo fcinfo, Reading *reading, bool only_removed)
 		MemoryContext caller = MemoryContextSwitchTo(per_member);
 		Member	   *member = lfirst(cell);
 		Relation	rel = table_open(member->relid, NoLock);
-		TmScan	   *live = only_removed ? NULL : tm_scan_begin(rel, snapshot);
-		tm_multiset_hash *net = only_removed ? shared_net(reading, member, rel) : tm_net_since(live->layout, reading->u, snapshot);
+		TmPastScan *past = only_removed && !member->renewed ? tm_past_begin(NULL, shared_net(reading, member, rel)) :
+			tm_past_of_table(rel, reading->u, snapshot);
 
-		return_rows(reading, rel, tm_past_begin(live, net), (ReturnSetInfo *) fcinfo->resultinfo);
-		if (live != NULL)
-			tm_scan_end(live);
+		return_rows(reading, rel, past, (ReturnSetInfo *) fcinfo->resultinfo);
+		tm_past_end(past);
 		table_close(rel, NoLock);
 		MemoryContextSwitchTo(caller);
 		MemoryContextReset(per_member);
@@ -418,7 +419,7 @@ tidemark_at_keeps(PG_FUNCTION_ARGS)
 	bool		keep;
 
 	/* Asking for the invalid block would add one to the table. */
-	if (!reading->snapshot_serves || member == NULL ||
+	if (!reading->snapshot_serves || member == NULL || member->renewed ||
 		!ItemPointerIsValid(tid) || !BlockNumberIsValid(ItemPointerGetBlockNumber(tid)))
 		PG_RETURN_BOOL(false);
 	rel = table_open(member->relid, NoLock);

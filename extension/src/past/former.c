@@ -104,8 +104,7 @@ Datum
 tidemark_former_rows(PG_FUNCTION_ARGS)
 {
 	ReturnSetInfo *result = (ReturnSetInfo *) fcinfo->resultinfo;
-	Oid			relid = tm_table_relid(PG_GETARG_INT64(0));
-	Relation	rel = OidIsValid(relid) ? try_relation_open(relid, AccessShareLock) : NULL;
+	Relation	rel = tm_try_open_table(PG_GETARG_INT64(0), AccessShareLock);
 	Snapshot	snapshot = tm_fresh_snapshot(PG_GETARG_INT64(1));
 	TmScan	   *live = rel ? tm_scan_begin(rel, snapshot) : NULL;
 	tm_multiset_hash *net = tm_multiset_create(CurrentMemoryContext, 256, NULL);

@@ -7,6 +7,7 @@
  */
 #include "postgres.h"
 
+#include "access/table.h"
 #include "miscadmin.h"
 #include "utils/builtins.h"
 #include "utils/lsyscache.h"
@@ -131,12 +132,69 @@ tm_past_begin(TmScan *live, tm_multiset_hash *net)
 	return past;
 }
 
+/* A holder's layout, without the columns that the table has lost since. */
+static TmLayout *
+narrowed(TmLayout *former, TmLayout *present)
+{
+	TmLayout   *layout = palloc(sizeof(TmLayout));
+
+	*layout = *former;
+	layout->ncolumns = 0;
+	layout->columns = palloc(sizeof(TmColumn) * former->ncolumns);
+	for (int i = 0; i < former->ncolumns; i++)
+		for (int j = 0; j < present->ncolumns; j++)
+			if (former->columns[i].id == present->columns[j].id)
+				layout->columns[layout->ncolumns++] = former->columns[i];
+	return layout;
+}
+
+/*
+ * If the table has had another id since u, its rows of that time are in a holder
+ * or else in history.  A snapshot from before we have locked the holder may be
+ * wrong about which.
+ */
+TmPastScan *
+tm_past_of_table(Relation rel, int64 u, Snapshot snapshot)
+{
+	TmLayout   *present = tm_require_layout(rel);
+	TmLayout	former = *present;
+	Relation	stored;
+	TmPastScan *past;
+
+	former.id = tm_id_at(RelationGetRelid(rel), u, snapshot);
+	stored = tm_try_open_table(former.id, AccessShareLock);
+	snapshot = former.id == present->id ? RegisterSnapshot(snapshot) : tm_fresh_snapshot(u);
+	past = tm_past_begin(stored ? tm_scan_begin(stored, snapshot) : NULL, tm_net_since(&former, u, snapshot));
+	if (stored == NULL)
+		UnregisterSnapshot(snapshot);
+	else if (former.id != present->id)
+	{
+		past->live->layout = narrowed(past->live->layout, present);
+		past->only_images = true;
+	}
+	return past;
+}
+
+/* For the result of tm_past_of_table. */
+void
+tm_past_end(TmPastScan *past)
+{
+	Relation	stored = past->live ? past->live->desc->rs_rd : NULL;
+	Snapshot	snapshot = past->live ? past->live->desc->rs_snapshot : NULL;
+
+	if (stored == NULL)
+		return;
+	tm_scan_end(past->live);
+	UnregisterSnapshot(snapshot);
+	table_close(stored, NoLock);
+}
+
 static bool
 was_added(TmPastScan *past)
 {
 	TmCounted  *entry;
 
-	if (past->net->members == 0)
+	if (past->net->members == 0 && !past->only_images)
 		return false;
 	resetStringInfo(&past->scratch);
 	tm_put_image(&past->scratch, past->live->layout, tm_row_of(past->live->slot));
@@ -153,9 +211,12 @@ tm_past_next(TmPastScan *past)
 {
 	while (!past->live_done && !(past->live_done = !tm_scan_next(past->live)))
 	{
-		past->slot = past->live->slot;
 		if (!was_added(past))
+		{
+			past->slot = past->only_images ? NULL : past->live->slot;
+			past->image = (TmBytes) {past->scratch.data, past->scratch.len};
 			return true;
+		}
 		MemoryContextReset(CurrentMemoryContext);
 	}
 
@@ -204,14 +265,26 @@ open_past(FunctionCallInfo fcinfo, TmImageStream *stream)
 	Oid			relid = RelationGetRelid(stream->rel);
 	Snapshot	snapshot = tm_snapshot_serves(GetActiveSnapshot(), u, list_make1_oid(relid)) ?
 		RegisterSnapshot(GetActiveSnapshot()) : tm_fresh_snapshot(u);
+	TmIdentity *identity = tm_identity_of(relid);	/* a holder has none */
+	TmPastScan *past;
 
-	if (tm_identity_of(relid)->since > u)
+	if (identity == NULL || identity->since > u)
 		ereport(ERROR,
 				(errcode(ERRCODE_UNDEFINED_TABLE),
 				 errmsg("table \"%s\" did not exist at U = " INT64_FORMAT, get_rel_name(relid), u)));
-	stream->scan = tm_scan_begin(stream->rel, snapshot);
 	stream->next = next_past_image;
-	stream->arg = tm_past_begin(stream->scan, tm_net_since(stream->scan->layout, u, snapshot));
+	stream->arg = past = tm_past_of_table(stream->rel, u, snapshot);
+
+	/* The stream ends its scan and closes that scan's table, so it needs one even if all rows come from history. */
+	if (past->live == NULL)
+	{
+		stream->scan = tm_scan_begin(stream->rel, snapshot);
+		return;
+	}
+	UnregisterSnapshot(snapshot);
+	table_close(stream->rel, NoLock);
+	stream->scan = past->live;
+	stream->rel = past->live->desc->rs_rd;
 }
 
 Datum

@@ -14,6 +14,7 @@
 typedef struct TmPastScan
 {
 	TmScan	   *live;			/* NULL to yield only the removed rows */
+	bool		only_images;	/* the live rows are a holder's, and do not have the table's shape */
 	tm_multiset_hash *net;
 	bool		live_done;
 	tm_multiset_iterator iterator;
@@ -25,6 +26,15 @@ typedef struct TmPastScan
 	TupleTableSlot *slot;
 	TmBytes		image;
 } TmPastScan;
+
+/* aside.c */
+extern void tm_aside_init(void);
+
+/* In batch u: leaves a table empty, and keeps its rows under its present id.  The caller must then end that id. */
+extern void tm_set_aside(Relation rel, int64 u);
+
+/* The id that a table had at batch u, at which it must have existed. */
+extern int64 tm_id_at(Oid relid, int64 u, Snapshot snapshot);
 
 /* bound.c */
 extern void tm_bound_init(void);
@@ -64,6 +74,10 @@ extern tm_multiset_hash *tm_net_of_key(TmLayout *layout, int64 u, Snapshot snaps
 
 extern TmPastScan *tm_past_begin(TmScan *live, tm_multiset_hash *net);
 extern bool tm_past_next(TmPastScan *past);
+
+/* All the rows that a table had at u, under whichever id, less the columns that it has lost since. */
+extern TmPastScan *tm_past_of_table(Relation rel, int64 u, Snapshot snapshot);
+extern void tm_past_end(TmPastScan *past);
 
 /* planner.c */
 extern void tm_planner_init(void);

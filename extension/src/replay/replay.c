@@ -7,6 +7,7 @@
 #include "postgres.h"
 
 #include "access/parallel.h"
+#include "access/table.h"
 #include "access/xact.h"
 #include "catalog/dependency.h"
 #include "catalog/namespace.h"
@@ -30,6 +31,7 @@
 #include "ddl/ddl.h"
 #include "gate/gate.h"
 #include "image/image.h"
+#include "past/past.h"
 #include "replay/replay.h"
 #include "tables/tables.h"
 
@@ -565,6 +567,21 @@ exclude_readers(JsonbContainer *change)
 	}
 }
 
+/* See capture/generation.c.  In a restore, where u is 0, the table has no rows yet. */
+static void
+discard_rows(JsonbContainer *generation, int64 u)
+{
+	int64		id = pg_strtoint64(string_of(member(generation, "id"), "id"));
+	char	   *next = optional_string(generation, "next");
+	Relation	rel = tm_open_table(id, AccessExclusiveLock);
+
+	if (u != 0)
+		tm_set_aside(rel, u);
+	table_close(rel, NoLock);
+	if (next != NULL)
+		tm_renumber(id, pg_strtoint64(next));
+}
+
 Datum
 tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 {
@@ -604,6 +621,8 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 		tm_watch_vacated_names();
 	}
 
+	foreach(cell, elements(&change->root, "discarded"))
+		discard_rows(container_of(lfirst(cell), "discarded"), u);
 	foreach(cell, elements(&change->root, "script_rows"))
 	{
 		JsonbContainer *rows = container_of(lfirst(cell), "script_rows");
@@ -619,7 +638,7 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	set_locally("session_replication_role", "replica", PGC_SUSET);
 	if (member(&change->root, "local_roles") != NULL)
 		tm_query("SELECT tidemark.supply_local_roles($2->'local_roles', $2->>'role', $1 = 0)::text", false, lengthof(args), args);
-	created = member(&change->root, "skipped") == NULL ? replay_with_loan(change, &change->root) : NIL;
+	created = member(&change->root, "skipped") == NULL && member(&change->root, "truncates") == NULL ? replay_with_loan(change, &change->root) : NIL;
 	foreach(cell, elements(&change->root, "then"))
 		replay_with_loan(change, container_of(lfirst(cell), "then"));
 	if (elements(&change->root, "then") != NIL)

@@ -259,9 +259,9 @@ read_identity(HeapTuple tuple, TupleDesc desc)
 
 /* The identities that match the key, if there is one. */
 static List *
-search(const char *index, ScanKey key)
+search(const char *table, const char *index, ScanKey key)
 {
-	Relation	tables = open_own_table("tables", AccessShareLock);
+	Relation	tables = open_own_table(table, AccessShareLock);
 	Oid			index_oid = index ? tm_own_relid(index) : InvalidOid;
 	SysScanDesc scan;
 	HeapTuple	tuple;
@@ -300,7 +300,7 @@ tm_identity_of(Oid relid)
 	if (HistoricSnapshotActive())
 		return historic_identity_of(relid);
 	ScanKeyInit(&key, TABLES_RELID + 1, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(relid));
-	found = search("tables_relid_key", &key);
+	found = search("tables", "tables_relid_key", &key);
 	return found ? linitial(found) : NULL;
 }
 
@@ -311,8 +311,32 @@ tm_identity_by_id(int64 id)
 	List	   *found;
 
 	ScanKeyInit(&key, TABLES_ID + 1, BTEqualStrategyNumber, F_INT8EQ, Int64GetDatum(id));
-	found = search("tables_pkey", &key);
+	found = search("tables", "tables_pkey", &key);
 	return found ? linitial(found) : NULL;
+}
+
+TmIdentity *
+tm_identity_of_rows(Relation rel)
+{
+	ScanKeyData key;
+	List	   *found;
+
+	if (HistoricSnapshotActive() || RelationGetNamespace(rel) != tm_own_schema())
+		return tm_identity_of(RelationGetRelid(rel));
+	ScanKeyInit(&key, TABLES_RELID + 1, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(RelationGetRelid(rel)));
+	found = OidIsValid(tm_own_table("set_aside_tables_relid_key")) ? search("set_aside_tables", "set_aside_tables_relid_key", &key) : NIL;
+	return found ? linitial(found) : NULL;
+}
+
+Oid
+tm_holder_of(int64 id)
+{
+	ScanKeyData key;
+	List	   *found;
+
+	ScanKeyInit(&key, TABLES_ID + 1, BTEqualStrategyNumber, F_INT8EQ, Int64GetDatum(id));
+	found = search("set_aside_tables", "set_aside_tables_pkey", &key);
+	return found ? ((TmIdentity *) linitial(found))->relid : InvalidOid;
 }
 
 List *
@@ -321,10 +345,10 @@ tm_identities(bool only_sequences)
 	ScanKeyData key;
 
 	if (!only_sequences)
-		return search("tables_pkey", NULL);
+		return search("tables", "tables_pkey", NULL);
 	ScanKeyInit(&key, TABLES_KIND + 1, BTEqualStrategyNumber, F_TEXTEQ,
 				CStringGetTextDatum("sequence"));
-	return search(NULL, &key);
+	return search("tables", NULL, &key);
 }
 
 int64
@@ -388,6 +412,15 @@ tm_identity_store(TmIdentity *identity)
 		CatalogTupleInsert(tables, tuple);
 	table_close(tables, RowExclusiveLock);
 	announce(identity->relid);
+}
+
+void
+tm_renumber(int64 id, int64 next)
+{
+	TmIdentity *identity = tm_identity_by_id(id);
+
+	identity->id = next;
+	tm_identity_store(identity);
 }
 
 void

@@ -78,6 +78,15 @@ extern Oid	tm_table_relid(int64 id);
  */
 extern int64 tm_track(Oid relid);
 
+/* Gives an identity another id, and changes nothing else of it. */
+extern void tm_renumber(int64 id, int64 next);
+
+/* The table that holds the files of a discarded id, or InvalidOid.  See past/aside.c. */
+extern Oid	tm_holder_of(int64 id);
+
+/* As tm_identity_of, but for such a table it gives the discarded identity. */
+extern TmIdentity *tm_identity_of_rows(Relation rel);
+
 /* Removes an identity, if it exists.  u is as for tm_bind. */
 extern void tm_forget(int64 id, int64 u);
 

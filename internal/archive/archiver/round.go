@@ -111,7 +111,7 @@ func (r *round) divide(ctx context.Context, tables []change.TableID) (loads [][]
 	}
 	var id, length, room int64
 	rows, _ := r.conn.Query(ctx, `
-		SELECT id, coalesce(pg_relation_size(relid), 0) / current_setting('block_size')::int FROM tidemark.tables WHERE id = ANY ($1) ORDER BY id`, ids)
+		SELECT id, coalesce(pg_relation_size(relid), 0) / current_setting('block_size')::int FROM `+history.StoredTables+` t WHERE id = ANY ($1) ORDER BY id`, ids)
 	_, err = pgx.ForEachRow(rows, []any{&id, &length}, func() error {
 		for first := int64(0); first < length; first += partPages {
 			p := piece{change.TableID(id), first, min(partPages, length-first)}

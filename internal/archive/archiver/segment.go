@@ -61,7 +61,7 @@ func (s *shift) writeSegment(ctx context.Context, from archive.Point) (segment a
 		}
 		// Newest first, which is how a restore reads them.
 		rows, _ := tx.Query(ctx, `
-			SELECT u, table_id, tidemark.pieces(delta) FROM tidemark.history WHERE u > $1 AND u <= $2 AND table_id <> 0 ORDER BY u DESC, step DESC`,
+			SELECT u, table_id, tidemark.pieces(delta) FROM tidemark.history WHERE u > $1 AND u <= $2 AND `+history.Applied+` ORDER BY u DESC, step DESC`,
 			int64(from.U), int64(segment.To.U))
 		var u, table int64
 		return database.EachDelta(rows, []any{&u, &table}, func(delta change.Flow) error {

@@ -54,9 +54,15 @@ func (a *audit) confirmBindings(t *tally, definitions map[change.TableID]change.
 	return nil
 }
 
-// checkSchemaChange fails if the snapshot lacks a column that a table had at U, and the log lacks its values too.
+// checkSchemaChange fails if the snapshot lacks a column or the rows that a table had at U, and the log lacks them too.
 func (c correction) checkSchemaChange(r *change.Record) error {
 	s, err := change.ParseSchemaChange(r.Schema)
+	for _, generation := range s.Discarded {
+		if wrong, _ := c.judge(r.Commit, generation.ID); wrong {
+			return problem.New(Interrupted, "could not scan the primary: it has emptied a large table since the newest sync point").
+				WithHint("Try again when the standby has caught up.")
+		}
+	}
 	for table := range s.UnloggedDrops {
 		if wrong, _ := c.judge(r.Commit, table); wrong {
 			return problem.New(Interrupted, "could not scan the primary: it has dropped a column that the newest sync point still has").

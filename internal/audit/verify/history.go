@@ -99,7 +99,10 @@ func (a *audit) checkHistory(ctx context.Context, conn *pgx.Conn, shard string) 
 		}
 	}
 	return a.amendQuarantine(ctx, func(statements *pgx.Batch) {
-		statements.Queue(`DELETE FROM tidemark.quarantine WHERE damaged = $1 AND $2 IN ('', shard) AND below_u <= $3`, InHistory, shard, int64(top))
+		// The walk says nothing of files that are set aside.
+		statements.Queue(`
+			DELETE FROM tidemark.quarantine WHERE damaged = $1 AND $2 IN ('', shard) AND below_u <= $3
+			AND (table_id, below_u) NOT IN (SELECT table_id, u FROM tidemark.discarded_tables)`, InHistory, shard, int64(top))
 		for _, r := range refusals {
 			a.queueQuarantine(statements, r.Mismatch, r.below)
 		}
@@ -148,7 +151,7 @@ func (w *walk) back(ctx context.Context, conn *pgx.Conn, batches []history.Batch
 		SELECT u, table_id, is_turn, tidemark.pieces(delta) FROM (
 			SELECT u, step, table_id, false AS is_turn, delta FROM tidemark.history
 			UNION ALL SELECT u, step, table_id, true, undo FROM tidemark.turns) steps
-		WHERE u > $1 AND u <= $2 AND table_id <> 0 ORDER BY u DESC, step DESC`,
+		WHERE u > $1 AND u <= $2 AND `+history.Applied+` ORDER BY u DESC, step DESC`,
 		int64(batches[len(batches)-1].U), int64(from))
 	if err := database.EachDelta(rows, []any{&u, (*int64)(&id), &isTurn}, func(delta change.Flow) (err error) {
 		if err := seeFrom(u); err != nil {

@@ -262,6 +262,14 @@ func isDamage(err error) bool {
 
 // countAt counts the standby's tables as they were at u: their rows, less their later history.
 func (r *reader) countAt(ctx context.Context, tables []int64, u fleet.Timestamp) error {
+	var ended []int64 // files that were set aside by then count for nothing
+	if err := r.QueryRow(ctx, `SELECT ARRAY(SELECT table_id FROM tidemark.discarded_tables WHERE u <= $1 AND table_id = ANY ($2))`, int64(u), tables).
+		Scan(&ended); err != nil {
+		return err
+	}
+	for _, id := range ended {
+		delete(r.pages, change.TableID(id))
+	}
 	if _, err := r.Exec(ctx, `SAVEPOINT stored`); err != nil {
 		return err
 	}

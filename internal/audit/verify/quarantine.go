@@ -215,6 +215,9 @@ func (a *audit) examineOnce(ctx context.Context, tables []int64) (damaged []int6
 			} else {
 				statements.Queue(`DELETE FROM tidemark.quarantine WHERE table_id = $1 AND damaged = $2`, id, InStandby)
 			}
+			if !contents.Definitions[table].IsTable() {
+				a.queueQuarantineOfPast(statements, table)
+			}
 		}
 	})
 }
@@ -224,8 +227,19 @@ func (a *audit) queueQuarantine(statements *pgx.Batch, m Mismatch, below fleet.T
 	statements.Queue(`
 		INSERT INTO tidemark.quarantine (table_id, reign, below_u, damaged, shard, name)
 		SELECT $1, reign, $2, $3, $4, $5 FROM tidemark.node WHERE side = 'standby' AND reign = $6
-		ON CONFLICT (table_id, damaged) DO UPDATE SET below_u = excluded.below_u, shard = excluded.shard, name = excluded.name`,
+		ON CONFLICT (table_id, damaged) DO UPDATE SET below_u = greatest(quarantine.below_u, excluded.below_u), shard = excluded.shard, name = excluded.name`,
 		int64(m.TableID), int64(below), m.In, m.Shard, m.Table, int64(a.role.Reign))
+}
+
+// queueQuarantineOfPast is for a table under suspicion whose id has ended. If its files were set aside, nobody can mend them any more.
+// They are no part of the present, so only the reads that need them are refused.
+func (a *audit) queueQuarantineOfPast(statements *pgx.Batch, table change.TableID) {
+	statements.Queue(`
+		INSERT INTO tidemark.quarantine (table_id, reign, below_u, damaged, shard, name)
+		SELECT table_id, reign, u, $2, definition->>'schema', definition->>'name'
+		FROM tidemark.node, tidemark.discarded_tables JOIN tidemark.former_definitions USING (table_id, u)
+		WHERE table_id = $1 AND side = 'standby' AND reign = $3
+		ON CONFLICT (table_id, damaged) DO UPDATE SET below_u = excluded.below_u`, int64(table), InHistory, int64(a.role.Reign))
 }
 
 // amendQuarantine changes the list, and copies it to etcd. Damaged history does not matter to a handoff, and is left out.

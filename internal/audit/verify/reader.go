@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
@@ -143,7 +144,7 @@ func openReader(ctx context.Context, server config.Server, tables []int64, how m
 	return r, err
 }
 
-const existing = `FROM tidemark.tables t JOIN pg_class c ON c.oid = t.relid WHERE t.id = ANY ($1)`
+const existing = `FROM ` + history.StoredTables + ` t JOIN pg_class c ON c.oid = t.relid WHERE t.id = ANY ($1)`
 
 // lock begins the transaction. It queues for one table, a busy one if there is any, and is given it when that schema change
 // commits. The others are most likely free at that moment, even if the next change follows at once.

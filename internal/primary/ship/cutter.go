@@ -78,7 +78,7 @@ func (c *cutter) feed(message []byte) (parcel, error) {
 			keep = current != nil
 		case change.KindSchema:
 			if keep {
-				keep, err = c.overlap.lacksSchemaChange(r.Commit)
+				keep, err = c.overlap.lacksSchemaChange(r.Commit, r.Schema)
 			}
 			if keep {
 				p.schemaChanges += 1 + change.SchemaChangeLocks(r.Schema)/locksPerSchemaChange

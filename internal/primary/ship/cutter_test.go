@@ -176,8 +176,11 @@ func TestWhatACopySawIsLeftOut(t *testing.T) {
 	if want := []fleet.LSN{1, 3, 5}; err != nil || !slices.Equal(sent, want) {
 		t.Fatalf("sent %v (%v), not %v", sent, err, want)
 	}
-	if _, err := o.lacksSchemaChange(change.Commit{Timestamp: 13, XID: 3}); !problem.Has(err, problem.StreamGap) {
+	if _, err := o.lacksSchemaChange(change.Commit{Timestamp: 13, XID: 3}, []byte(`{}`)); !problem.Has(err, problem.StreamGap) {
 		t.Fatalf("a schema change between the snapshots gave %v", err)
+	}
+	if lacks, err := o.lacksSchemaChange(change.Commit{Timestamp: 13, XID: 3}, []byte(`{"truncates": "true"}`)); !lacks || err != nil {
+		t.Fatalf("a TRUNCATE between the snapshots gave %v, %v", lacks, err)
 	}
 }
 

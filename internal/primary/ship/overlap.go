@@ -45,12 +45,16 @@ func (o *overlap) lacksRow(commit change.Commit, table change.TableID) bool {
 	return !s.Saw(commit.XID)
 }
 
-func (o *overlap) lacksSchemaChange(commit change.Commit) (bool, error) {
+func (o *overlap) lacksSchemaChange(commit change.Commit, text []byte) (bool, error) {
 	if commit.Timestamp > o.readyAt {
 		return true, nil
 	}
 	if o.snapshots[0].Saw(commit.XID) {
 		return false, nil
+	}
+	// A copy keeps the ids that its first snapshot saw, so it lacks a TRUNCATE that only a later one did.
+	if s, _ := change.ParseSchemaChange(text); s.Truncates {
+		return true, nil
 	}
 	if slices.ContainsFunc(o.snapshots, func(s *database.Snapshot) bool { return s.Saw(commit.XID) }) {
 		return false, problem.New(problem.StreamGap, "cannot use the copy: the schema changed before it was resumed").

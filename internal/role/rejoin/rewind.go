@@ -18,6 +18,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/history"
 )
 
+const lostTruncate = "a lost transaction truncated a large table"
+
 // mismatch says how the node differs from its twin at the base.
 type mismatch string
 
@@ -37,6 +39,16 @@ func (f *follower) rewind(ctx context.Context, base history.State) error {
 	if err := f.conn.SendBatch(ctx, statements).Close(); err != nil {
 		return err
 	}
+	lost, err := f.readLostChanges(ctx, floor)
+	if err != nil {
+		return err
+	}
+	if len(lost.discarded) > 0 {
+		// The stage before has shown that the report lacks nothing, so a copy loses nothing either.
+		if err := f.reloadTruncated(ctx, base, floor, lost); err != nil {
+			return f.moveTo(ctx, progress{stage: stageRecopy, recopy: fmt.Sprintf("%s, and its rows could not be restored from the archive: %v", lostTruncate, err)})
+		}
+	}
 	err = history.Undo(ctx, f.conn, f.term, floor)
 	if e := database.ServerError(err); e.Code == database.RowDiverged {
 		err = mismatch("its log does not explain its rows: " + e.Message)
@@ -51,7 +63,7 @@ func (f *follower) rewind(ctx context.Context, base history.State) error {
 }
 
 // compare is the scan for a node whose saved history cannot be undone. A schema change logs every row that it adds, removes or
-// alters, so if the log has shown everything, each table's checksum is that of the base plus that of the saved history.
+// alters, or else ends the id of its table. So if the log has shown everything, each table's checksum is that of the base plus that of the saved history.
 func (f *follower) compare(ctx context.Context, base history.State) error {
 	floor, err := f.undoFloor(ctx)
 	if err != nil {
@@ -66,6 +78,13 @@ func (f *follower) compare(ctx context.Context, base history.State) error {
 	if err := database.EachDelta(rows, []any{(*int64)(&id)}, func(delta change.Flow) error { return expected.Of(id, nil).ApplyFlow(delta) }); err != nil {
 		return err
 	}
+	lost, err := f.readLostChanges(ctx, floor)
+	if err != nil {
+		return err
+	}
+	for _, id := range lost.discarded {
+		delete(expected, id)
+	}
 	own, err := f.definitions(ctx)
 	if err != nil {
 		return err
@@ -75,7 +94,15 @@ func (f *follower) compare(ctx context.Context, base history.State) error {
 			return f.giveUp(ctx, "its log does not show what became of the rows of a table that it no longer has")
 		}
 	}
-	return f.judge(ctx, f.compareRows(ctx, own, expected), progress{stage: stageRecopy, recopy: "a lost transaction changed the schema"})
+	next := progress{stage: stageRecopy, recopy: "a lost transaction changed the schema"}
+	switch {
+	case len(lost.discarded) == 0 || !lost.onlyTruncates || f.refill != nil:
+	case f.Config.Archive.URL == "":
+		next.recopy = lostTruncate + ", and there is no archive"
+	default:
+		next = progress{stage: stageRewind}
+	}
+	return f.judge(ctx, f.compareRows(ctx, own, expected), next)
 }
 
 // judge ends a stage by the outcome of its scan.

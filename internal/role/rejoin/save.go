@@ -178,6 +178,7 @@ func (s *saver) addAbandoned(ctx context.Context, a promote.Abandoned) error {
 	}
 	if a.Table == 0 {
 		s.schemaChanged = true
+		s.steps = append(s.steps, []any{int64(a.U), a.Step, 0, outline(a.Delta)})
 	} else {
 		s.steps = append(s.steps, []any{int64(a.U), a.Step, int64(a.Table), a.Delta})
 		s.size += len(a.Delta)
@@ -223,6 +224,8 @@ func (s *saver) add(ctx context.Context, r *change.Record) error {
 			return err
 		}
 		s.schemaChanged = true
+		s.step++
+		s.steps = append(s.steps, []any{int64(s.u), s.step, 0, outline(r.Schema)})
 		return s.note(lost, r.Commit)
 	}
 	s.pairs[r.Table] = append(s.pairs[r.Table], change.Pair{Old: bytes.Clone(r.Row.Old), New: bytes.Clone(r.Row.New)})

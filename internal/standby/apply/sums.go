@@ -60,15 +60,29 @@ func (b *batch) turnSums(ctx context.Context, s change.SchemaChange) error {
 		}
 	}
 	for _, id := range s.Dropped {
-		// Going back through history, this is how one learns the binding of a table that is gone.
-		if binding := b.state.Definitions[id].Binding; len(binding) > 0 {
-			history.Turn{Table: id, Before: checksum.NewTable(binding), After: checksum.NewTable(nil)}.Queue(&statements, b.end.U, b.step)
+		// Going back through history, this is how one learns the binding of a table that is gone, and the rows that went unlogged.
+		before := checksum.NewTable(b.state.Definitions[id].Binding)
+		if s.Discards(id) {
+			before = b.discard(id)
+		}
+		if len(before.Binding()) > 0 || !before.IsEmpty() {
+			history.Turn{Table: id, Before: before, After: checksum.NewTable(nil)}.Queue(&statements, b.end.U, b.step)
 		}
 	}
 	if statements.Len() == 0 {
 		return nil
 	}
 	return b.conn.SendBatch(ctx, &statements).Close()
+}
+
+// discard empties a table's checksum, and gives what it was. The batch's earlier changes to it are still compared with the primary's.
+func (b *batch) discard(id change.TableID) *checksum.Table {
+	last := b.soFar(id)
+	b.setSum(id, last.Blank())
+	if effect := b.changed[id]; effect != nil {
+		effect.Table = last.Blank()
+	}
+	return last
 }
 
 // turned gives the checksum that a table's rows have under its next definition. It reads them only if the books cannot tell.

@@ -1,0 +1,114 @@
+/*
+ * generation.c
+ *		Ends a large table's id, instead of logging its rows as deleted.
+ *
+ * Sums, folding, history and the archive all add and subtract images by table
+ * id.  A statement that removes a table's rows without logging them must
+ * therefore end that id.  The change lists it as "dropped" and as "discarded".
+ * If the table goes on, it does so under a new id: its next "generation".
+ */
+#include "postgres.h"
+
+#include "access/table.h"
+#include "catalog/pg_am.h"
+#include "catalog/pg_type.h"
+#include "utils/builtins.h"
+#include "utils/lsyscache.h"
+#include "utils/rel.h"
+
+#include "admit/admit.h"
+#include "capture/capture.h"
+#include "image/image.h"
+#include "node/node.h"
+#include "tables/tables.h"
+
+typedef struct Generation
+{
+	Oid			relid;
+	int64		id;
+	int			locks;			/* that the standby needs for its indexes and its TOAST table */
+} Generation;
+
+/*
+ * The standby reads the former files for as long as it keeps history.  The text
+ * of a composite value, or of one that names an object, can change with almost any
+ * later statement.
+ */
+static bool
+can_be_set_aside(Relation rel)
+{
+	TmLayout   *layout = tm_require_layout(rel);
+	ListCell   *cell;
+
+	for (int i = 0; i < layout->ncolumns; i++)
+		foreach(cell, tm_types_within(layout->columns[i].type))
+			if (get_typtype(lfirst_oid(cell)) == TYPTYPE_COMPOSITE)
+				return false;
+	return rel->rd_rel->relam == HEAP_TABLE_AM_OID && !tm_stores_names(RelationGetRelid(rel));
+}
+
+/*
+ * Has the standby set a table's files aside before the change.  The caller has
+ * locked the table, and lists it as emptied.  False if its rows must be logged.
+ */
+bool
+tm_end_generation(TmChange *change, Oid relid)
+{
+	Relation	rel = table_open(relid, NoLock);
+	bool		ends = !tm_is_small_table(relid) && can_be_set_aside(rel);
+
+	if (ends)
+	{
+		MemoryContext caller = MemoryContextSwitchTo(change->memory);
+		Generation *generation = palloc(sizeof(Generation));
+
+		*generation = (Generation) {relid, tm_table_id(relid), list_length(RelationGetIndexList(rel)) + 2};
+		change->generations = lappend(change->generations, generation);
+		MemoryContextSwitchTo(caller);
+	}
+	table_close(rel, NoLock);
+	return ends;
+}
+
+/* What a report shows for a change that only truncates.  Nobody runs it. */
+char *
+tm_truncation_sql(TmChange *change)
+{
+	StringInfo	sql = makeStringInfo();
+	ListCell   *cell;
+
+	foreach(cell, change->generations)
+	{
+		Oid			relid = ((Generation *) lfirst(cell))->relid;
+
+		appendStringInfo(sql, "%s ONLY %s", sql->len == 0 ? "TRUNCATE" : ",",
+						 quote_qualified_identifier(get_namespace_name(get_rel_namespace(relid)), get_rel_name(relid)));
+	}
+	return sql->data;
+}
+
+/* Gives the tables that go on their new ids, and adds the member "discarded".  The result is the locks that it costs the standby. */
+int
+tm_put_discarded(StringInfo json, TmChange *change)
+{
+	int			locks = 0;
+	ListCell   *cell;
+
+	foreach(cell, change->generations)
+	{
+		Generation *generation = lfirst(cell);
+
+		appendStringInfo(json, "%s{\"id\":\"" INT64_FORMAT "\"", locks == 0 ? ",\"discarded\":[" : ",", generation->id);
+		if (tm_in_scope(generation->relid) && tm_table_id(generation->relid) == generation->id)
+		{
+			int64		next = tm_clock_tick();
+
+			tm_renumber(generation->id, next);
+			appendStringInfo(json, ",\"next\":\"" INT64_FORMAT "\"", next);
+		}
+		appendStringInfoString(json, lnext(change->generations, cell) ? "}" : "}]");
+		locks += generation->locks;
+		change->retired = lappend(change->retired, psprintf("\"" INT64_FORMAT "\"", generation->id));
+	}
+	return locks;
+}

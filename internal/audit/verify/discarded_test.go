@@ -1,0 +1,39 @@
+package verify_test
+
+import (
+	"testing"
+
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/rig"
+)
+
+func TestFilesThatAreSetAsideAreVerifiedAndQuarantined(t *testing.T) {
+	s := startSite(t, rig.Options{})
+	const renew = `SET tidemark.small_table_size = 0; TRUNCATE shard_0000.cold; INSERT INTO shard_0000.cold VALUES (7, 'code-7', 'note-7')`
+	before := s.fresh()
+	s.write(`UPDATE shard_0000.cold SET note = 'first' WHERE id = 9`)
+	s.write(renew)
+	between := s.fresh()
+	s.expect(at(before))
+	s.expect("--deep")
+
+	t.Log("the history of a discarded id is still checked")
+	s.tamper(`UPDATE tidemark.history SET delta = set_bit(delta, 8 * length(delta) - 8, 1 - get_bit(delta, 8 * length(delta) - 8))
+		WHERE table_id = (SELECT table_id FROM tidemark.discarded_tables)`)
+	s.expect("--deep", "history shard_0000.cold")
+
+	t.Log("a TRUNCATE ends the quarantine of the present, and not that of the past")
+	s.tamper(`UPDATE shard_0000.cold SET note = 'x' WHERE id = 7`)
+	s.expect("", "standby shard_0000.cold")
+	s.refuses("failover", "--yes")
+	s.write(renew)
+	after := s.fresh()
+	pgtest.Eventually(t, "a failover is allowed", func() bool {
+		_, err := s.Lab.Output(t.Context(), "failover", "--dry-run")
+		return err == nil
+	})
+	s.expect("--deep", "history shard_0000.cold")
+	if !s.refusesCold(before) || !s.refusesCold(between) || s.refusesCold(after) {
+		t.Fatal("the wrong sync points are refused")
+	}
+}
