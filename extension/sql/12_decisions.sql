@@ -1,5 +1,5 @@
 
--- Transactions across nodes: see src/commit/decision.c, prepared.c and ticket.c.
+-- Transactions across nodes: see src/commit/decision.c, prepared.c, promise.c and ticket.c.
 
 -- A row without a timestamp is a refusal. A row that a resolver has read is kept for good: the resolver may have rolled a part
 -- back, and nothing bounds how late a paused client may try to commit. The C code knows the order of the columns.
@@ -60,10 +60,45 @@ BEGIN
     RETURN tidemark.settle(gid);
 END $$;
 
--- On a participant: what is known of a prepared transaction, or NULLs if there is none. floor is the clock at its PREPARE, and
--- number is how a decision names it, or 0 if it was given no ticket.
-CREATE FUNCTION tidemark.prepared_part(gid text, OUT floor bigint, OUT number bigint)
+-- On a participant: what is known of a prepared transaction, or NULLs if there is none. floor is the clock at its PREPARE, or
+-- what its home has promised since. number is how a decision names it, or 0 if it was given no ticket.
+CREATE FUNCTION tidemark.prepared_part(gid text, OUT floor bigint, OUT number bigint, OUT xid xid)
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_prepared_part';
+
+CREATE FUNCTION tidemark.await_slow_parts(wait_ms integer) RETURNS text[]
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_await_slow_parts';
+CREATE FUNCTION tidemark.promise() RETURNS bigint
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_promise';
+CREATE FUNCTION tidemark.raise_floor(gid text, promised bigint) RETURNS void
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_raise_floor';
+
+-- On the home: a decision, or else a timestamp that any will be above. It refuses nothing, and keeps no row for longer. The promise
+-- is taken before the snapshot in which the decision is missing. One that exists is written again, as in settle.
+CREATE FUNCTION tidemark.inquire(gid text, OUT promised bigint, OUT ts bigint, OUT parts bigint[])
+LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET tidemark.internal = on SET enable_seqscan = off AS $$
+BEGIN
+    PERFORM tidemark.require_home(gid);
+    promised := tidemark.promise();
+    UPDATE tidemark.decisions d SET ts = d.ts WHERE d.gid = inquire.gid RETURNING d.ts, d.parts INTO ts, parts;
+    IF FOUND THEN
+        PERFORM tidemark.require_durable(true);
+        promised := NULL;
+    END IF;
+END $$;
+
+-- The parts that an agent has set out to commit. The C code knows the order of the columns.
+CREATE TABLE tidemark.taken_over (
+    ts    bigint,
+    gid   text COLLATE "C",
+    xid   xid NOT NULL,
+    reign bigint NOT NULL,
+    PRIMARY KEY (ts, gid)
+);
+
+CREATE FUNCTION tidemark.take_over(gid text, ts bigint, xid xid) RETURNS void
+LANGUAGE sql STRICT SET search_path = pg_catalog, pg_temp AS $$
+    INSERT INTO tidemark.taken_over SELECT $2, $1, $3, reign FROM tidemark.node ON CONFLICT DO NOTHING;
+$$;
 
 -- No node's mark passes a timestamp while a transaction that was decided at it is still prepared there.
 CREATE FUNCTION tidemark.forget_decisions(through bigint) RETURNS void
@@ -71,6 +106,8 @@ LANGUAGE sql STRICT SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET tidemark.internal = on SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off AS $$
     UPDATE tidemark.forgotten f SET through = $1 WHERE f.through < $1;
     DELETE FROM tidemark.decisions WHERE expires <= $1;
+    DELETE FROM tidemark.taken_over WHERE ts <= $1 - 600000000; -- a client has ten minutes to come back
 $$;
 
+REVOKE ALL ON FUNCTION tidemark.await_slow_parts, tidemark.promise, tidemark.raise_floor, tidemark.inquire, tidemark.take_over FROM PUBLIC;
 REVOKE ALL ON FUNCTION tidemark.require_home, tidemark.settle, tidemark.resolve, tidemark.prepared_part, tidemark.forget_decisions FROM PUBLIC;

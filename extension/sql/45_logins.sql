@@ -36,6 +36,12 @@ LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
       FROM tidemark.node n;
 $$;
 
+CREATE FUNCTION tidemark.peer_inquire(gid text, OUT promised bigint, OUT ts bigint, OUT parts bigint[])
+LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT tidemark.require_login('tidemark_peer');
+    SELECT * FROM tidemark.inquire($1);
+$$;
+
 CREATE FUNCTION tidemark.peer_decision(gid text) RETURNS TABLE (ts bigint, parts bigint[])
 LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT tidemark.require_login('tidemark_peer');

@@ -19,16 +19,23 @@ import (
 // its own, on the home and on another node. Whatever the clients do, no sync point may hold a row on only one of them.
 
 func ticketScenarios() []Scenario {
+	small := func(s *Setup) { s.Lab.Replicas, s.Layout.Shards, s.Load.Rate = 1, 8, 100 }
 	return []Scenario{{
 		Name: "tickets", Summary: "identifiers are used twice, tickets are wrong or stale, and strangers decide, while servers restart and leaders move",
-		Full: Extent{Faults: 30}, Short: Extent{Faults: 3},
-		Setup: func(s *Setup) { s.Lab.Replicas, s.Layout.Shards, s.Load.Rate = 1, 8, 100 },
-		Play:  repeat(misuseTickets),
+		Full: Extent{Faults: 30}, Short: Extent{Faults: 3}, Setup: small,
+		Play: repeat(misuseTickets),
+	}, {
+		Name: "paused-clients", Summary: "marks pass clients that pause amid a commit across nodes; then a server crashes or a leader moves, and they go on",
+		Full: Extent{Faults: 30}, Short: Extent{Faults: 3}, Setup: small,
+		Play: repeat(pauseClients),
 	}}
 }
 
 func ticketFaults() []Fault {
-	return []Fault{{Name: "misused-tickets", Weight: 1, Alone: true, Inject: misuseTickets}}
+	return []Fault{
+		{Name: "misused-tickets", Weight: 1, Alone: true, Inject: misuseTickets},
+		{Name: "paused-clients", Weight: 1, Alone: true, Inject: pauseClients},
+	}
 }
 
 // A misuse prepares its parts, and returns what its clients then ask of the home.
@@ -196,15 +203,23 @@ func (c *clients) disturb(ctx context.Context) error {
 	return r.Lab.Start(ctx, "server:"+leader.Name)
 }
 
-// misuseTickets plays all the misuses at once.
 func misuseTickets(ctx context.Context, r *Run) error {
+	return playClients(ctx, r, "misused-tickets", (*clients).misuseAll)
+}
+
+func pauseClients(ctx context.Context, r *Run) error {
+	return playClients(ctx, r, "paused-clients", (*clients).pause)
+}
+
+// playClients has clients work on two nodes, with identifiers of a prefix, and then looks for half a transaction.
+func playClients(ctx context.Context, r *Run, fault string, play func(c *clients, ctx context.Context, prefix string) error) error {
 	other := r.pickLeader(r.Primary()).Node
 	schema := fmt.Sprint("tickets_", r.faultCount())
 	c := &clients{run: r, home: r.pickOtherNode(other), other: other, table: schema + ".halves"}
 	if c.home == c.other {
 		return nil
 	}
-	r.Fault("misused-tickets", c.other+", with the home on "+c.home)
+	r.Fault(fault, c.other+", with the home on "+c.home)
 	if err := c.onBoth(ctx, fmt.Sprintf("CREATE SCHEMA IF NOT EXISTS %s; CREATE TABLE IF NOT EXISTS %s (n int)", schema, c.table)); err != nil {
 		return err
 	}
@@ -212,9 +227,24 @@ func misuseTickets(ctx context.Context, r *Run) error {
 	if err != nil {
 		return err
 	}
+	if err := play(c, ctx, fmt.Sprintf("tidemark:%s:%s-", c.home, schema)); err != nil {
+		return err
+	}
+	if err := r.Recover(ctx); err != nil {
+		return err
+	}
+	if err := c.expectWholes(ctx, first.Number); err != nil {
+		return err
+	}
+	return c.onBoth(ctx, "DROP SCHEMA IF EXISTS "+schema+" CASCADE")
+}
+
+// misuseAll plays all the misuses at once.
+func (c *clients) misuseAll(ctx context.Context, prefix string) error {
+	r := c.run
 	var decisions []func() error
 	for _, name := range slices.Sorted(maps.Keys(misuses)) {
-		decision, err := misuses[name](c, ctx, fmt.Sprintf("tidemark:%s:%s-%s", c.home, schema, name))
+		decision, err := misuses[name](c, ctx, prefix+name)
 		if err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
@@ -223,17 +253,14 @@ func misuseTickets(ctx context.Context, r *Run) error {
 	// Some are decided before the disturbance, and the rest after it.
 	decisions = append(decisions, func() error { return c.disturb(ctx) })
 	r.Random.Shuffle(len(decisions), func(i, j int) { decisions[i], decisions[j] = decisions[j], decisions[i] })
-	for _, step := range append(decisions, func() error { return r.Recover(ctx) }) {
+	for _, step := range decisions {
 		if err := step(); err != nil {
 			return err
 		}
 	}
-	if err := c.expectWholes(ctx, first.Number); err != nil {
-		return err
-	}
 	r.count("misused_parts", int64(c.rows))
 	r.count("misused_parts_committed", int64(len(c.acknowledged)))
-	return c.onBoth(ctx, "DROP SCHEMA IF EXISTS "+schema+" CASCADE")
+	return nil
 }
 
 // expectWholes compares the two nodes at each sync point from the first to a fresh one, which must hold all that was acknowledged.

@@ -81,6 +81,11 @@ extern PlannedStmt *tm_prepared_begin_finish(PlannedStmt *statement);
 extern void tm_prepared_end_finish(void);
 extern int64 tm_prepared_floor(int64 limit);
 extern bool tm_prepared_before(int64 monotonic);
+extern int64 tm_prepared_report_slow(int64 patience, ArrayBuildState *gids);
+extern void tm_prepared_raise_floor(const char *gid, int64 floor);
+
+/* promise.c */
+extern bool tm_agent_has_committed(const char *gid, int64 ts);
 
 /* receipt.c */
 extern void tm_receipt_init(void);
@@ -101,6 +106,7 @@ extern void tm_stamp_init(void);
 extern void tm_forget_last_commit(void);
 extern void tm_finish_begin(bool commit, int64 ts);
 extern void tm_finish_end(void);
+extern void tm_finish_was_done(void);
 
 /* statement.c */
 

@@ -6,6 +6,9 @@
  * picks a timestamp above it, and until that timestamp is in the WAL here, no
  * mark may pass the floor.
  *
+ * If the client is slow, the agent asks the home, and raises the floor to what
+ * that promises, or commits the part in the client's place (promise.c).
+ *
  * The floor must outlive shared memory, or after a restart we could not refuse
  * a timestamp that is below a mark.  So the transaction also holds a lock whose
  * tag is the floor: PostgreSQL saves a prepared transaction's locks with it,
@@ -24,6 +27,7 @@
 #include "access/htup_details.h"
 #include "access/twophase.h"
 #include "access/xlog.h"
+#include "catalog/pg_type.h"
 #include "executor/spi.h"
 #include "funcapi.h"
 #include "mb/pg_wchar.h"
@@ -32,6 +36,7 @@
 #include "storage/procarray.h"
 #include "utils/acl.h"
 #include "utils/builtins.h"
+#include "utils/wait_event.h"
 
 #include "commit/commit.h"
 #include "gate/gate.h"
@@ -50,6 +55,7 @@ typedef struct Participant
 	Oid			owner;			/* the role that was current at PREPARE */
 	int64		floor;
 	int64		since;			/* on the monotonic clock */
+	int64		reported_at;	/* to the agent as slow, likewise; or 0 */
 	int64		number;			/* 0 if it was given no ticket */
 	char		gid[GIDSIZE];
 } Participant;
@@ -292,11 +298,18 @@ tm_prepared_after_transaction(bool prepared)
 		release_mine(mine->claimed ? TransactionIdIsInProgress(mine->xid) : prepared);
 }
 
-/* While we hold the claim, the gid cannot come to mean another transaction with another floor. */
-static void
-claim(const char *gid)
+typedef enum Claim
 {
-	bool		busy = false;
+	CLAIMED,
+	NO_SUCH_PART,
+	BEING_PREPARED,
+	BEING_FINISHED
+} Claim;
+
+static Claim
+try_to_claim(const char *gid)
+{
+	Claim		result = NO_SUCH_PART;
 
 	Assert(mine == NULL);
 	LWLockAcquire(tm_shared->prepared_lock, LW_EXCLUSIVE);
@@ -307,25 +320,48 @@ claim(const char *gid)
 		if (!TransactionIdIsValid(entry->xid) || strcmp(entry->gid, gid) != 0)
 			continue;
 		if (entry->claimed || !entry->prepared)
-			busy = true;
+			result = entry->claimed ? BEING_FINISHED : BEING_PREPARED;
 		else
 		{
 			entry->claimed = true;
 			mine = entry;
+			result = CLAIMED;
 		}
 	}
 	LWLockRelease(tm_shared->prepared_lock);
+	return result;
+}
+
+/*
+ * While we hold the claim, the gid cannot come to mean another transaction with
+ * another floor.  A client that commits at "ts" may find that an agent is doing
+ * that for it, or has.  We then give false.
+ */
+static bool
+claim(const char *gid, int64 ts)
+{
+	bool		may_be_late = ts != 0 && !tm_internal;
+	Claim		result;
+
+	while ((result = try_to_claim(gid)) == BEING_FINISHED && may_be_late)
+	{
+		(void) WaitLatch(NULL, WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, 1, PG_WAIT_EXTENSION);
+		CHECK_FOR_INTERRUPTS();
+	}
+	if (result == NO_SUCH_PART && may_be_late && tm_agent_has_committed(gid, ts))
+		return false;
 
 	/* The same SQLSTATEs as PostgreSQL gives. */
-	if (mine == NULL && busy)
+	if (result == BEING_PREPARED || result == BEING_FINISHED)
 		ereport(ERROR,
 				(errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
 				 errmsg("another session is working on prepared transaction \"%s\"", gid)));
-	if (mine == NULL)
+	if (result == NO_SUCH_PART)
 		ereport(ERROR,
 				(errcode(ERRCODE_UNDEFINED_OBJECT),
 				 errmsg("there is no prepared transaction \"%s\"", gid),
 				 errhint("An agent may have finished it. If its home has committed, do not run it again.")));
+	return true;
 }
 
 /* Splits "<gid>@<timestamp>".  Anything else is returned whole, with a timestamp of 0. */
@@ -421,7 +457,7 @@ act_as_owner(void)
 	return true;
 }
 
-/* Before COMMIT PREPARED or ROLLBACK PREPARED.  Returns the statement that PostgreSQL is to run. */
+/* Before COMMIT PREPARED or ROLLBACK PREPARED.  Returns the statement that PostgreSQL is to run, or NULL if it has been run. */
 PlannedStmt *
 tm_prepared_begin_finish(PlannedStmt *planned)
 {
@@ -443,7 +479,11 @@ tm_prepared_begin_finish(PlannedStmt *planned)
 		tm_finish_begin(false, 0);
 	if (tm_gid_home_length(statement->gid) == 0)
 		return planned;
-	claim(statement->gid);
+	if (!claim(statement->gid, ts))
+	{
+		tm_finish_was_done();
+		return NULL;
+	}
 	if (!act_as_owner())
 		ereport(ERROR,
 				(errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
@@ -465,6 +505,10 @@ tm_prepared_begin_finish(PlannedStmt *planned)
 				 errmsg("cannot commit \"%s\" at " INT64_FORMAT, statement->gid, ts),
 				 errdetail("It must commit after " INT64_FORMAT ".", lowest),
 				 errhint("Pass the ticket of every part to tidemark.decide(), and use the timestamp of that commit.")));
+
+	/* A floor that was raised is forgotten at a restart, and marks may have passed the first one. */
+	if (ts != 0 && mine->recovered && !tm_internal && ts <= tm_earlier_marks())
+		leave_to_agent(statement->gid, "The server has restarted, and may have logged a mark above that timestamp before.");
 	return planned;
 }
 
@@ -484,8 +528,8 @@ tm_prepared_part(PG_FUNCTION_ARGS)
 	char	   *gid = text_to_cstring(PG_GETARG_TEXT_PP(0));
 	Participant part = {0};
 	TupleDesc	columns;
-	Datum		values[2];
-	bool		nulls[2] = {0};
+	Datum		values[3];
+	bool		nulls[lengthof(values)] = {0};
 
 	tm_require_own_format();	/* it had more columns in 1.0 */
 	LWLockAcquire(tm_shared->prepared_lock, LW_SHARED);
@@ -503,6 +547,7 @@ tm_prepared_part(PG_FUNCTION_ARGS)
 	get_call_result_type(fcinfo, NULL, &columns);
 	values[0] = Int64GetDatum(part.floor);
 	values[1] = Int64GetDatum(part.number);
+	values[2] = TransactionIdGetDatum(part.xid);
 	PG_RETURN_DATUM(HeapTupleGetDatum(heap_form_tuple(BlessTupleDesc(columns), values, nulls)));
 }
 
@@ -525,6 +570,50 @@ tm_prepared_floor(int64 limit)
 	}
 	LWLockRelease(tm_shared->prepared_lock);
 	return limit;
+}
+
+/*
+ * Adds the gids of the parts that have waited for a span of time since their
+ * PREPARE, and since they were last reported.  Returns when the next can be due.
+ */
+int64
+tm_prepared_report_slow(int64 patience, ArrayBuildState *gids)
+{
+	int64		now = tm_monotonic();
+	int64		next = now + patience;
+
+	LWLockAcquire(tm_shared->prepared_lock, LW_EXCLUSIVE);
+	for (int i = 0; i < participants->used; i++)
+	{
+		Participant *entry = &participants->entries[i];
+		int64		due = Max(entry->since, entry->reported_at) + patience;
+
+		if (!TransactionIdIsValid(entry->xid) || !entry->prepared || entry->claimed)
+			continue;
+		if (due > now)
+			next = Min(next, due);
+		else
+		{
+			entry->reported_at = now;
+			accumArrayResult(gids, CStringGetTextDatum(entry->gid), false, TEXTOID, CurrentMemoryContext);
+		}
+	}
+	LWLockRelease(tm_shared->prepared_lock);
+	return next;
+}
+
+void
+tm_prepared_raise_floor(const char *gid, int64 floor)
+{
+	LWLockAcquire(tm_shared->prepared_lock, LW_EXCLUSIVE);
+	for (int i = 0; i < participants->used; i++)
+	{
+		Participant *entry = &participants->entries[i];
+
+		if (TransactionIdIsValid(entry->xid) && strcmp(entry->gid, gid) == 0)
+			entry->floor = Max(entry->floor, floor);
+	}
+	LWLockRelease(tm_shared->prepared_lock);
 }
 
 /* Is any transaction still prepared that was so at this reading of the monotonic clock? */

@@ -496,6 +496,15 @@ tm_finish_end(void)
 	tm_reply_await();
 }
 
+/* In place of the above, if an agent has committed the part.  Its commit is visible, but need not be on the replica yet. */
+void
+tm_finish_was_done(void)
+{
+	confirm_unlogged();
+	land();
+	tm_reply_await();
+}
+
 PG_FUNCTION_INFO_V1(tm_commits_in_flight);
 Datum
 tm_commits_in_flight(PG_FUNCTION_ARGS)

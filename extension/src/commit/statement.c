@@ -412,8 +412,8 @@ on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, 
 		tm_prepared_check_replica(statement);
 		finishing = (statement->kind == TRANS_STMT_COMMIT_PREPARED ||
 					 statement->kind == TRANS_STMT_ROLLBACK_PREPARED) && applies();
-		if (finishing)
-			planned = tm_prepared_begin_finish(planned);
+		if (finishing && (planned = tm_prepared_begin_finish(planned)) == NULL)
+			return;
 	}
 	else if (!IsA(node, VariableSetStmt) && applies())
 	{

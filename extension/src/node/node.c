@@ -237,6 +237,16 @@ field(HeapTuple row, TupleDesc columns, const char *name)
 	return value;
 }
 
+/* A timestamp that no mark of an earlier incarnation is above.  This one's first write finds the last in the log. */
+int64
+tm_earlier_marks(void)
+{
+	TupleDesc	columns;
+	HeapTuple	row = tm_get(&tm_shared->ceiling) != 0 ? read_singleton("clock_ceiling", &columns) : NULL;
+
+	return row != NULL ? DatumGetInt64(field(row, columns, "marked")) : tm_shared->boot_ceiling;
+}
+
 static void
 read_node(TmNode *node)
 {

@@ -338,6 +338,7 @@ extern bool tm_node_here(void);
 extern void tm_node_require(void);
 extern bool tm_node_is_named(const char *name, int length);
 extern Oid	tm_own_table(const char *name);
+extern int64 tm_earlier_marks(void);
 extern void tm_node_forget_replaced(void);
 extern void tm_node_load(void (*load_prepared) (void));
 extern void tm_node_touch(void);

@@ -38,7 +38,8 @@ func end(ctx context.Context, local *pgx.Conn, d decision, log *slog.Logger) err
 	}
 	// Should another part take this one's place from now on, it is prepared above the timestamp, and refuses it.
 	var number int64
-	if err := local.QueryRow(ctx, `SELECT number FROM tidemark.prepared_part($1) WHERE number IS NOT NULL`, d.GID).Scan(&number); err != nil {
+	var xid uint32
+	if err := local.QueryRow(ctx, `SELECT number, xid FROM tidemark.prepared_part($1) WHERE number IS NOT NULL`, d.GID).Scan(&number, &xid); err != nil {
 		return err
 	}
 	if number == 0 && d.Parts == nil {
@@ -54,6 +55,11 @@ func end(ctx context.Context, local *pgx.Conn, d decision, log *slog.Logger) err
 		return err
 	}
 	if err := checkLead(ctx, local, *d.Timestamp); err != nil {
+		return err
+	}
+	// For the client, who may yet come. The part's commit follows this in the log, and makes it durable.
+	const note = `SELECT tidemark.take_over($1, $2, $3), set_config('synchronous_commit', 'off', true)`
+	if _, err := local.Exec(ctx, note, d.GID, *d.Timestamp, xid); err != nil {
 		return err
 	}
 	return run("COMMIT", fmt.Sprintf("%s@%d", d.GID, *d.Timestamp))

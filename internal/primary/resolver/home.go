@@ -29,6 +29,21 @@ func (h *home) resolve(ctx context.Context, gids []string) ([]decision, error) {
 	return askLeader(ctx, h, func(ctx context.Context, conn *pgx.Conn) ([]decision, error) { return ask(ctx, conn, gids) })
 }
 
+// inquiry is what a home says of a transaction whose client may still be at work: its decision, or else a promise.
+type inquiry struct {
+	decision
+	// Promised is a timestamp that the decision will be above. It is nil if there is a decision.
+	Promised *int64
+}
+
+// inquire refuses nothing. It too takes the identifiers sorted, and its reply comes only once the decisions are durable.
+func (h *home) inquire(ctx context.Context, gids []string) ([]inquiry, error) {
+	return askLeader(ctx, h, func(ctx context.Context, conn *pgx.Conn) ([]inquiry, error) {
+		rows, _ := conn.Query(ctx, `SELECT gid, ts, parts, promised FROM unnest($1::text[]) gid, tidemark.peer_inquire(gid)`, pgx.QueryExecModeExec, gids)
+		return pgx.CollectRows(rows, pgx.RowToStructByPos[inquiry])
+	})
+}
+
 // askLeader puts a question that fails on every server of the home but the one with the lease.
 func askLeader[T any](ctx context.Context, h *home, question func(context.Context, *pgx.Conn) ([]T, error)) ([]T, error) {
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)

@@ -1,13 +1,12 @@
-// Package resolver finishes cross-node transactions whose client has gone.
+// Package resolver keeps clients that are slow or gone, amid a transaction across nodes, from holding sync points back.
 //
-// A prepared transaction holds back its node's marks, and so every sync point. The resolver never decides anything: it
-// asks the transaction's home, which either has committed it or now refuses to for good. So it is safe to ask too early,
-// twice, or beside a client that is only slow. That client is told to retry.
+// A prepared transaction holds back its node's marks, and so every sync point. The resolver never decides anything: it asks the
+// transaction's home. After one interval, a home that has not committed it only promises a later timestamp, which lets the marks go on.
+// After a second it refuses it for good, which frees its locks, and its client is told to retry. So it is safe to ask too early, or twice.
 package resolver
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -19,7 +18,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
@@ -34,8 +32,6 @@ const (
 	keepDecisionsFor = 10 * time.Second
 	// A home that says nothing for this long is given up, and its other servers are tried.
 	answerTimeout = 2 * time.Second
-	// An idle connection to a home is closed, or every node would keep one to every other.
-	hangUpAfter = 10 * time.Second
 )
 
 // Env is what a resolver works with.
@@ -62,25 +58,25 @@ func Run(ctx context.Context, env Env) error {
 	return group.Wait()
 }
 
-// watch hands overdue transactions to one worker for each home, so that a home that is down delays only its own.
+// watch hands slow and overdue transactions to one worker for each home, so that a home that is down delays only its own.
 func (env Env) watch(ctx context.Context) error {
 	conn, err := database.Connect(ctx, env.Server, "resolver")
 	if err != nil {
 		return err
 	}
 	defer database.Close(conn)
+	workers, err := startCrew(ctx, env)
+	if err != nil {
+		return err
+	}
+	defer workers.stop()
 
 	period, grace := listEvery, abandonedAfter
 	if env.Draining {
 		period = drainEvery
 	}
-	var workers errgroup.Group
-	defer workers.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	queues := map[fleet.NodeName]chan []string{}
 	var waiting ages
-	return supervise.Every(ctx, period, func(ctx context.Context) error {
+	for {
 		// Until then, clients are still at work, and asking their homes would refuse them.
 		if env.Draining && grace != 0 {
 			if state, err := database.ReadState(ctx, conn); err == nil && !state.Writable {
@@ -91,110 +87,33 @@ func (env Env) watch(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		overdue := map[fleet.NodeName][]string{}
-		for _, gid := range waiting.overdue(listed, time.Now(), grace) {
-			name, ours := homeOf(gid)
-			if !ours {
-				continue
+		workers.hand(waiting.overdue(listed, time.Now(), grace), func(w worker) chan []string { return w.overdue })
+		for next := time.Now().Add(period); time.Now().Before(next); {
+			var slow []string
+			if err := conn.QueryRow(ctx, `SELECT tidemark.await_slow_parts($1)`, time.Until(next).Milliseconds()+1).Scan(&slow); err != nil {
+				return err
 			}
-			if !slices.Contains(env.Members, name) {
-				name = "" // clients choose these names, so they share one worker
-			}
-			overdue[name] = append(overdue[name], gid)
-		}
-		for name, gids := range overdue {
-			queue, ok := queues[name]
-			if !ok {
-				queue = make(chan []string)
-				queues[name] = queue
-				workers.Go(func() error {
-					return supervise.Retry(ctx, env.Log, "resolving", func(ctx context.Context) error { return env.serve(ctx, name, queue) })
-				})
-				// The worker is not listening yet.
-				select {
-				case queue <- gids:
-				case <-ctx.Done():
-				}
-				continue
-			}
-			select {
-			case queue <- gids:
-			default: // it is busy, and the next listing will have them again
-			}
-		}
-		return nil
-	})
-}
-
-// serve finishes the transactions of one home. It returns when it has been idle for a while.
-func (env Env) serve(ctx context.Context, name fleet.NodeName, queue <-chan []string) error {
-	var gids []string
-	select {
-	case <-ctx.Done():
-		return nil
-	case gids = <-queue:
-	}
-	if name == "" {
-		return env.refuseStrays(ctx, gids)
-	}
-	if len(env.Cluster.Node(name).Servers) == 0 {
-		return problem.New(problem.BadConfig, "cannot resolve prepared transaction %q: this agent's configuration lacks node %q", gids[0], name).
-			WithHint("Give the agent the deployment's current file, and restart it.")
-	}
-	local, err := database.Connect(ctx, env.Server, "resolver")
-	if err != nil {
-		return err
-	}
-	defer database.Close(local)
-	h := home{node: env.Cluster.Node(name)}
-	defer h.close()
-	for {
-		decisions, err := h.resolve(ctx, gids)
-		if err != nil {
-			return err
-		}
-		var failures []error
-		for _, d := range decisions {
-			err := finish(ctx, local, d, env.Log)
-			if err == nil && !env.Draining {
-				env.Log.Info("finished an abandoned transaction", "gid", d.GID, "decided", d.Timestamp != nil)
-			}
-			failures = append(failures, err)
-		}
-		if err := errors.Join(failures...); err != nil {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(hangUpAfter):
-			return nil
-		case gids = <-queue:
+			workers.hand(slow, func(w worker) chan []string { return w.slow })
 		}
 	}
 }
 
 // refuseStrays rolls back the transactions whose home is not a member: it has been retired, or there is no such node. No
 // member will decide them, because each answers only to its own name.
-func (env Env) refuseStrays(ctx context.Context, gids []string) error {
+func (c *crew) refuseStrays(ctx context.Context, gids []string) error {
 	// Read after the transactions were listed, so a home that had joined before their PREPARE is in it.
-	members, err := env.CurrentMembers(ctx)
+	members, err := c.CurrentMembers(ctx)
 	if err != nil {
 		return err
 	}
-	local, err := database.Connect(ctx, env.Server, "resolver")
-	if err != nil {
-		return err
-	}
-	defer database.Close(local)
-	var failures []error
+	var refusals []decision
 	for _, gid := range gids {
 		if name, _ := homeOf(gid); !slices.Contains(members, name) {
-			env.Log.Warn("rolling back a prepared transaction whose home is not a member", "gid", gid)
-			failures = append(failures, finish(ctx, local, decision{GID: gid}, env.Log))
+			c.Log.Warn("rolling back a prepared transaction whose home is not a member", "gid", gid)
+			refusals = append(refusals, decision{GID: gid})
 		}
 	}
-	return errors.Join(failures...)
+	return c.finishAll(ctx, refusals)
 }
 
 // list gives the prepared transactions, sorted by their identifiers.

@@ -1,0 +1,208 @@
+package resolver
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/puddle/v2"
+
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+)
+
+const (
+	// localConnections are shared by the workers, however many homes there are.
+	localConnections = 3
+	// strayHome stands for every home that is not a member. Clients choose these names, so they share one worker.
+	strayHome fleet.NodeName = ""
+)
+
+// hangUpAfter is how long an idle connection to a home is kept. It is short in a large fleet, or every node would keep one to every other.
+func hangUpAfter(members int) time.Duration { return time.Minute / time.Duration(max(members, 6)) }
+
+// worker has the newest lists of one home's transactions, each sorted.
+type worker struct{ slow, overdue chan []string }
+
+// crew has a worker for each home that it has been handed a transaction of.
+type crew struct {
+	Env
+	local   *puddle.Pool[*pgx.Conn]
+	workers map[fleet.NodeName]worker
+
+	life    context.Context
+	end     context.CancelFunc
+	running sync.WaitGroup
+}
+
+func startCrew(ctx context.Context, env Env) (*crew, error) {
+	local, err := puddle.NewPool(&puddle.Config[*pgx.Conn]{
+		Constructor: func(ctx context.Context) (*pgx.Conn, error) { return database.Connect(ctx, env.Server, "resolver") },
+		Destructor:  database.Close,
+		MaxSize:     localConnections,
+	})
+	if err != nil {
+		return nil, err
+	}
+	c := &crew{Env: env, local: local, workers: map[fleet.NodeName]worker{}}
+	c.life, c.end = context.WithCancel(ctx)
+	return c, nil
+}
+
+func (c *crew) stop() {
+	c.end()
+	c.running.Wait()
+	c.local.Close()
+}
+
+// hand gives each home's worker its share of a list. That replaces one which a busy worker has not taken yet.
+func (c *crew) hand(gids []string, queueOf func(worker) chan []string) {
+	shares := map[fleet.NodeName][]string{}
+	for _, gid := range slices.Sorted(slices.Values(gids)) {
+		name, ours := homeOf(gid)
+		if !slices.Contains(c.Members, name) {
+			name = strayHome
+		}
+		if ours {
+			shares[name] = append(shares[name], gid)
+		}
+	}
+	for name, share := range shares {
+		queue := queueOf(c.workerFor(name))
+		select {
+		case <-queue:
+		default:
+		}
+		queue <- share
+	}
+}
+
+func (c *crew) workerFor(name fleet.NodeName) worker {
+	w, started := c.workers[name]
+	if !started {
+		w = worker{slow: make(chan []string, 1), overdue: make(chan []string, 1)}
+		c.workers[name] = w
+		c.running.Go(func() {
+			_ = supervise.Retry(c.life, c.Log, "resolving", func(ctx context.Context) error { return c.serve(ctx, name, w) })
+		})
+	}
+	return w
+}
+
+// serve works on the transactions of one home until something fails.
+func (c *crew) serve(ctx context.Context, name fleet.NodeName, w worker) (err error) {
+	h := &home{node: c.Cluster.Node(name)}
+	defer h.close()
+	if len(h.node.Servers) == 0 {
+		w.slow = nil // there is nobody to ask
+	}
+	for err == nil {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(hangUpAfter(len(c.Members))):
+			h.close()
+			c.closeIdle()
+		case gids := <-w.slow:
+			err = c.pass(ctx, h, gids)
+		case gids := <-w.overdue:
+			err = c.resolve(ctx, name, h, gids)
+		}
+	}
+	return err
+}
+
+// pass lets the marks pass transactions whose clients may still be at work.
+func (c *crew) pass(ctx context.Context, h *home, gids []string) error {
+	answers, err := h.inquire(ctx, gids)
+	if err != nil {
+		return err
+	}
+	var committed []decision
+	var doomed []string
+	err = c.withLocal(ctx, func(local *pgx.Conn) error {
+		var batch pgx.Batch
+		for _, a := range answers {
+			if a.Promised != nil {
+				batch.Queue(`SELECT tidemark.raise_floor($1, $2)`, a.GID, *a.Promised)
+				continue
+			}
+			batch.Queue(`SELECT number FROM tidemark.prepared_part($1)`, a.GID).QueryRow(func(row pgx.Row) error {
+				var number *int64
+				if err := row.Scan(&number); err != nil || number == nil {
+					return err
+				}
+				if a.Timestamp != nil && slices.Contains(a.Parts, *number) {
+					committed = append(committed, a.decision)
+				} else {
+					doomed = append(doomed, a.GID)
+				}
+				return nil
+			})
+		}
+		return local.SendBatch(ctx, &batch).Close()
+	})
+	if err := errors.Join(err, c.finishAll(ctx, committed)); err != nil || len(doomed) == 0 {
+		return err
+	}
+	// Before a part is rolled back, the home must agree to keep its decision for good.
+	return c.resolve(ctx, h.node.Name, h, doomed)
+}
+
+// resolve ends transactions. Their home refuses those that it has not decided.
+func (c *crew) resolve(ctx context.Context, name fleet.NodeName, h *home, gids []string) error {
+	if name == strayHome {
+		return c.refuseStrays(ctx, gids)
+	}
+	if len(h.node.Servers) == 0 {
+		return problem.New(problem.BadConfig, "cannot resolve prepared transaction %q: this agent's configuration lacks node %q", gids[0], name).
+			WithHint("Give the agent the deployment's current file, and restart it.")
+	}
+	decisions, err := h.resolve(ctx, gids)
+	if err != nil {
+		return err
+	}
+	if err := c.finishAll(ctx, decisions); err != nil || c.Draining {
+		return err
+	}
+	for _, d := range decisions {
+		c.Log.Info("finished an abandoned transaction", "gid", d.GID, "decided", d.Timestamp != nil)
+	}
+	return nil
+}
+
+func (c *crew) finishAll(ctx context.Context, decisions []decision) error {
+	var failures []error
+	for _, d := range decisions {
+		failures = append(failures, c.withLocal(ctx, func(local *pgx.Conn) error { return finish(ctx, local, d, c.Log) }))
+	}
+	return errors.Join(failures...)
+}
+
+func (c *crew) closeIdle() {
+	for _, local := range c.local.AcquireAllIdle() {
+		if local.IdleDuration() >= hangUpAfter(len(c.Members)) {
+			local.Destroy()
+		} else {
+			local.ReleaseUnused()
+		}
+	}
+}
+
+func (c *crew) withLocal(ctx context.Context, work func(*pgx.Conn) error) error {
+	local, err := c.local.Acquire(ctx)
+	if err != nil {
+		return err
+	}
+	if err = work(local.Value()); local.Value().IsClosed() {
+		local.Destroy()
+	} else {
+		local.Release()
+	}
+	return err
+}
