@@ -15,7 +15,9 @@ CREATE TABLE tidemark.pins (
     identity_at    bigint NOT NULL DEFAULT 0,
     role           jsonb,
     -- The epoch in which the server's agent found its disk empty, or 0. It has forgotten all that was published until then.
-    emptied_in     bigint NOT NULL DEFAULT 0
+    emptied_in     bigint NOT NULL DEFAULT 0,
+    -- The server was a replica that lacked sync points up to this U when it was promoted. Readers wait until it has them.
+    missed_through bigint NOT NULL DEFAULT 0
 );
 INSERT INTO tidemark.pins DEFAULT VALUES;
 

@@ -8,6 +8,8 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/store"
@@ -171,6 +173,44 @@ func TestAStaleServerDoesNotReplaceTheStandbysLeader(t *testing.T) {
 	expectRefusal("may have the node's data")
 	pgtest.Must(t, n.Start(t.Context(), "server:west-n0-a"))
 	n.awaitPoint("east-n0-a")
+}
+
+func TestAReplicaThatItsLeaderWentOnWithoutAppliesWhatItMissedBeforeItIsRead(t *testing.T) {
+	n, ctx := startOneNode(t, 1), t.Context()
+	n.exec("east-n0-a", "CREATE TABLE public.t (id int PRIMARY KEY)")
+	n.awaitPoint("east-n0-a")
+	n.awaitPoint("east-n0-a")
+	pgtest.Must(t, n.Kill(ctx, "west-n0-b"))
+	for _, statement := range []string{"INSERT INTO public.t VALUES (1)", "ALTER TABLE public.t ADD note text", "INSERT INTO public.t VALUES (2)"} {
+		n.exec("east-n0-a", statement)
+		n.awaitPoint("east-n0-a")
+	}
+	pgtest.Eventually(t, "etcd knows that the leader is solo", func() bool {
+		solo, _ := n.etcd.Solo(ctx, "west", "n0")
+		return solo.Reign != 0
+	})
+	pgtest.Must(t, n.Kill(ctx, "west-n0-a"))
+	pgtest.Must(t, n.Start(ctx, "server:west-n0-b"))
+	pgtest.Must(t, n.Promote(ctx, "west-n0-b"))
+	blocker, err := pgx.Connect(ctx, n.conninfo("west-n0-b"))
+	pgtest.Must(t, err)
+	defer blocker.Close(ctx)
+	_, err = blocker.Exec(ctx, "SET tidemark.internal = on; BEGIN; LOCK public.t IN SHARE MODE")
+	pgtest.Must(t, err)
+	pgtest.Must(t, n.Start(ctx, "agent:west-n0-b"))
+	pgtest.Eventually(t, "readers are held back", func() bool {
+		err := trial.Exec(ctx, n.conninfo("west-n0-b"), "TABLE public.t")
+		return err != nil && strings.Contains(err.Error(), "sync points that it had missed")
+	})
+	blocker.Close(ctx)
+
+	n.awaitPoint("east-n0-a")
+	if !n.is("west-n0-b", "count(*) = 2 FROM public.t") {
+		t.Error("the promoted replica lacks rows")
+	}
+	if !n.is("west-n0-b", "bool_and(u IN (SELECT u FROM tidemark.batches)) AND count(*) = max(number) FROM tidemark.markers") {
+		t.Error("the promoted replica lacks a sync point")
+	}
 }
 
 func TestAnEmptyServerIsNotTakenInWhileAnotherMayHoldItsNode(t *testing.T) {

@@ -170,7 +170,7 @@ func mayReplace(ctx context.Context, env Env, q database.Querier, role fleet.Rol
 		return requireNoneHolds(me.Server, foreign, askOthers(ctx, env), func(o other) bool { return o.system == incumbent.System })
 	}
 	if candidate.Side == fleet.Standby && incumbent.Server != "" && incumbent.Server != me.Server && env.Server.Login == "" {
-		if err := requireNotStale(ctx, env, q); err != nil {
+		if err := requireNotStale(ctx, env, q, role); err != nil {
 			return err
 		}
 	}

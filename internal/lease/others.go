@@ -70,21 +70,30 @@ func MayStartEmpty(ctx context.Context, env Env) error {
 
 // requireNotStale refuses a standby's server that lacks the ledger's head while another server of its node holds it, or may.
 // A later timeline proves nothing: a replica that is restored from an old backup begins one by itself.
-func requireNotStale(ctx context.Context, env Env, q database.Querier) error {
+//
+// But a leader goes on without a replica that is away, and says from where. A server that has come that far is that replica. It has all
+// that is in no spool, and can apply the rest again, so it does not wait for a server that is silent.
+func requireNotStale(ctx context.Context, env Env, q database.Querier, role fleet.Role) error {
 	head, err := env.Store.Head(ctx)
 	if err != nil {
 		return err
 	}
-	var current, followed bool
+	var applied fleet.Timestamp
+	var held, followed bool
 	err = q.QueryRow(ctx, `
-		SELECT $1 <= coalesce(max(u), 0) OR EXISTS (SELECT FROM pg_prepared_xacts WHERE gid = $2),
+		SELECT coalesce(max(u), 0), EXISTS (SELECT FROM pg_prepared_xacts WHERE gid = $1),
 		       EXISTS (SELECT FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum') AND state = 'streaming')
-		FROM tidemark.batches`, int64(head.U), history.HeldName(head.U)).Scan(&current, &followed)
-	if err != nil || current {
+		FROM tidemark.batches`, history.HeldName(head.U)).Scan(&applied, &held, &followed)
+	if err != nil || held || applied >= head.U {
+		return err
+	}
+	solo, err := env.Store.Solo(ctx, env.Server.Cluster, env.Server.Node)
+	if err != nil {
 		return err
 	}
 	others := askOthers(ctx, env)
-	if followed { // the failover tool has settled on it, so a silent server is not waited for
+	// If it is followed, the failover tool has settled on it.
+	if followed || solo.Reign == role.Reign && applied >= solo.From {
 		others = slices.DeleteFunc(others, func(o other) bool { return !o.answers })
 	}
 	// A leader counts whatever it shows, since its newest batch may be prepared and so not yet be visible.

@@ -32,6 +32,7 @@ func agentKeys() []agentKey {
 		{pattern: "vigil/{cluster}/{node}", valid: parses[fleet.Timestamp]},
 		{pattern: "archives/{cluster}/{node}", valid: parses[string]},
 		{pattern: "bases/{cluster}/{node}", valid: parses[BaseNote]},
+		{pattern: "solos/{cluster}/{node}", valid: parses[Solo]},
 		{pattern: "last-points/{node}", valid: isLastPointOfRetiredNode},
 		{pattern: "epochs/{epoch}/ceilings/{cluster}/{node}", side: fleet.Primary, valid: parses[fleet.Timestamp]},
 		{pattern: "epochs/{epoch}/leased/{cluster}/{node}", side: fleet.Primary, valid: namesOwnServer},

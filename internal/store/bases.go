@@ -3,8 +3,6 @@ package store
 import (
 	"context"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-
 	"github.com/tidemark-db/tidemark/internal/fleet"
 )
 
@@ -35,18 +33,7 @@ func (s *Store) baseNoteKey(cluster fleet.ClusterName, node fleet.NodeName) stri
 
 // NoteBase adds to a node's BaseNote. It writes only if that changes.
 func (s *Store) NoteBase(ctx context.Context, cluster fleet.ClusterName, node fleet.NodeName, news BaseNote) error {
-	key := s.baseNoteKey(cluster, node)
-	for {
-		var stored BaseNote
-		revision, err := s.get(ctx, key, &stored)
-		if err != nil || stored.merge(news) == stored {
-			return err
-		}
-		reply, err := s.txn(ctx, []clientv3.Cmp{unchanged(key, revision)}, []clientv3.Op{put(key, stored.merge(news))})
-		if err != nil || reply.Succeeded {
-			return err
-		}
-	}
+	return amend(ctx, s, s.baseNoteKey(cluster, node), func(stored BaseNote) BaseNote { return stored.merge(news) })
 }
 
 // BaseNote reads one node's.

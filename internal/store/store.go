@@ -237,6 +237,21 @@ func (s *Store) get(ctx context.Context, key string, value any) (int64, error) {
 	return decodeReply(reply, 0, value)
 }
 
+// amend changes a key's value by compare-and-swap. It writes nothing if the value stays as it is.
+func amend[T comparable](ctx context.Context, s *Store, key string, change func(T) T) error {
+	for {
+		var stored T
+		revision, err := s.get(ctx, key, &stored)
+		if err != nil || change(stored) == stored {
+			return err
+		}
+		reply, err := s.txn(ctx, []clientv3.Cmp{unchanged(key, revision)}, []clientv3.Op{put(key, change(stored))})
+		if err != nil || reply.Succeeded {
+			return err
+		}
+	}
+}
+
 // decodeReply decodes the i-th read of a transaction, as get does.
 func decodeReply(reply *clientv3.TxnResponse, i int, value any) (int64, error) {
 	found := reply.Responses[i].GetResponseRange().GetKvs()

@@ -37,7 +37,7 @@ func harms(replicas bool) []harm {
 		{"etcd-disk", 1, aimDisk(topology.Etcd, topology.Sites())},
 	}
 	if replicas {
-		all = append(all, harm{"move-leader", 4, aimLeaderMove})
+		all = append(all, harm{"move-leader", 4, aimLeaderMove}, harm{"stale-replica", 3, aimStaleReplica})
 	}
 	return all
 }

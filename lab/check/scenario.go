@@ -73,6 +73,7 @@ func Scenarios() []Scenario {
 		migrationScenarios(),
 		choreScenarios(),
 		leaderScenarios(),
+		soloScenarios(),
 		patroniScenarios(),
 		diskScenarios(),
 		partnerScenarios(),

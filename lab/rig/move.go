@@ -43,6 +43,10 @@ type Move struct {
 	Away time.Duration
 	// Deluded is how long a Frozen leader runs after it wakes, before it is stopped and rewound.
 	Deluded time.Duration
+	// Stale says that the replicas have been killed. They start again only once the leader has left.
+	Stale bool
+	// Meanwhile, if set, runs after the promotion. The old leader stays away until it has returned.
+	Meanwhile func(context.Context) error
 }
 
 // MoveLeader promotes a replica of a node such as "east-n0", as an operator's failover tool would, and rejoins the old
@@ -72,6 +76,9 @@ func (l *Lab) MoveLeader(ctx context.Context, node string, move Move) error {
 
 func (l *Lab) move(ctx context.Context, old topology.Process, replicas []topology.Process, move Move) error {
 	for _, replica := range replicas {
+		if move.Stale {
+			break
+		}
 		// Any one of them may be the only one with the last acknowledged commit.
 		if !l.running(replica) {
 			return problem.New(problem.Refused, "cannot move the leader of %s while %s is down or paused", old.Place(), replica.Name).
@@ -85,6 +92,10 @@ func (l *Lab) move(ctx context.Context, old topology.Process, replicas []topolog
 	slowShutdown, err := l.depart(ctx, old, machine, move.How)
 	if err == nil {
 		err = sleep(ctx, move.Unnoticed)
+	}
+	if err == nil && move.Stale {
+		others, _ := l.Select("replica:" + old.Place())
+		err = l.start(ctx, others)
 	}
 	if err != nil {
 		return err
@@ -103,6 +114,10 @@ func (l *Lab) move(ctx context.Context, old topology.Process, replicas []topolog
 	if err := errors.Join(l.describe(ctx), sleep(ctx, move.Away)); err != nil {
 		return err
 	}
+	var meanwhile error
+	if move.Meanwhile != nil {
+		meanwhile = move.Meanwhile(ctx)
+	}
 	if move.How == Frozen {
 		process.Resume(l.table.Identities(ids(machine)...)...)
 		if err := errors.Join(l.describe(ctx), sleep(ctx, move.Deluded), l.table.Kill(ctx, old.ID())); err != nil {
@@ -115,7 +130,7 @@ func (l *Lab) move(ctx context.Context, old topology.Process, replicas []topolog
 	if move.How == Killed {
 		err = l.start(ctx, machine)
 	}
-	return errors.Join(err, slowShutdown)
+	return errors.Join(err, slowShutdown, meanwhile)
 }
 
 // depart takes the old leader away. A clean shutdown that hangs is cut short, so that the node is not left without a

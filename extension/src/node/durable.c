@@ -9,7 +9,9 @@
 
 #include <sys/socket.h>
 
+#include "access/htup_details.h"
 #include "access/xlog.h"
+#include "funcapi.h"
 #include "libpq/libpq-be.h"
 #include "miscadmin.h"
 #include "replication/syncrep.h"
@@ -19,6 +21,8 @@
 
 #include "gate/gate.h"
 #include "node/node.h"
+
+#define FIRST_POLL_US 200
 
 static emit_log_hook_type next_emit_log;
 
@@ -66,6 +70,42 @@ tm_replicated_lsn(void)
 	lsn = WalSndCtl->lsn[SYNC_REP_WAIT_FLUSH];
 	LWLockRelease(SyncRepLock);
 	return lsn;
+}
+
+/*
+ * Waits a limited time for the replica to have all that is flushed now, which
+ * PostgreSQL's own wait cannot do.  Gives that position and the replica's, which
+ * is NULL if the node has none.  One that has confirmed nothing since this server
+ * started or was promoted is not waited for.
+ */
+PG_FUNCTION_INFO_V1(tm_await_replica);
+Datum
+tm_await_replica(PG_FUNCTION_ARGS)
+{
+	int64		began = tm_monotonic();
+	int64		patience = PG_GETARG_INT32(0) * INT64CONST(1000);
+	XLogRecPtr	flushed = GetFlushRecPtr(NULL);
+	XLogRecPtr	replicated;
+	TupleDesc	columns;
+	Datum		values[2];
+	bool		nulls[2] = {0};
+
+	if (get_call_result_type(fcinfo, NULL, &columns) != TYPEFUNC_COMPOSITE)
+		elog(ERROR, "return type must be a row type");
+	for (;;)
+	{
+		int64		waited = tm_monotonic() - began;
+
+		replicated = tm_replicated_lsn();
+		if (replicated >= flushed || replicated == InvalidXLogRecPtr || waited >= patience)
+			break;
+		pg_usleep(FIRST_POLL_US + waited / 8);
+		CHECK_FOR_INTERRUPTS();
+	}
+	values[0] = Int64GetDatum(flushed);
+	values[1] = Int64GetDatum(replicated);
+	nulls[1] = replicated == PG_UINT64_MAX;
+	PG_RETURN_DATUM(HeapTupleGetDatum(heap_form_tuple(BlessTupleDesc(columns), values, nulls)));
 }
 
 bool

@@ -194,6 +194,17 @@ is_being_filled(Snapshot snapshot)
 		(batch != 0 && tm_only_row_column_in(snapshot, "copy", "ready_at", &ready_at) && batch < DatumGetInt64(ready_at));
 }
 
+/* Its leader went on without it, and may have shown readers later rows than it has.  Before an upgrade there is no such column. */
+static bool
+lacks_sync_points(Snapshot snapshot)
+{
+	Datum		through;
+
+	return get_attnum(tm_own_relid("pins"), "missed_through") != InvalidAttrNumber &&
+		tm_only_row_column_in(snapshot, "pins", "missed_through", &through) &&
+		DatumGetInt64(through) != 0 && newest_batch(snapshot) < DatumGetInt64(through) && !keeps_lost_writes(snapshot);
+}
+
 static TransactionId *
 copy_xids(Snapshot owner, TransactionId *xids, int count)
 {
@@ -307,6 +318,12 @@ make_whole(Snapshot snapshot, List *tables)
 				(errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
 				 errmsg("cannot read table \"%s\", because this node is being copied or restored", get_rel_name(linitial_oid(tables))),
 				 errhint("\"tidemark status\" shows how far it has got.")));
+	if (lacks_sync_points(snapshot))
+		ereport(ERROR,
+				(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
+				 errmsg("could not read table \"%s\", because this server is still applying sync points that it had missed",
+						get_rel_name(linitial_oid(tables))),
+				 errhint("Try the transaction again.")));
 	if (is_torn(snapshot))
 		ereport(ERROR,
 				(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),

@@ -196,9 +196,6 @@ func (p pair) applying() Holdup {
 			fmt.Sprintf("apply has waited %s for a lock on %s, held by pid %d (%s)", span(millis(b.AgeMs)), cmp.Or(b.Table, "a row"), b.Pid, b.Name),
 			fmt.Sprintf("End that transaction on %s: SELECT pg_terminate_backend(%d).", p.standby.server, b.Pid), b.Shards...)
 	}
-	if p.standby.database().GetLacksReplica() {
-		return p.lacksReplica(p.standby, StageApply)
-	}
 	if s := p.standby.database().GetApplier(); s != nil && millis(s.AgeMs) > p.late {
 		doing := "is running, and waits for nothing"
 		if s.Name != "" {

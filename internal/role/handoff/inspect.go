@@ -128,7 +128,8 @@ func (in *Inspector) Run(ctx context.Context, server config.Server, role fleet.R
 		return err
 	}
 	defer database.Close(conn)
-	if _, err := conn.Exec(ctx, `SET client_connection_check_interval = 100`); err != nil { // a trial must end with this agent too
+	// A trial must end with this agent too. It can be made again, so it does not keep its locks while a replica is away.
+	if _, err := conn.Exec(ctx, `SET client_connection_check_interval = 100; SET synchronous_commit = local`); err != nil {
 		return err
 	}
 	for {

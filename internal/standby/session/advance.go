@@ -114,6 +114,9 @@ func (s *session) seal(ctx context.Context, applier *apply.Applier, frames *spoo
 	before := frames.Weight()
 	sealed, err := applier.Through(ctx, frames, u)
 	if err == nil {
+		err = s.replica.awaitBatch(ctx, s.conn, u)
+	}
+	if err == nil {
 		s.Monitor.sealed(sealed, frames.Weight()-before)
 	} else if stopsApply(err) {
 		s.Monitor.update(func(m *Progress) { m.failure = locateFailure(err, u, s.role.Grid) })

@@ -111,7 +111,7 @@ func (b *books) storeMarkers(ctx context.Context) error {
 		if err := history.SaveMarkers(ctx, conn, markers); err != nil {
 			return fmt.Errorf("could not store marker %d: %w", last.Number, err)
 		}
-		b.seat.amend(func(r *wire.Report) { r.StoredMarker = last.Number })
+		b.seat.amend(func(r *wire.Report) { r.StoredMarker = b.replica.storedMarker(last.Number) })
 		b.Monitor.update(func(m *Progress) { m.Point = last })
 		return nil
 	}
@@ -165,10 +165,16 @@ func (b *books) storeProposals(ctx context.Context) error {
 				return err
 			}
 			defer database.Close(conn)
+			if err := commitLocally(ctx, conn); err != nil {
+				return err
+			}
 		}
 		last := proposals[len(proposals)-1]
 		if err := history.SaveProposals(ctx, conn, b.term, proposals); err != nil {
 			return fmt.Errorf("could not store the proposal of sync point %d: %w", last.Number, err)
+		}
+		if _, _, err := b.replica.await(ctx, conn); err != nil {
+			return err
 		}
 		hash := last.Hash()
 		b.seat.tell(func(r *wire.Report) { r.Noted = hash[:] })

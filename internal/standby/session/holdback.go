@@ -54,20 +54,23 @@ type holdback struct {
 
 // holdRules say how long a position is held. The zero value holds none.
 type holdRules struct {
-	copies     func() archiver.Copies // nil if there is no archive
-	replicated bool                   // a seal is on a synchronous replica too
-	span       time.Duration
-	keep       int64 // max_slot_wal_keep_size, which is negative if there is no limit
+	copies    func() archiver.Copies // nil if there is no archive
+	onReplica func() fleet.Timestamp // the newest batch that a replica has flushed; nil if there is none
+	span      time.Duration
+	keep      int64 // max_slot_wal_keep_size, which is negative if there is no limit
 }
 
 // readHoldRules takes this server's max_slot_wal_keep_size for its twin's, until that has named its own.
 func (s *session) readHoldRules(ctx context.Context, q database.Querier) (rules holdRules, err error) {
-	if !s.Archive.Enabled() {
-		return rules, nil
+	if s.Archive.Enabled() {
+		rules.copies, rules.span = s.Archive.Copies, min(heldSegments*s.Config.Archive.Every, longestHeld)
 	}
-	rules.copies, rules.span = s.Archive.Copies, min(heldSegments*s.Config.Archive.Every, longestHeld)
+	var replicated bool
 	err = q.QueryRow(ctx, `SELECT pg_size_bytes(current_setting('max_slot_wal_keep_size')), current_setting('synchronous_standby_names') <> ''`).
-		Scan(&rules.keep, &rules.replicated)
+		Scan(&rules.keep, &replicated)
+	if replicated {
+		rules.onReplica = s.replica.through
+	}
 	return rules, err
 }
 
@@ -93,20 +96,28 @@ func (h *holdback) add(at fleet.Position) {
 // confirmable is the LSN before which the primary may forget its commits.
 func (h *holdback) confirmable() fleet.LSN {
 	if h.copies == nil {
-		h.letGo()
+		for ; len(h.held) > 0 && !h.keepsForReplica(); h.held = h.held[1:] {
+			h.free = h.held[0].Resume
+		}
 		return h.free
 	}
 	for copied := h.copies().Through; len(h.held) > 0; h.held = h.held[1:] {
 		oldest, newest := h.held[0], h.held[len(h.held)-1]
 		bytes := int64(newest.Resume - oldest.Resume)
-		needed := oldest.U > copied && !h.replicated
+		needed := oldest.U > copied && (h.onReplica == nil || oldest.U > h.onReplica())
 		useful := copied.Sub(oldest.U) < copiedMargin && newest.U.Sub(oldest.U) < h.span && bytes < mostHeld && !h.exceeds(bytes, shareHeld)
-		if needed || useful {
+		if needed || useful || h.keepsForReplica() {
 			break
 		}
 		h.free = oldest.Resume
 	}
 	return h.free
+}
+
+// keepsForReplica reports whether the replica lacks the oldest position, and the log since then is little enough to keep without need.
+func (h *holdback) keepsForReplica() bool {
+	bytes := int64(h.held[len(h.held)-1].Resume - h.held[0].Resume)
+	return h.onReplica != nil && h.held[0].U > h.onReplica() && bytes < mostHeld && !h.exceeds(bytes, shareHeld)
 }
 
 // letGo frees all that is held. It is for commits that no sync point has.
@@ -118,7 +129,7 @@ func (h *holdback) letGo() {
 
 // strain says whether the next segment is urgent, and why the node must not have a part in another sync point for now.
 func (h *holdback) strain() (urgent bool, why error) {
-	if h.copies == nil || h.replicated {
+	if h.copies == nil || h.onReplica != nil && (len(h.held) == 0 || h.held[len(h.held)-1].U <= h.onReplica()) {
 		return false, nil
 	}
 	copies := h.copies()

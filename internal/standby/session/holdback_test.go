@@ -20,7 +20,10 @@ type testHoldback struct {
 
 func newTestHoldback(t *testing.T, keep int64, replicated bool) *testHoldback {
 	h := &testHoldback{T: t}
-	h.holdRules = holdRules{span: 15 * time.Second, keep: keep, replicated: replicated, copies: func() archiver.Copies { return h.Copies }}
+	h.holdRules = holdRules{span: 15 * time.Second, keep: keep, copies: func() archiver.Copies { return h.Copies }}
+	if replicated {
+		h.onReplica = func() fleet.Timestamp { return endOfTime }
+	}
 	return h
 }
 

@@ -90,6 +90,7 @@ type session struct {
 	head    fleet.Marker
 	overlap *wire.Overlap   // of the copy that the node has had in this reign, if any
 	readyAt fleet.Timestamp // no sync point below this can include the node
+	replica *replica
 }
 
 // Run runs one session on the leader of a standby node. It always ends with an error, which says why.
@@ -130,8 +131,15 @@ func (s *session) takeTerm(ctx context.Context) (err error) {
 	if err := database.RequireRole(ctx, s.conn, s.role); err != nil {
 		return err
 	}
+	// A term only keeps this server's own sessions apart, so no replica needs it.
+	if err := commitLocally(ctx, s.conn); err != nil {
+		return err
+	}
 	if s.term, err = history.TakeTerm(ctx, s.conn); err != nil {
 		return fmt.Errorf("could not take the apply term: %w", err)
+	}
+	if _, err := s.conn.Exec(ctx, `RESET synchronous_commit`); err != nil {
+		return err
 	}
 	state, err := database.ReadState(ctx, s.conn)
 	if err == nil && (state.Side != fleet.Standby || state.Reign != s.role.Reign) {
@@ -331,6 +339,9 @@ func (s *session) follow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := s.holdBackReaders(ctx, missed); err != nil {
+		return err
+	}
 	frames, err := s.Receiver.attach(s.role, s.overlap, state.Position, rules, seat.wake)
 	if err != nil {
 		return err
@@ -353,6 +364,7 @@ func (s *session) follow(ctx context.Context) error {
 	group.Go(func() error { return books.storeMarkers(ctx) })
 	group.Go(func() error { return books.storeProposals(ctx) })
 	group.Go(func() error { return books.tidy(ctx) })
+	group.Go(func() error { return s.announceSolo(ctx) })
 	group.Go(func() error { return s.keepXidsAhead(ctx, applier.UnusedXidEpoch) })
 	return group.Wait()
 }
@@ -370,11 +382,16 @@ func (s *session) settle(ctx context.Context, authority store.Authority) (state 
 		return state, err
 	}
 	s.readyAt = fleet.Timestamp(s.overlap.GetReadyAt())
-	keep := s.head.U
+	last := s.lastInStep
 	if s.head.U < s.readyAt {
-		if keep, err = s.lastBatchAlone(ctx); err != nil {
-			return state, err
-		}
+		last = s.lastBatchAlone
+	}
+	keep, err := last(ctx)
+	if err != nil {
+		return state, err
+	}
+	if err := commitLocally(ctx, s.conn); err != nil { // see replica.go
+		return state, err
 	}
 	batch, found, err := history.Settle(ctx, s.conn, s.term, keep)
 	if err != nil {
@@ -384,6 +401,7 @@ func (s *session) settle(ctx context.Context, authority store.Authority) (state 
 		return state, problem.New(problem.Diverged, "cannot return to sync point %d: this node's history starts after it", s.head.Number).
 			WithHint(`If etcd was restored from an old snapshot, run "tidemark rebuild". If the ledger is right, run "tidemark recopy" for this node.`)
 	}
+	s.replica = newReplica(batch.U)
 	s.Monitor.update(func(m *Progress) { m.Applied = batch.U })
 	return history.Load(ctx, s.conn, batch)
 }

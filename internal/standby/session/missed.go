@@ -1,0 +1,52 @@
+package session
+
+import (
+	"context"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+)
+
+// A server lacks published sync points if it has an old disk, or was promoted while its leader went on without it. It seals a batch at
+// each of them again. But it may also hold a batch that was taken back later, and that reaches past one of those sync points.
+
+// lastInStep gives a timestamp up to which the node has a batch at every sync point, and so where it must settle.
+func (s *session) lastInStep(ctx context.Context) (fleet.Timestamp, error) {
+	var known fleet.Timestamp
+	if err := s.conn.QueryRow(ctx, `
+		SELECT coalesce((SELECT u FROM tidemark.markers m WHERE (SELECT true FROM tidemark.batches b WHERE b.u = m.u) ORDER BY number DESC LIMIT 1), 0)`).
+		Scan(&known); err != nil {
+		return 0, err
+	}
+	since, err := s.missedPoints(ctx, max(known, s.readyAt, s.role.Base.U))
+	if err != nil || len(since) == 0 {
+		return s.head.U, err
+	}
+	points := make([]int64, len(since))
+	for i, m := range since {
+		points[i] = int64(m.U)
+	}
+	// A batch that is prepared does not show. Settling at its U commits it, and no other can follow it.
+	var lacking fleet.Timestamp
+	if err := s.conn.QueryRow(ctx, `
+		SELECT coalesce(min(point), $2) FROM unnest($1::bigint[]) point WHERE (SELECT true FROM tidemark.batches WHERE u = point) IS NULL`,
+		points, int64(s.head.U)).Scan(&lacking); err != nil || lacking == s.head.U {
+		return lacking, err
+	}
+	reach, err := history.ReachOf(ctx, s.conn, lacking)
+	if reach.U == 0 {
+		return s.head.U, err // it has passed over that one for good
+	}
+	return lacking, err
+}
+
+// holdBackReaders keeps a promoted replica from showing earlier rows than its leader has shown, until it has applied the ledger's head.
+func (s *session) holdBackReaders(ctx context.Context, missed []fleet.Marker) error {
+	var through fleet.Timestamp
+	if len(missed) > 0 && len(s.Config.Cluster(s.Server.Cluster).Node(s.Server.Node).Servers) > 1 {
+		through = missed[len(missed)-1].U
+	}
+	_, err := s.conn.Exec(ctx, `
+		UPDATE tidemark.pins SET missed_through = $1 WHERE greatest(missed_through, $1) > (SELECT max(u) FROM tidemark.batches)`, int64(through))
+	return err
+}
