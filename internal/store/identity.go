@@ -130,8 +130,15 @@ func (b *binding) intercept(ctx context.Context, method string, request, reply a
 func (s *Store) pollIdentity(ctx context.Context, m member) {
 	for ctx = context.WithValue(ctx, anyCluster{}, true); ctx.Err() == nil; {
 		call, cancel := context.WithTimeout(ctx, requestTimeout)
+		noteAnswer := func(answers bool) {
+			if m.client == s.members[0].client {
+				s.nearestAnswers.Store(answers)
+			}
+		}
+		late := time.AfterFunc(hedgeAfter, func() { noteAnswer(false) })
 		reply, err := m.client.Get(call, s.identityKey(), clientv3.WithSerializable())
 		cancel()
+		noteAnswer(late.Stop() && err == nil)
 		var identity fleet.Identity
 		if err == nil && len(reply.Kvs) > 0 && decode(reply.Kvs[0].Key, reply.Kvs[0].Value, &identity) == nil && s.bound.hear(reply.Header.ClusterId, identity) {
 			s.feeds.restart()

@@ -32,7 +32,7 @@ const (
 	hedgeAfter = 400 * time.Millisecond
 	// requestTimeout outlasts an election.
 	requestTimeout = 5 * time.Second
-	// detourFor is how long a farther member stays first in line after it beat a nearer one.
+	// detourFor is how long a farther member stays first in line after it beat a nearer one. It stays for longer while the nearest is silent.
 	detourFor = 5 * time.Second
 )
 
@@ -45,7 +45,9 @@ type Store struct {
 	receipts receipts
 	end      context.CancelFunc
 	detour   atomic.Pointer[detour]
-	counted  atomic.Pointer[raftTerm] // the last term in which etcd was seen to have enough members
+	// nearestAnswers says that the first member was quick to answer the last poll.
+	nearestAnswers atomic.Bool
+	counted        atomic.Pointer[raftTerm] // the last term in which etcd was seen to have enough members
 }
 
 type member struct {
@@ -142,15 +144,16 @@ func ask[T any](ctx context.Context, s *Store, request func(context.Context, *cl
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	first := 0
-	if d := s.detour.Load(); d != nil && time.Now().Before(d.until) {
+	if d := s.detour.Load(); d != nil && (time.Now().Before(d.until) || !s.nearestAnswers.Load()) {
 		first = d.member
 	}
 	answers := make(chan answer)
 	var lastErr error
 	wentBack := map[int]bool{} // the members that say so
 	for turn, patience := first, hedgeAfter; ; turn++ {
-		// Once every member has been asked, silence may mean overload, and each copy adds to it.
-		if turn-first >= len(s.members) {
+		// A member drops what it is sent while it still follows a dead leader. But once an election has had its time, silence may mean
+		// overload, and each copy adds to it.
+		if turn-first >= 2*len(s.members) {
 			patience += patience / 2
 		}
 		go func(i int) {

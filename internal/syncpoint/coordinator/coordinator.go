@@ -45,8 +45,8 @@ type Coordinator struct {
 	round atomic.Pointer[round] // nil unless publishing
 	last  atomic.Pointer[round] // the newest that there has been
 
-	ledgerChecked time.Time    // when checkedHead last asked the coordinators
-	unheardAt     atomic.Int64 // the timestamp at which it did without some of the primary's agents, until they have been asked again
+	ledgerChecked atomic.Pointer[time.Time] // when the others were last asked whether the ledger has gone back
+	unheardAt     atomic.Int64              // the timestamp at which it did without some of the primary's agents, until they have been asked again
 
 	mostSecured    highest       // see MostSecured
 	securedStreams atomic.Uint64 // counts the calls of Secure
@@ -70,6 +70,7 @@ func (c *Coordinator) Register(server *grpc.Server) { wire.RegisterBarrierServer
 
 // Run returns when ctx ends.
 func (c *Coordinator) Run(ctx context.Context) error {
+	go c.checkInAdvance(ctx)
 	return supervise.Retry(ctx, c.log, "coordinating", func(ctx context.Context) error {
 		return c.store.Campaign(ctx, c.self.Cluster, c.self.Name, func(ctx context.Context, term int64) error {
 			c.log.Info("elected", "term", term)
@@ -170,6 +171,20 @@ func (c *Coordinator) idle() error {
 		WithHint("This passes by itself after an election or a handoff.")
 }
 
+// awaitRound gives the round of a term, or nil. Agents hear of an election as soon as its winner does, so they come before that has
+// read the head. If they were turned away, the last of them would be back only after its longest pause.
+func (c *Coordinator) awaitRound(ctx context.Context, term int64) *round {
+	const patience, every = 500 * time.Millisecond, 5 * time.Millisecond
+	for giveUp := time.Now().Add(patience); ; {
+		if r := c.round.Load(); r != nil && r.authority.Term == term {
+			return r
+		}
+		if time.Now().After(giveUp) || supervise.Pause(ctx, every) != nil {
+			return nil
+		}
+	}
+}
+
 // Attend implements wire.BarrierServer.
 func (c *Coordinator) Attend(stream wire.Barrier_AttendServer) error {
 	hello, err := stream.Recv()
@@ -179,8 +194,8 @@ func (c *Coordinator) Attend(stream wire.Barrier_AttendServer) error {
 	if err != nil {
 		return err
 	}
-	r := c.round.Load()
-	if r == nil || r.authority.Term != hello.Term || !slices.Contains(r.authority.Role.Nodes, fleet.NodeName(hello.Node)) {
+	r := c.awaitRound(stream.Context(), hello.Term)
+	if r == nil || !slices.Contains(r.authority.Role.Nodes, fleet.NodeName(hello.Node)) {
 		return c.idle()
 	}
 	if hello.Withdraws {

@@ -102,13 +102,13 @@ func (o Overheard) Check(role fleet.Role, head fleet.Marker) error {
 // first time the others are asked only if this process has had to connect to one of them again.
 func (c *Coordinator) checkedHead(ctx context.Context, authority store.Authority) (fleet.Marker, error) {
 	head, err := c.store.HeadUnder(ctx, authority)
-	if err != nil || c.Transport == nil || !c.store.ConnectedSince(c.ledgerChecked) {
+	if err != nil || c.Transport == nil || !c.ledgerInDoubt() {
 		return head, err
 	}
 	asked := time.Now()
 	cfg := c.currentConfig()
 	servers := listeningServers(cfg, authority.Role)
-	overheard := AskOverheard(ctx, c.Transport, slices.Concat(cfg.Clusters[0].Coordinators, cfg.Clusters[1].Coordinators), servers)
+	overheard := AskOverheard(ctx, c.Transport, allCoordinators(cfg), servers)
 	if overheard.Check(authority.Role, head) != nil { // a successor may have published it just now
 		if head, err = c.store.HeadUnder(ctx, authority); err != nil {
 			return head, err
@@ -121,9 +121,42 @@ func (c *Coordinator) checkedHead(ctx context.Context, authority store.Authority
 		c.unheardAt.Store(int64(fleet.TimestampAt(c.Now())))
 	}
 	if ctx.Err() == nil {
-		c.ledgerChecked = asked
+		c.ledgerChecked.Store(&asked)
 	}
 	return head, context.Cause(ctx)
+}
+
+func (c *Coordinator) ledgerInDoubt() bool {
+	checked := c.ledgerChecked.Load()
+	return checked == nil || c.store.ConnectedSince(*checked)
+}
+
+// checkInAdvance makes the check of checkedHead while this coordinator waits for its turn. Otherwise it would begin by waiting for the
+// very machine whose death has elected it. A check counts here only if everybody has answered.
+func (c *Coordinator) checkInAdvance(ctx context.Context) {
+	_ = supervise.Every(ctx, time.Second, func(ctx context.Context) error {
+		if c.Transport == nil || !c.ledgerInDoubt() {
+			return nil
+		}
+		role, err := c.store.Role(ctx)
+		if err != nil || role.CatchingUp {
+			return nil
+		}
+		asked, cfg := time.Now(), c.currentConfig()
+		overheard := AskOverheard(ctx, c.Transport, allCoordinators(cfg), listeningServers(cfg, role))
+		coordinators := slices.DeleteFunc(slices.Clone(overheard), func(w stale.Witness) bool { return w.Node != "" })
+		if len(coordinators) < len(allCoordinators(cfg)) || overheard.lacksListener(cfg, role) {
+			return nil
+		}
+		if head, err := c.store.Head(ctx); err == nil && overheard.Check(role, head) == nil {
+			c.ledgerChecked.Store(&asked)
+		}
+		return nil
+	})
+}
+
+func allCoordinators(cfg *config.Config) []config.Coordinator {
+	return slices.Concat(cfg.Clusters[0].Coordinators, cfg.Clusters[1].Coordinators)
 }
 
 // askUnheard must pass before next is published after head. It asks the primary's agents again if checkedHead had to do without some,

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
@@ -34,4 +36,31 @@ func TestOnlyARefusalAfterAConnectionShowsAnExit(t *testing.T) {
 	listener.Close()
 	second.Close()
 	pgtest.Eventually(t, "the exit is seen", func() bool { return len(ended) == 1 })
+}
+
+func TestOnlyAProcessThatHasAnsweredCanFallSilent(t *testing.T) {
+	for name, c := range map[string]struct {
+		answers int
+		takes   time.Duration
+		silent  bool
+	}{
+		"it was never reached": {0, 0, false},
+		"its machine dies":     {5, 0, true},
+		"it is slow":           {1000, 4 * probeEvery, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			silent := awaitSilence(ctx, func(ctx context.Context) error {
+				if c.answers--; c.answers < 0 {
+					<-ctx.Done()
+					return ctx.Err()
+				}
+				return supervise.Pause(ctx, c.takes)
+			})
+			if silent != c.silent {
+				t.Errorf("%s: silent is %v", name, silent)
+			}
+		})
+	}
 }
