@@ -198,10 +198,9 @@ func TestAReplicaThatItsLeaderWentOnWithoutAppliesWhatItMissedBeforeItIsRead(t *
 	_, err = blocker.Exec(ctx, "SET tidemark.internal = on; BEGIN; LOCK public.t IN SHARE MODE")
 	pgtest.Must(t, err)
 	pgtest.Must(t, n.Start(ctx, "agent:west-n0-b"))
-	pgtest.Eventually(t, "readers are held back", func() bool {
-		err := trial.Exec(ctx, n.conninfo("west-n0-b"), "TABLE public.t")
-		return err != nil && strings.Contains(err.Error(), "sync points that it had missed")
-	})
+	if err := trial.Exec(ctx, n.conninfo("west-n0-b"), "TABLE public.t"); err == nil || !strings.Contains(err.Error(), "sync points that it had missed") {
+		t.Fatalf("a read of the stale server gave: %v", err)
+	}
 	blocker.Close(ctx)
 
 	n.awaitPoint("east-n0-a")

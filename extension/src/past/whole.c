@@ -62,6 +62,7 @@
 #define POLL_MS				2
 #define PATIENCE_MS			30000
 #define BRIEF_PATIENCE_MS	1000
+#define AGENT_PATIENCE_US	INT64CONST(10000000)
 
 static ExecutorStart_hook_type next_executor_start;
 static ProcessUtility_hook_type next_process_utility;
@@ -194,15 +195,41 @@ is_being_filled(Snapshot snapshot)
 		(batch != 0 && tm_only_row_column_in(snapshot, "copy", "ready_at", &ready_at) && batch < DatumGetInt64(ready_at));
 }
 
-/* Its leader went on without it, and may have shown readers later rows than it has.  Before an upgrade there is no such column. */
+static void
+pause_briefly(void)
+{
+	(void) WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, POLL_MS, PG_WAIT_EXTENSION);
+	ResetLatch(MyLatch);
+	CHECK_FOR_INTERRUPTS();
+}
+
+/*
+ * A standby's leader goes on without a replica that is away.  If that replica is
+ * promoted, it has earlier rows than readers have seen.  Only the ledger shows
+ * this, so after any promotion they wait until the agent has looked there.  If no
+ * agent does, the server in the end answers as it did while it was a replica.
+ */
 static bool
 lacks_sync_points(Snapshot snapshot)
 {
 	Datum		through;
+	int64		promoted_at;
 
+	while ((promoted_at = tm_get(&tm_shared->promoted_at)) != 0 && tm_monotonic() - promoted_at < AGENT_PATIENCE_US)
+		pause_briefly();
+
+	/* Before an upgrade there is no such column. */
 	return get_attnum(tm_own_relid("pins"), "missed_through") != InvalidAttrNumber &&
-		tm_only_row_column_in(snapshot, "pins", "missed_through", &through) &&
+		tm_only_row_column_in(SnapshotSelf, "pins", "missed_through", &through) &&
 		DatumGetInt64(through) != 0 && newest_batch(snapshot) < DatumGetInt64(through) && !keeps_lost_writes(snapshot);
+}
+
+PG_FUNCTION_INFO_V1(tm_admit_readers);
+Datum
+tm_admit_readers(PG_FUNCTION_ARGS)
+{
+	pg_atomic_write_u64(&tm_shared->promoted_at, 0);
+	PG_RETURN_VOID();
 }
 
 static TransactionId *
@@ -284,9 +311,7 @@ await_whole(Snapshot snapshot, List *tables)
 		UnregisterSnapshot(fresh);
 		if (whole || tm_monotonic() > deadline || is_in_the_way(tables))
 			return;
-		(void) WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, POLL_MS, PG_WAIT_EXTENSION);
-		ResetLatch(MyLatch);
-		CHECK_FOR_INTERRUPTS();
+		pause_briefly();
 	}
 }
 

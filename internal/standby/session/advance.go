@@ -114,7 +114,7 @@ func (s *session) seal(ctx context.Context, applier *apply.Applier, frames *spoo
 	before := frames.Weight()
 	sealed, err := applier.Through(ctx, frames, u)
 	if err == nil {
-		err = s.replica.awaitBatch(ctx, s.conn, u)
+		err = s.awaitReplica(ctx, u)
 	}
 	if err == nil {
 		s.Monitor.sealed(sealed, frames.Weight()-before)

@@ -48,5 +48,8 @@ func (s *session) holdBackReaders(ctx context.Context, missed []fleet.Marker) er
 	}
 	_, err := s.conn.Exec(ctx, `
 		UPDATE tidemark.pins SET missed_through = $1 WHERE greatest(missed_through, $1) > (SELECT max(u) FROM tidemark.batches)`, int64(through))
+	if err == nil {
+		_, err = s.conn.Exec(ctx, `SELECT tidemark.admit_readers()`)
+	}
 	return err
 }

@@ -67,13 +67,34 @@ func (r *replica) await(ctx context.Context, q database.Querier) (flushed fleet.
 	return flushed, replicated, err
 }
 
-// awaitBatch is await for a batch that has just been sealed.
-func (r *replica) awaitBatch(ctx context.Context, q database.Querier, u fleet.Timestamp) error {
-	flushed, replicated, err := r.await(ctx, q)
-	if err == nil {
-		r.note(flush{u, flushed}, replicated)
+// awaitReplica follows the seal of a batch. During a switchover it waits without limit. The node could not open without its replica,
+// so the switchover had better miss its deadline, and leave the primary as it is.
+func (s *session) awaitReplica(ctx context.Context, u fleet.Timestamp) error {
+	for {
+		flushed, replicated, err := s.replica.await(ctx, s.conn)
+		if err != nil {
+			return err
+		}
+		s.replica.note(flush{u, flushed}, replicated)
+		if replicated == nil || s.replica.through() == u || !s.isSwitchingOver(ctx) {
+			return nil
+		}
+		if err := supervise.Pause(ctx, time.Duration(s.role.Grid)); err != nil {
+			return err
+		}
 	}
-	return err
+}
+
+// isSwitchingOver goes by the newest role record that the agent has heard of, which may be later than the session's.
+func (s *session) isSwitchingOver(ctx context.Context) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	select {
+	case role := <-s.Store.WatchRole(ctx):
+		return role.Phase == fleet.Draining
+	case <-ctx.Done():
+		return true
+	}
 }
 
 func (r *replica) note(sealed flush, replicated *fleet.LSN) {

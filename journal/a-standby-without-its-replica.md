@@ -1,0 +1,34 @@
+# A standby node applies without its replica
+
+**The problem.** A seal was a synchronous commit. So one dead machine of a node with one replica stopped the whole fleet's sync points for as long as it was away: the leader waited for its replica, or the promoted replica for its
+old leader. With the leader dead for 10 s, age reached 17.8 s.
+
+| Option | Verdict |
+|---|---|
+| Ask for two replicas a node | It worked, at 2.8 s, and costs half as many machines again. |
+| Clear `synchronous_standby_names` | It belongs to the failover tool, and would also let through what is in no stream. |
+| Never wait for the replica | Every promotion would then be a stale one, and with the primary lost too, one slow replica could cost published sync points. |
+| **Commit locally, wait up to 250 ms, and then go on until the replica has caught up** | Chosen. A stale promotion takes two faults. |
+
+**What it gains by itself.** `bad-hour` at the size `small` and 500 transfers a second, on four cores of a busy machine, one run each. Highest age:
+
+| Event | Before | After |
+|---|---|---|
+| The leader dies, and its replica is promoted 2 s later | 17.8 s, away for 10 | 3.3 s |
+| The replica dies, and returns empty | All its absence | 0.5 s |
+
+With one node and frozen machines, which reset no connection, D less the previous U reached 0.3 s for a replica, and 1.0 s for a leader whose replica is promoted at once. A planned move also gave 1.0 s, of which PostgreSQL took 0.3.
+
+**What the first design overlooked.**
+
+- A promoted server that lacks the head was refused while its old leader was silent, since it might be an old backup ([R3](R3-an-empty-server.md)). The leader now notes in etcd from which batch it is solo. A server that has that batch is the true replica.
+  The note is written in the background, because without it the old rule holds.
+- A stale replica may hold a batch that its leader later took back, and that reaches past a published U. Settling at the head would keep it, and that sync point could then be neither read nor archived there. A session now settles below the first sync point
+  that has no batch. An old disk had the same flaw.
+- etcd trims the markers that every leader has stored, 40 s back. A solo node now reports what its replica has.
+- A replica that died just after a switchover's checks used to stall it into an abort. With solo nodes it would have promoted a node that cannot open. So nothing goes solo during a switchover.
+- A promoted server cannot know by itself that it is stale. Refusing reads until an agent says so would tie them to etcd for good, so they wait for that for 10 s at most.
+
+**Proposals** do not wait either, or no sync point could be published. Their second machine is the coordinator, which stores each before it sends it. A stale replica's retracted proposal is adopted by a rebuild only if no coordinator, and no other of the first five nodes, has its rival.
+
+**The cost.** One more call to the server for each batch and each proposal, and at most one more read of etcd as a session starts. While a node is solo, its twin's slot keeps up to 256 MiB more.
