@@ -59,6 +59,7 @@ type Options struct {
 	PrimaryDir  string
 	Peer        Peer
 	Hot         bool
+	SlowClients bool
 	Seed        uint64
 	Warmup, For time.Duration
 	Settings    []string      // for every postgresql.conf
@@ -112,7 +113,8 @@ func start(ctx context.Context, o Options) (*run, error) {
 		}
 	}
 	var err error
-	r.Trial, err = trial.Start(ctx, lab, payments.Layout{Nodes: o.Nodes, Shards: o.Nodes * shardsPerNode, Accounts: o.Accounts, Seed: o.Seed, Documents: o.Documents})
+	r.Trial, err = trial.Start(ctx, lab, payments.Layout{Nodes: o.Nodes, Shards: o.Nodes * shardsPerNode, Accounts: o.Accounts, Seed: o.Seed, Documents: o.Documents,
+		SlowClients: o.SlowClients})
 	if err != nil {
 		return nil, err
 	}

@@ -110,7 +110,7 @@ const rerouteWait = 20 * time.Millisecond
 
 // Commit sends a transfer and notes its outcome in it. The error says why it was not acknowledged.
 func (b *Bank) Commit(ctx context.Context, t *Transfer) error {
-	if b.layout.Documents > 0 {
+	if b.layout.Documents > 0 || b.layout.SlowClients {
 		ctx = mayPause(ctx, t)
 	}
 	for {

@@ -26,6 +26,8 @@ type Layout struct {
 	// Documents is how many large rows each shard starts with. If there are any, the load is that of the workload "week":
 	// some transfers also write a document, and a few clients pause in the middle of a commit.
 	Documents int `json:"documents,omitempty"`
+	// SlowClients has those clients pause with no documents too.
+	SlowClients bool `json:"slow_clients,omitempty"`
 }
 
 // ShardName is the schema of the shard with this number.
