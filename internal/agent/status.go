@@ -40,6 +40,7 @@ func (a *Agent) describe(ctx context.Context, status *wire.ProcessStatus) {
 	status.NodeKeys = keys.IDs()
 	status.StateDisk = probe.MeasureDisk(a.config.StateDir)
 	status.Shipping = probe.Shipping(a.feed.Progress())
+	status.Shipping.LateMarks = a.feed.LateMarks()
 	applying := a.sessions.Progress()
 	status.Applying, status.Point = probe.Applying(applying), wire.NewMarker(applying.Point)
 	status.Findings = a.inspector.Findings()

@@ -27,6 +27,7 @@ func (d *deployment) showCoordinator(ctx context.Context, group *errgroup.Group,
 	var service *probe.Service
 	service = probe.New(d.transport, func(_ context.Context, status *wire.ProcessStatus) {
 		status.Publishing, status.Point = c.Publishing(), newest.Load()
+		status.SlowPoints = c.SlowPoints()
 		probe.DescribeTime(clock, status)
 		status.Secured = int64(c.Secured(service.Role().Reign))
 		status.MostSecured = int64(c.MostSecured())

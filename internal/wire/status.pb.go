@@ -105,6 +105,8 @@ type ProcessStatus struct {
 	Findings []byte `protobuf:"bytes,110,opt,name=findings,proto3" json:"findings,omitempty"`
 	// A coordinator has these.
 	Publishing bool `protobuf:"varint,13,opt,name=publishing,proto3" json:"publishing,omitempty"`
+	// The slowest 1% of the sync points that it has lately published, the slowest first.
+	SlowPoints []*SlowPoint `protobuf:"bytes,170,rep,name=slow_points,json=slowPoints,proto3" json:"slow_points,omitempty"`
 	// The last sync points that etcd has shown it, if they were asked for.
 	RecentPoints []*Marker `protobuf:"bytes,60,rep,name=recent_points,json=recentPoints,proto3" json:"recent_points,omitempty"`
 	// The last markers that it has sent to etcd, whatever became of them. They are given with recent_points.
@@ -306,6 +308,13 @@ func (x *ProcessStatus) GetPublishing() bool {
 		return x.Publishing
 	}
 	return false
+}
+
+func (x *ProcessStatus) GetSlowPoints() []*SlowPoint {
+	if x != nil {
+		return x.SlowPoints
+	}
+	return nil
 }
 
 func (x *ProcessStatus) GetRecentPoints() []*Marker {
@@ -560,6 +569,8 @@ type Database struct {
 	UndecodedWalBytes int64 `protobuf:"varint,12,opt,name=undecoded_wal_bytes,json=undecodedWalBytes,proto3" json:"undecoded_wal_bytes,omitempty"`
 	// Commits wait for a synchronous replica that is missing or stuck.
 	LacksReplica bool `protobuf:"varint,13,opt,name=lacks_replica,json=lacksReplica,proto3" json:"lacks_replica,omitempty"`
+	// Who hears of its commits. It is absent if it needs no partner, and empty if it has found none.
+	Partner *string `protobuf:"bytes,170,opt,name=partner,proto3,oneof" json:"partner,omitempty"`
 	// The oldest prepared transaction of an application.
 	Prepared *Hold `protobuf:"bytes,14,opt,name=prepared,proto3" json:"prepared,omitempty"`
 	// The session whose lock an applier, or the renewal of a lease, is waiting for.
@@ -714,6 +725,13 @@ func (x *Database) GetLacksReplica() bool {
 		return x.LacksReplica
 	}
 	return false
+}
+
+func (x *Database) GetPartner() string {
+	if x != nil && x.Partner != nil {
+		return *x.Partner
+	}
+	return ""
 }
 
 func (x *Database) GetPrepared() *Hold {
@@ -980,6 +998,7 @@ type Shipping struct {
 	Shipped      int64                  `protobuf:"varint,2,opt,name=shipped,proto3" json:"shipped,omitempty"`
 	DecodedBytes int64                  `protobuf:"varint,3,opt,name=decoded_bytes,json=decodedBytes,proto3" json:"decoded_bytes,omitempty"`
 	SentBytes    int64                  `protobuf:"varint,4,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
+	LateMarks    []*LateMark            `protobuf:"bytes,170,rep,name=late_marks,json=lateMarks,proto3" json:"late_marks,omitempty"`
 	// What ended the last stream, if that was the server or the agent itself, and no stream has come further since.
 	Failure       *Failure `protobuf:"bytes,40,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1042,6 +1061,13 @@ func (x *Shipping) GetSentBytes() int64 {
 		return x.SentBytes
 	}
 	return 0
+}
+
+func (x *Shipping) GetLateMarks() []*LateMark {
+	if x != nil {
+		return x.LateMarks
+	}
+	return nil
 }
 
 func (x *Shipping) GetFailure() *Failure {
@@ -1352,9 +1378,10 @@ var File_internal_wire_status_proto protoreflect.FileDescriptor
 
 const file_internal_wire_status_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/status.proto\x12\vtidemark.v1\x1a\x1binternal/wire/barrier.proto\"=\n" +
+	"\x1ainternal/wire/status.proto\x12\vtidemark.v1\x1a\x1binternal/wire/barrier.proto\x1a\x19internal/wire/trace.proto\"=\n" +
 	"\rStatusRequest\x12,\n" +
-	"\x12with_recent_points\x18\x01 \x01(\bR\x10withRecentPoints\"\xf5\t\n" +
+	"\x12with_recent_points\x18\x01 \x01(\bR\x10withRecentPoints\"\xaf\n" +
+	"\n" +
 	"\rProcessStatus\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\fR\x04role\x12#\n" +
@@ -1385,6 +1412,8 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\n" +
 	"publishing\x18\r \x01(\bR\n" +
 	"publishing\x128\n" +
+	"\vslow_points\x18\xaa\x01 \x03(\v2\x16.tidemark.v1.SlowPointR\n" +
+	"slowPoints\x128\n" +
 	"\rrecent_points\x18< \x03(\v2\x13.tidemark.v1.MarkerR\frecentPoints\x12<\n" +
 	"\x0fproposed_points\x18= \x03(\v2\x13.tidemark.v1.MarkerR\x0eproposedPoints\x12<\n" +
 	"\x0foverheard_point\x18> \x01(\v2\x13.tidemark.v1.MarkerR\x0eoverheardPoint\x12\x18\n" +
@@ -1408,7 +1437,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\x05point\x18\x02 \x01(\x04R\x05point\x12.\n" +
 	"\afailure\x18\x03 \x01(\v2\x14.tidemark.v1.FailureR\afailure\x12\x1f\n" +
 	"\vawaits_base\x18\x04 \x01(\bR\n" +
-	"awaitsBase\"\xa3\a\n" +
+	"awaitsBase\"\xcf\a\n" +
 	"\bDatabase\x12.\n" +
 	"\afailure\x18\x01 \x01(\v2\x14.tidemark.v1.FailureR\afailure\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\tR\x06shards\x12\x18\n" +
@@ -1425,7 +1454,8 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	" \x01(\x03R\x10retainedWalBytes\x12,\n" +
 	"\x12retained_wal_limit\x18\v \x01(\x03R\x10retainedWalLimit\x12.\n" +
 	"\x13undecoded_wal_bytes\x18\f \x01(\x03R\x11undecodedWalBytes\x12#\n" +
-	"\rlacks_replica\x18\r \x01(\bR\flacksReplica\x12-\n" +
+	"\rlacks_replica\x18\r \x01(\bR\flacksReplica\x12\x1e\n" +
+	"\apartner\x18\xaa\x01 \x01(\tH\x00R\apartner\x88\x01\x01\x12-\n" +
 	"\bprepared\x18\x0e \x01(\v2\x11.tidemark.v1.HoldR\bprepared\x12+\n" +
 	"\ablocker\x18\x0f \x01(\v2\x11.tidemark.v1.HoldR\ablocker\x12\x1f\n" +
 	"\vwrite_stall\x18( \x01(\tR\n" +
@@ -1437,7 +1467,9 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\x15unconfirmed_wal_bytes\x183 \x01(\x03R\x13unconfirmedWalBytes\x12%\n" +
 	"\x04pins\x18< \x01(\v2\x11.tidemark.v1.PinsR\x04pins\x12\x16\n" +
 	"\x06strays\x18P \x03(\tR\x06strays\x12\x16\n" +
-	"\x06sealed\x18n \x01(\bR\x06sealed\"\x9c\x02\n" +
+	"\x06sealed\x18n \x01(\bR\x06sealedB\n" +
+	"\n" +
+	"\b_partner\"\x9c\x02\n" +
 	"\x04Pins\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12%\n" +
 	"\x0eidentity_since\x18\x02 \x01(\x04R\ridentitySince\x12#\n" +
@@ -1453,13 +1485,15 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\tR\x06shards\x12\x14\n" +
 	"\x05table\x18\x04 \x01(\tR\x05table\x12\x10\n" +
-	"\x03pid\x18\x05 \x01(\x05R\x03pid\"\xb6\x01\n" +
+	"\x03pid\x18\x05 \x01(\x05R\x03pid\"\xed\x01\n" +
 	"\bShipping\x12\x1c\n" +
 	"\tconnected\x18\x01 \x01(\bR\tconnected\x12\x18\n" +
 	"\ashipped\x18\x02 \x01(\x03R\ashipped\x12#\n" +
 	"\rdecoded_bytes\x18\x03 \x01(\x03R\fdecodedBytes\x12\x1d\n" +
 	"\n" +
-	"sent_bytes\x18\x04 \x01(\x03R\tsentBytes\x12.\n" +
+	"sent_bytes\x18\x04 \x01(\x03R\tsentBytes\x125\n" +
+	"\n" +
+	"late_marks\x18\xaa\x01 \x03(\v2\x15.tidemark.v1.LateMarkR\tlateMarks\x12.\n" +
 	"\afailure\x18( \x01(\v2\x14.tidemark.v1.FailureR\afailure\"\xdd\x05\n" +
 	"\bApplying\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12.\n" +
@@ -1527,6 +1561,8 @@ var file_internal_wire_status_proto_goTypes = []any{
 	nil,                   // 11: tidemark.v1.ProcessStatus.WrongClocksMsEntry
 	nil,                   // 12: tidemark.v1.Applying.ChangesEntry
 	(*Marker)(nil),        // 13: tidemark.v1.Marker
+	(*SlowPoint)(nil),     // 14: tidemark.v1.SlowPoint
+	(*LateMark)(nil),      // 15: tidemark.v1.LateMark
 }
 var file_internal_wire_status_proto_depIdxs = []int32{
 	13, // 0: tidemark.v1.ProcessStatus.point:type_name -> tidemark.v1.Marker
@@ -1539,28 +1575,30 @@ var file_internal_wire_status_proto_depIdxs = []int32{
 	3,  // 7: tidemark.v1.ProcessStatus.state_disk:type_name -> tidemark.v1.Disk
 	4,  // 8: tidemark.v1.ProcessStatus.chores:type_name -> tidemark.v1.Chore
 	2,  // 9: tidemark.v1.ProcessStatus.lease_failure:type_name -> tidemark.v1.Failure
-	13, // 10: tidemark.v1.ProcessStatus.recent_points:type_name -> tidemark.v1.Marker
-	13, // 11: tidemark.v1.ProcessStatus.proposed_points:type_name -> tidemark.v1.Marker
-	13, // 12: tidemark.v1.ProcessStatus.overheard_point:type_name -> tidemark.v1.Marker
-	2,  // 13: tidemark.v1.Chore.failure:type_name -> tidemark.v1.Failure
-	2,  // 14: tidemark.v1.Database.failure:type_name -> tidemark.v1.Failure
-	7,  // 15: tidemark.v1.Database.prepared:type_name -> tidemark.v1.Hold
-	7,  // 16: tidemark.v1.Database.blocker:type_name -> tidemark.v1.Hold
-	7,  // 17: tidemark.v1.Database.applier:type_name -> tidemark.v1.Hold
-	7,  // 18: tidemark.v1.Database.oldest_writer:type_name -> tidemark.v1.Hold
-	6,  // 19: tidemark.v1.Database.pins:type_name -> tidemark.v1.Pins
-	2,  // 20: tidemark.v1.Shipping.failure:type_name -> tidemark.v1.Failure
-	2,  // 21: tidemark.v1.Applying.failure:type_name -> tidemark.v1.Failure
-	10, // 22: tidemark.v1.Applying.copy:type_name -> tidemark.v1.Copy
-	12, // 23: tidemark.v1.Applying.changes:type_name -> tidemark.v1.Applying.ChangesEntry
-	2,  // 24: tidemark.v1.Copy.last_failure:type_name -> tidemark.v1.Failure
-	0,  // 25: tidemark.v1.Status.Describe:input_type -> tidemark.v1.StatusRequest
-	1,  // 26: tidemark.v1.Status.Describe:output_type -> tidemark.v1.ProcessStatus
-	26, // [26:27] is the sub-list for method output_type
-	25, // [25:26] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	14, // 10: tidemark.v1.ProcessStatus.slow_points:type_name -> tidemark.v1.SlowPoint
+	13, // 11: tidemark.v1.ProcessStatus.recent_points:type_name -> tidemark.v1.Marker
+	13, // 12: tidemark.v1.ProcessStatus.proposed_points:type_name -> tidemark.v1.Marker
+	13, // 13: tidemark.v1.ProcessStatus.overheard_point:type_name -> tidemark.v1.Marker
+	2,  // 14: tidemark.v1.Chore.failure:type_name -> tidemark.v1.Failure
+	2,  // 15: tidemark.v1.Database.failure:type_name -> tidemark.v1.Failure
+	7,  // 16: tidemark.v1.Database.prepared:type_name -> tidemark.v1.Hold
+	7,  // 17: tidemark.v1.Database.blocker:type_name -> tidemark.v1.Hold
+	7,  // 18: tidemark.v1.Database.applier:type_name -> tidemark.v1.Hold
+	7,  // 19: tidemark.v1.Database.oldest_writer:type_name -> tidemark.v1.Hold
+	6,  // 20: tidemark.v1.Database.pins:type_name -> tidemark.v1.Pins
+	15, // 21: tidemark.v1.Shipping.late_marks:type_name -> tidemark.v1.LateMark
+	2,  // 22: tidemark.v1.Shipping.failure:type_name -> tidemark.v1.Failure
+	2,  // 23: tidemark.v1.Applying.failure:type_name -> tidemark.v1.Failure
+	10, // 24: tidemark.v1.Applying.copy:type_name -> tidemark.v1.Copy
+	12, // 25: tidemark.v1.Applying.changes:type_name -> tidemark.v1.Applying.ChangesEntry
+	2,  // 26: tidemark.v1.Copy.last_failure:type_name -> tidemark.v1.Failure
+	0,  // 27: tidemark.v1.Status.Describe:input_type -> tidemark.v1.StatusRequest
+	1,  // 28: tidemark.v1.Status.Describe:output_type -> tidemark.v1.ProcessStatus
+	28, // [28:29] is the sub-list for method output_type
+	27, // [27:28] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_status_proto_init() }
@@ -1569,6 +1607,8 @@ func file_internal_wire_status_proto_init() {
 		return
 	}
 	file_internal_wire_barrier_proto_init()
+	file_internal_wire_trace_proto_init()
+	file_internal_wire_status_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -130,6 +130,7 @@ SELECT json_build_object(
         FROM tidemark.pins LEFT JOIN tidemark.node n ON n.side = 'primary' AND n.epoch >= n.reign) p),
     'writable', s.writable AND NOT pg_is_in_recovery(), 'epoch', s.epoch, 'lease_ms', s.lease_ms, 'clock', s.clock, 'resolved', s.resolved,
     'lease_in_doubt', s.lease_ms > 0 AND tidemark.lease_wall_ms() = 0,
+    'partner', (SELECT partner FROM tidemark.hearing() WHERE s.writable AND s.lease_ms > 0 AND NOT has_replica),
     'sealed', s.sealed_epoch >= s.epoch AND s.epoch > 0,
     'write_stall', tidemark.write_stall(), 'mark_stall', tidemark.mark_stall(),
     'unconfirmed_wal_bytes', greatest(0, flushed - slot.confirmed_flush_lsn),

@@ -71,6 +71,7 @@ func Diagnose(s *Survey) *Report {
 	d.findWarnings()
 	d.describeSecured()
 	d.describeFailover()
+	d.describeSlowest()
 	d.checkRetired()
 	d.completeHints()
 	r.Verdict, r.Summary = d.conclude()

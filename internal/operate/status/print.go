@@ -37,6 +37,9 @@ func (r *Report) Print(w io.Writer, all bool) {
 		}
 		return n
 	}
+	if all || len(r.HoldingBack) == 0 {
+		r.printSlowest(w, limit(shownWaits))
+	}
 	r.printHoldups(w, limit(shownHoldups))
 	r.printNodes(w, limit(shownNodes))
 	r.printWarnings(w, limit(shownWarnings), limit(4))

@@ -35,6 +35,7 @@ func (d *diagnosis) warn(code, subject, fact, hint string) {
 func (d *diagnosis) findWarnings() {
 	for _, p := range d.pairs {
 		d.checkOpenWriter(p.primary)
+		d.checkPartner(p.primary)
 		if strays := p.primary.database().GetStrays(); len(strays) > 0 {
 			d.warn("not_replicated", string(p.primary.server), "tables that were made behind Tidemark's back are not replicated: "+strings.Join(strays, ", "),
 				`Run "tidemark recopy" for that node, or drop them with tidemark.internal on.`)

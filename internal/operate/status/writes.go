@@ -34,3 +34,17 @@ func (p pair) whyFenced(epoch fleet.Epoch) (code, fact, hint string) {
 	}
 	return "fenced", unexplained(noLease, p.primary), "Read the agent's log."
 }
+
+// checkPartner warns of a server whose every commit waits for another site.
+func (d *diagnosis) checkPartner(s side) {
+	const hint = "Start the agents of the next two nodes, or a coordinator of that region. They must be able to log in to the server."
+	db := s.database()
+	if db == nil || db.Partner == nil {
+		return
+	}
+	if *db.Partner == "" {
+		d.warn("no_partner", string(s.server), "the server has no partner, so each commit waits for etcd", hint)
+	} else if far, err := d.Config.Coordinator(*db.Partner); err == nil && far.Cluster != d.Role.Primary {
+		d.warn("no_partner", string(s.server), "the server has no partner in its region, so each commit waits for the link", hint)
+	}
+}

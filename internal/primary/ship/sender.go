@@ -51,6 +51,9 @@ func (s *sender) send(p parcel) error {
 		if err := s.sendFrame(frame); err != nil {
 			return err
 		}
+		for _, cut := range frame.Cuts {
+			s.counters.departures.Sent(time.Now(), cut.Position.Value().Anchor.Resolved)
+		}
 		if u := frame.LastCut(); u != 0 {
 			s.counters.shipped.Store(int64(u))
 		}

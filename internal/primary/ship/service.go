@@ -22,6 +22,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/primary/decode"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/trace"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/word"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -47,7 +48,14 @@ type Service struct {
 	lastErrAt int64
 }
 
-type counters struct{ streams, shipped, decodedBytes, sentBytes, slotLimit atomic.Int64 }
+type counters struct {
+	streams, shipped, decodedBytes, sentBytes, slotLimit atomic.Int64
+
+	departures trace.Departures
+}
+
+// LateMarks says how promptly the recent marks were made and sent.
+func (s *Service) LateMarks() []*wire.LateMark { return s.counters.departures.Latest() }
 
 // Progress is how far shipping has come.
 type Progress struct {
@@ -145,6 +153,7 @@ func (s *Service) Ship(stream wire.Feed_ShipServer) error {
 	s.stop = stop
 	s.mu.Unlock()
 
+	s.counters.departures.Begin(time.Now(), time.Duration(role.Grid))
 	s.counters.streams.Add(1)
 	defer s.counters.streams.Add(-1)
 	// A send that waits for credit ends only when this handler returns, so the work cannot be on its goroutine.

@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/barrier"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/trace"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -53,6 +54,7 @@ type round struct {
 	mostSecured *highest
 
 	barrier   *barrier.Barrier
+	traces    *trace.Tail
 	head      fleet.Marker
 	tail      fleet.Marker // the newest marker that is in the ledger or on its way
 	sent      fleet.Marker // the newest that has been given to the publisher
@@ -83,7 +85,7 @@ func newRound(ctx context.Context, s *store.Store, log *slog.Logger, authority s
 	r := &round{
 		store: s, log: log, authority: authority, inbox: make(chan func(), inboxSize), flowing: make(chan struct{}, 1),
 		barrier: barrier.New(authority.Role.Nodes, head.U, depth), head: head, tail: head, sent: head,
-		proposals: make(chan fleet.Marker, barrier.MaxTargets),
+		proposals: make(chan fleet.Marker, barrier.MaxTargets), traces: trace.NewTail(authority.Role.Nodes, head.U), now: time.Now,
 		attendees: map[fleet.NodeName]*attendee{}, stored: map[fleet.NodeName]uint64{},
 		lacksHead: map[fleet.NodeName]bool{}, etcdRanSince: s.HasRunSince, opening: head.Number,
 	}
@@ -179,6 +181,7 @@ func (r *round) learnPrimaryClock() {
 
 func (r *round) step(event barrier.Event) {
 	out := r.barrier.Step(event)
+	r.trace(event, out.Orders)
 	if out.Dismiss {
 		for _, a := range r.attendees {
 			a.end(errors.New("a node cannot reach the targets that were set"))
