@@ -67,6 +67,7 @@ CREATE TABLE tidemark.turns (
     table_id bigint,
     sum      bytea NOT NULL, -- the checksum afterwards
     undo     bytea NOT NULL, -- the checksum before, less that
+    rebinds  boolean NOT NULL, -- the table has a binding afterwards, and it is a new one
     PRIMARY KEY (u, step, table_id)
 );
 

@@ -28,3 +28,8 @@ CREATE FUNCTION tidemark.at_restores(some_table anyelement, d bigint, site int,
 CREATE FUNCTION tidemark.images_at(id bigint, u bigint) RETURNS SETOF bytea
     LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_images_at';
 REVOKE ALL ON FUNCTION tidemark.images_at FROM PUBLIC;
+
+-- Deltas of whole images that lead from a table at batch u to that table now.
+CREATE FUNCTION tidemark.net_since(id bigint, u bigint) RETURNS SETOF bytea
+    LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_net_since';
+REVOKE ALL ON FUNCTION tidemark.net_since FROM PUBLIC;

@@ -23,8 +23,8 @@ func TestRowsTrackAndBind(t *testing.T) {
 	id := s.id("t")
 	s.define(`ALTER TABLE t RENAME TO renamed; ALTER TABLE renamed DROP last`)
 	s.define(`ALTER TABLE renamed ADD "New" varchar(3)[]`)
-	s.expect(`{"key": [2], "kind": "table", "name": "renamed", "schema": "public", "columns": [{"id": 2, "name": "id", "type": "integer"}, `+
-		`{"id": 4, "name": "New", "type": "character varying(3)[]"}], "splittable": true, "last_column_id": 4}`, `SELECT tidemark.definition($1) - 'id'`, id)
+	s.expect(`{"key": [2], "kind": "table", "name": "renamed", "schema": "public", "binding": [2], "columns": [{"id": 2, "name": "id", "type": "integer"}, `+
+		`{"id": 4, "name": "New", "type": "character varying(3)[]"}], "ever_bound": [2], "splittable": true, "last_column_id": 4}`, `SELECT tidemark.definition($1) - 'id'`, id)
 	s.expect(`["public.p"]`, `SELECT tidemark.definition($1) -> 'parents'`, s.id("leaf"))
 	definition := rowsValue[string](s.rowsConn, `SELECT tidemark.definition($1)::text`, id)
 	s.run(`CREATE UNIQUE INDEX ON renamed ("New")`)

@@ -93,7 +93,7 @@ func (w *schemaTwins) fails(conn *pgx.Conn, sql, code string) *pgconn.PgError {
 // read decodes what the primary has committed, and counts the new schema changes and rows.
 func (w *schemaTwins) read() (changes, rows int) {
 	w.t.Helper()
-	result, _ := w.admin.Query(w.t.Context(), "SELECT data FROM pg_logical_slot_get_binary_changes('twin', NULL, NULL)")
+	result, _ := w.admin.Query(w.t.Context(), "SELECT data FROM pg_logical_slot_get_binary_changes('twin', NULL, NULL, 'omit', 'on')")
 	messages, err := pgx.CollectRows(result, pgx.RowTo[[]byte])
 	pgtest.Must(w.t, err)
 	for _, message := range messages {

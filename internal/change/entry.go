@@ -88,3 +88,8 @@ func (d Definition) Values(im Image) iter.Seq2[ColumnID, []byte] {
 func appendTextless(im Image, kind EntryKind, id ColumnID) Image {
 	return binary.AppendUvarint(append(im, 0, byte(kind)), uint64(id))
 }
+
+// AppendText adds the entry of a value.
+func (im Image) AppendText(id ColumnID, text []byte) Image {
+	return append(binary.AppendUvarint(binary.AppendUvarint(im, uint64(id)), uint64(len(text))), text...)
+}

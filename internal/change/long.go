@@ -27,6 +27,16 @@ func (f Flow) Reader() io.Reader {
 
 // EachImage reads a delta to its end, and calls visit for every image. visit need not read all of it.
 func EachImage(delta io.Reader, visit func(image io.Reader, size int64, isNew bool) error) error {
+	return EachOptionalImage(delta, func(image io.Reader, size int64, isNew bool) error {
+		if image == nil {
+			return nil
+		}
+		return visit(image, size, isNew)
+	})
+}
+
+// EachOptionalImage is EachImage that also visits the absent side of a pair, as nil.
+func EachOptionalImage(delta io.Reader, visit func(image io.Reader, size int64, isNew bool) error) error {
 	in := bufio.NewReaderSize(delta, 64<<10)
 	for isNew, read := false, 0; ; isNew = !isNew {
 		n, err := binary.ReadUvarint(in)
@@ -38,6 +48,9 @@ func EachImage(delta io.Reader, visit func(image io.Reader, size int64, isNew bo
 		case err != nil:
 			return err
 		case n == 0:
+			if err := visit(nil, 0, isNew); err != nil {
+				return err
+			}
 			continue
 		}
 		image := &io.LimitedReader{R: in, N: int64(n - 1)}

@@ -2,6 +2,7 @@ package checksum
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 	"maps"
 	"slices"
 
@@ -123,6 +124,7 @@ const (
 
 // AppendTo encodes the Table, as docs/reference/formats.md says.
 func (t *Table) AppendTo(b []byte) []byte {
+	start := len(b)
 	b = t.total.AppendTo(b)
 	if len(t.binding) == 0 {
 		return b
@@ -138,7 +140,8 @@ func (t *Table) AppendTo(b []byte) []byte {
 	for _, id := range slices.Sorted(maps.Keys(t.columns)) {
 		b = append(binary.BigEndian.AppendUint32(b, uint32(id)), t.columns[id][:]...)
 	}
-	return b
+	// A digest vouches for the total, but for a share only once it is too late.
+	return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b[start+SumSize:]))
 }
 
 // ParseTable is the inverse of AppendTo.
@@ -155,6 +158,11 @@ func ParseTable(b []byte) (*Table, error) {
 	if len(rest) == 0 {
 		return t, nil
 	}
+	end := len(rest) - crc32.Size
+	if end < 0 || crc32.ChecksumIEEE(rest[:end]) != binary.BigEndian.Uint32(rest[end:]) {
+		return malformed()
+	}
+	rest = rest[:end]
 	if len(rest) < 2 || rest[0] != formTotal && rest[0] != formByColumn || rest[1] == 0 || len(rest) < 2+idSize*int(rest[1]) {
 		return malformed()
 	}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -23,8 +24,9 @@ func (t Turn) Queue(statements *pgx.Batch, u fleet.Timestamp, step int32) {
 	undo := checksum.NewTable(t.Before.Binding())
 	undo.Add(t.Before)
 	undo.Subtract(t.After)
-	statements.Queue(`INSERT INTO tidemark.turns (u, step, table_id, sum, undo) VALUES ($1, $2, $3, $4, $5)`,
-		int64(u), step, int64(t.Table), t.After.AppendTo(nil), undo.AppendTo(nil))
+	rebinds := len(t.After.Binding()) > 0 && !slices.Equal(t.Before.Binding(), t.After.Binding())
+	statements.Queue(`INSERT INTO tidemark.turns (u, step, table_id, sum, undo, rebinds) VALUES ($1, $2, $3, $4, $5, $6)`,
+		int64(u), step, int64(t.Table), t.After.AppendTo(nil), undo.AppendTo(nil), rebinds)
 }
 
 // TurnBack takes a checksum back over a turn, given the column undo of that turn.

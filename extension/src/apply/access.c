@@ -69,6 +69,18 @@ rank_index(TmLayout *layout, Relation index)
 	return form->indisprimary ? RANK_PRIMARY : nullable ? RANK_NULLABLE : RANK_NOT_NULL;
 }
 
+int
+tm_prepare_key(ScanKey key, TmLayout *layout, Relation index, int i)
+{
+	Oid			type = index->rd_opcintype[i];
+	Oid			equals = get_opfamily_member(index->rd_opfamily[i], type, type, BTEqualStrategyNumber);
+	int			position = position_of(layout, index->rd_index->indkey.values[i]);
+
+	Assert(position >= 0);
+	ScanKeyEntryInitialize(key, 0, i + 1, BTEqualStrategyNumber, InvalidOid, index->rd_indcollation[i], get_opcode(equals), (Datum) 0);
+	return position;
+}
+
 static void
 choose_index(TmAccess *access, TmLayout *layout, Relation index)
 {
@@ -79,15 +91,7 @@ choose_index(TmAccess *access, TmLayout *layout, Relation index)
 	access->key_columns = palloc(sizeof(int) * access->nkeys);
 	access->keys = palloc(sizeof(ScanKeyData) * access->nkeys);
 	for (int i = 0; i < access->nkeys; i++)
-	{
-		Oid			type = index->rd_opcintype[i];
-		Oid			equals = get_opfamily_member(index->rd_opfamily[i], type, type, BTEqualStrategyNumber);
-
-		access->key_columns[i] = position_of(layout, index->rd_index->indkey.values[i]);
-		Assert(access->key_columns[i] >= 0);	/* rank_index has checked */
-		ScanKeyEntryInitialize(&access->keys[i], 0, i + 1, BTEqualStrategyNumber, InvalidOid,
-							   index->rd_indcollation[i], get_opcode(equals), (Datum) 0);
-	}
+		access->key_columns[i] = tm_prepare_key(&access->keys[i], layout, index, i);
 	MemoryContextSwitchTo(caller);
 }
 

@@ -72,6 +72,7 @@ typedef struct Applier
 	TmBytes    *new_texts;
 	TmRow		row;			/* the new row, while it is built */
 	bool		needs_squeeze;	/* the row that was built last does: see tm_shrink_row */
+	ItemPointerData deleted;	/* the row that was deleted last */
 
 	/* Each of these is set up when first needed, since most deltas are tiny. */
 	IndexScanDesc lookup;
@@ -83,6 +84,13 @@ typedef struct Applier
 	TupleTableSlot *slots[INSERT_ROWS];
 	tm_multiset_hash *unfound;	/* old images left for the scan */
 } Applier;
+
+/* A new row for the last pass. */
+typedef struct Insertion
+{
+	TmPair	   *pair;
+	ItemPointerData source;		/* if it omits values: the deleted row that has them */
+} Insertion;
 
 static void
 diverged(Applier *applier, const char *detail)
@@ -109,7 +117,9 @@ is_unchanged(Applier *applier, int position)
 	TmBytes		old = applier->old_texts[position];
 	TmBytes		new = applier->new_texts[position];
 
-	return old.data == NULL || new.data == NULL ? old.data == new.data : tm_bytes_equal(old, new);
+	if (old.data == NULL || new.data == NULL || tm_is_omitted(old) || tm_is_omitted(new))
+		return old.data == new.data;
+	return tm_bytes_equal(old, new);
 }
 
 /* Builds the row in new_texts.  Unchanged values come from "old", if given. */
@@ -134,6 +144,8 @@ build_row(Applier *applier, TmBytes image, const TmRow *old, int slot_number)
 		}
 		else if (old != NULL && is_unchanged(applier, i))
 			row.values[column->index] = old->values[column->index];
+		else if (tm_is_omitted(applier->new_texts[i]))
+			diverged(applier, "A new row omits a value that its old row does not.");
 		else if (applier->loading)
 			row.values[column->index] = tm_parse_loaded_value(column, applier->new_texts[i]);
 		else
@@ -278,6 +290,7 @@ delete_row(Applier *applier, TupleTableSlot *old)
 {
 	TM_FailureData failure;
 
+	applier->deleted = old->tts_tid;
 	return was_ours(applier, table_tuple_delete(applier->rel, &old->tts_tid, applier->command, applier->snapshot,
 												InvalidSnapshot, true, &failure, false));
 }
@@ -352,9 +365,32 @@ next_candidate(Applier *applier)
 	return found;
 }
 
+/* The table has had its primary key taken away on this side.  An image that omits values equals no stored one, so it gets a scan of its own. */
+static void
+delete_match(Applier *applier, TmBytes old)
+{
+	TmScan	   *scan;
+
+	MemoryContextSwitchTo(applier->per_table);
+	scan = tm_scan_begin(applier->rel, applier->snapshot);
+	MemoryContextSwitchTo(applier->per_row);
+	do
+	{
+		MemoryContextReset(applier->per_row);
+		if (!tm_scan_next(scan))
+			diverged(applier, "An old row is missing.");
+	} while (!tm_row_matches(applier->layout, tm_row_of(scan->slot), old, &applier->scratch) || !delete_row(applier, scan->slot));
+	tm_scan_end(scan);
+}
+
 static bool
 leave_for_scan(Applier *applier, TmBytes old)
 {
+	if (tm_image_omits(old))
+	{
+		delete_match(applier, old);
+		return false;
+	}
 	if (applier->unfound == NULL)
 		applier->unfound = tm_multiset_create(applier->per_table, 64, NULL);
 	tm_multiset_add(applier->unfound, old, 1);
@@ -420,7 +456,28 @@ delete_by_scan(Applier *applier)
 }
 
 static void
-insert_rows(Applier *applier, TmBytes *images, int count)
+build_insertion(Applier *applier, Insertion *insertion, int slot_number)
+{
+	TupleTableSlot *source;
+	TmRow		old;
+
+	split(applier, insertion->pair->new, applier->new_texts);
+	if (!ItemPointerIsValid(&insertion->source))
+	{
+		build_row(applier, insertion->pair->new, NULL, slot_number);
+		return;
+	}
+	source = table_slot_create(applier->rel, NULL);
+	if (!table_tuple_fetch_row_version(applier->rel, &insertion->source, applier->snapshot, source))
+		elog(ERROR, "a row that this delta has deleted is gone");
+	old = tm_row_of(source);
+	split(applier, insertion->pair->old, applier->old_texts);
+	build_row(applier, insertion->pair->new, &old, slot_number);
+	ExecDropSingleTupleTableSlot(source);
+}
+
+static void
+insert_rows(Applier *applier, Insertion *insertions, int count)
 {
 	while (count > 0)
 	{
@@ -430,9 +487,10 @@ insert_rows(Applier *applier, TmBytes *images, int count)
 		applier->needs_squeeze = false;
 		for (int bytes = 0; rows < Min(count, INSERT_ROWS) && bytes < INSERT_BYTES && !applier->needs_squeeze; rows++)
 		{
-			split(applier, images[rows], applier->new_texts);
-			build_row(applier, images[rows], NULL, rows);
-			bytes += images[rows].length;
+			build_insertion(applier, &insertions[rows], rows);
+			bytes += insertions[rows].pair->new.length;
+			if (ItemPointerIsValid(&insertions[rows].source))
+				bytes += INSERT_BYTES;	/* its values are about to be read into memory */
 		}
 		if (applier->needs_squeeze)
 			tm_insert_squeezed(applier->rel, applier->slots[rows - 1], applier->command, applier->insert_options);
@@ -443,7 +501,7 @@ insert_rows(Applier *applier, TmBytes *images, int count)
 			ExecClearTuple(applier->slots[i]);
 		}
 		MemoryContextReset(applier->per_row);
-		images += rows;
+		insertions += rows;
 		count -= rows;
 	}
 }
@@ -453,7 +511,7 @@ run_passes(Applier *applier, TmBytes delta, bool inverse)
 {
 	int			count;
 	TmPair	   *pairs = tm_pairs_in_key_order(applier->layout, delta, inverse, &count);
-	TmBytes    *inserts = palloc_extended(sizeof(TmBytes) * count, MCXT_ALLOC_HUGE);
+	Insertion  *inserts = palloc_extended(sizeof(Insertion) * count, MCXT_ALLOC_HUGE | MCXT_ALLOC_ZERO);
 	int			ninserts = 0;
 
 	Assert(tm_in_gate() && !tm_internal);
@@ -465,8 +523,11 @@ run_passes(Applier *applier, TmBytes delta, bool inverse)
 
 		CHECK_FOR_INTERRUPTS();
 		MemoryContextReset(applier->per_row);
-		if (!stored && pair->new.data != NULL)
-			inserts[ninserts++] = pair->new;
+		if (stored || pair->new.data == NULL)
+			continue;
+		if (pair->old.data != NULL && tm_image_omits(pair->old))
+			inserts[ninserts].source = applier->deleted;
+		inserts[ninserts++].pair = pair;
 	}
 	if (applier->unfound != NULL)
 		delete_by_scan(applier);

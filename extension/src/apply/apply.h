@@ -42,6 +42,9 @@ typedef enum TmApplyMode
 extern TmAccess *tm_access(Relation rel, TmLayout *layout);
 extern TmPair *tm_pairs_in_key_order(TmLayout *layout, TmBytes delta, bool inverse, int *count);
 
+/* Sets up a search for equal values in column i of a B-tree.  Gives that column's position in the layout. */
+extern int	tm_prepare_key(ScanKey key, TmLayout *layout, Relation index, int i);
+
 /* apply.c */
 
 /* The fixed settings must be in force. */

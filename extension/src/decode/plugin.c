@@ -57,6 +57,7 @@ typedef struct HeldTable
 
 typedef struct Decoder
 {
+	bool		omit;			/* the large values that an update left alone */
 	bool		eager;			/* send at each commit too */
 	XLogRecPtr	unproven_from;	/* until nothing after it can be skipped */
 	int			settings_level; /* to restore at the end, or 0 */
@@ -161,6 +162,8 @@ read_options(LogicalDecodingContext *ctx, Decoder *decoder)
 						 errdetail("The slot has been confirmed up to %X/%X.", LSN_FORMAT_ARGS(confirmed))));
 			decoder->unproven_from = from;
 		}
+		else if (strcmp(option->defname, "omit") == 0)
+			decoder->omit = defGetBoolean(option);
 		else if (strcmp(option->defname, "eager") == 0)
 			decoder->eager = defGetBoolean(option);
 		else
@@ -377,14 +380,14 @@ has_no_text(ErrorData *error)
  * the copy saw it.  But the agent can leave out only what we have got past.
  */
 static void
-put_pair(StringInfo out, TmLayout *layout, const TmRow *old, const TmRow *new, XLogRecPtr lsn)
+put_pair(StringInfo out, TmLayout *layout, const TmRow *old, const TmRow *new, bool may_omit, XLogRecPtr lsn)
 {
 	MemoryContext memory = CurrentMemoryContext;
 	int			start = out->len;
 
 	PG_TRY();
 	{
-		tm_put_logged_pair(out, layout, old, new);
+		tm_put_logged_pair(out, layout, old, new, may_omit);
 	}
 	PG_CATCH();
 	{
@@ -424,7 +427,7 @@ on_change(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, Relation rel, Reor
 		if (change->action != REORDER_BUFFER_CHANGE_DELETE)
 			new = deform(tm_logged_tuple(change->data.tp.newtuple), rel, &rows[1]);
 		pq_sendint64(out, layout->id);
-		put_pair(out, layout, old, new, change->lsn);
+		put_pair(out, layout, old, new, decoder->omit, change->lsn);
 	}
 	MemoryContextSwitchTo(caller);
 	MemoryContextReset(decoder->per_change);

@@ -109,6 +109,17 @@ tm_next_column(TmImageReader *reader)
 	return true;
 }
 
+bool
+tm_image_omits(TmBytes image)
+{
+	TmImageReader reader = {.rest = image};
+
+	while (tm_next_column(&reader))
+		if (tm_is_omitted(reader.text))
+			return true;
+	return false;
+}
+
 /*
  * Finds the text of each of the layout's columns; a null has no data.  False
  * if the image also has columns that the layout does not.

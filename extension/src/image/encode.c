@@ -10,6 +10,7 @@
  */
 #include "postgres.h"
 
+#include "access/detoast.h"
 #include "access/htup_details.h"
 #include "catalog/pg_conversion.h"
 #include "catalog/pg_namespace.h"
@@ -274,35 +275,36 @@ image_text(TmColumn *column, Datum value, bool convert, char *small)
 	return unlikely(convert) ? to_utf8(text) : text;
 }
 
-static void
-put_textless(StringInfo out, char kind, int32 id)
+/* The inverse of tm_next_column. */
+void
+tm_put_entry(StringInfo out, int32 id, TmBytes text)
 {
-	appendStringInfoCharMacro(out, '\0');
-	appendStringInfoCharMacro(out, kind);
-	tm_put_uvarint(out, id);
-}
-
-/* Appends a column's entry, if it has one. */
-static inline void
-put_column(StringInfo out, TmColumn *column, TmRow row, bool convert)
-{
-	char		small[MAXDATELEN + 1];
-	TmBytes		text;
-
-	if (row.nulls[column->index])
+	reserve(out, 2 * MAX_UVARINT_BYTES + text.length);
+	if (unlikely(text.data == NULL || tm_is_omitted(text)))
 	{
-		if (column->birth.data != NULL)
-			put_textless(out, TM_ENTRY_NULL, column->id);
+		out->data[out->len++] = '\0';
+		out->data[out->len++] = text.data == NULL ? TM_ENTRY_NULL : TM_ENTRY_OMITTED;
+		out->len += write_uvarint(out->data + out->len, id);
 		return;
 	}
-	text = image_text(column, row.values[column->index], convert, small);
-	if (column->birth.data != NULL && tm_bytes_equal(text, column->birth))
-		return;
-	reserve(out, 2 * MAX_UVARINT_BYTES + text.length);
-	out->len += write_uvarint(out->data + out->len, column->id);
+	out->len += write_uvarint(out->data + out->len, id);
 	out->len += write_uvarint(out->data + out->len, text.length);
 	memcpy(out->data + out->len, text.data, text.length);
 	out->len += text.length;
+}
+
+/* Appends a column's entry, if it has one.  Gives the length of its text. */
+static inline int
+put_column(StringInfo out, TmColumn *column, TmRow row, bool convert)
+{
+	char		small[MAXDATELEN + 1];
+	TmBytes		text = {NULL, 0};
+
+	if (!row.nulls[column->index])
+		text = image_text(column, row.values[column->index], convert, small);
+	if (text.data == NULL ? column->birth.data != NULL : column->birth.data == NULL || !tm_bytes_equal(text, column->birth))
+		tm_put_entry(out, column->id, text);
+	return text.length;
 }
 
 /* A change to a column without an id would be lost in silence. */
@@ -408,11 +410,24 @@ tm_value_reads_back(TmColumn *column, Datum value)
 		!differ_beneath_text(column->type, value, read);
 }
 
+/* A value that the image omits is not read, and matches unless it is NULL. */
 bool
 tm_row_matches(TmLayout *layout, TmRow row, TmBytes image, StringInfo scratch)
 {
+	TmImageReader reader = {.rest = image};
+	bool		convert = needs_conversion();
+
+	Assert(!layout->needs_settings || settings_are_fixed());
 	resetStringInfo(scratch);
-	tm_put_image(scratch, layout, row);
+	for (TmColumn *column = layout->columns; column < layout->columns + layout->ncolumns; column++)
+	{
+		while (reader.id < column->id && tm_next_column(&reader))
+			;
+		if (reader.id == column->id && tm_is_omitted(reader.text) && !row.nulls[column->index])
+			tm_put_entry(scratch, column->id, TM_OMITTED);
+		else
+			put_column(scratch, column, row, convert);
+	}
 	return tm_bytes_equal(image, (TmBytes) {scratch->data, scratch->len});
 }
 
@@ -445,13 +460,73 @@ is_unlogged(TmColumn *column, Datum value)
 	return column->typlen == -1 && VARATT_IS_EXTERNAL_ONDISK(DatumGetPointer(value));
 }
 
+static inline bool
+is_left_alone(TmColumn *column, const TmRow *old, const TmRow *new)
+{
+	Datum		value = new->values[column->index];
+
+	return !old->nulls[column->index] && !new->nulls[column->index] &&
+		(is_unlogged(column, value) || datumIsEqual(value, old->values[column->index], column->byval, column->typlen));
+}
+
+/* Tells by its stored size alone that a value's text is large.  A jsonb takes at most six bytes for each one of its text. */
+static bool
+is_surely_large(TmColumn *column, Datum value)
+{
+	Oid			type = column->type;
+
+	return (type == JSONBOID || type == TEXTOID || type == BYTEAOID || type == VARCHAROID || type == JSONOID || type == XMLOID) &&
+		toast_raw_datum_size(value) > 7 * TM_LARGE_ABOVE;
+}
+
+/* A value may be omitted only if the rest of both images has the row's whole key. */
+static bool
+keeps_small_key(TmLayout *layout, const TmRow *old, const TmRow *new)
+{
+	char		small[MAXDATELEN + 1];
+
+	for (TmColumn *column = layout->columns; column < layout->columns + layout->ncolumns; column++)
+		if (column->in_binding &&
+			(!is_left_alone(column, old, new) || image_text(column, old->values[column->index], needs_conversion(), small).length > TM_LARGE_ABOVE))
+			return false;
+	return true;
+}
+
+/* As put_column for the old row of an update, but omits a large value that stays the same.  True if it did. */
+static inline bool
+put_or_omit(StringInfo out, TmLayout *layout, TmColumn *column, const TmRow *old, const TmRow *new, bool convert)
+{
+	char		small[MAXDATELEN + 1];
+	Datum		was = old->values[column->index];
+	Datum		is = new->values[column->index];
+	int			start = out->len;
+
+	if (old->nulls[column->index] || !is_surely_large(column, was) || !is_left_alone(column, old, new) || !keeps_small_key(layout, old, new))
+	{
+		int			length = put_column(out, column, *old, convert);
+
+		if (length <= TM_LARGE_ABOVE || new->nulls[column->index] || !keeps_small_key(layout, old, new))
+			return false;
+
+		/* Many applications write every column again. */
+		if (!is_left_alone(column, old, new) &&
+			(column->typlen != -1 || toast_raw_datum_size(was) != toast_raw_datum_size(is) ||
+			 !tm_bytes_equal((TmBytes) {out->data + out->len - length, length}, image_text(column, is, convert, small))))
+			return false;
+	}
+	out->len = start;
+	tm_put_entry(out, column->id, TM_OMITTED);
+	return true;
+}
+
 /*
  * Appends a change from the WAL as a pair of optional images.  A column that
  * did not change is copied from the old image, and not encoded again.
  */
 void
-tm_put_logged_pair(StringInfo out, TmLayout *layout, const TmRow *old, const TmRow *new)
+tm_put_logged_pair(StringInfo out, TmLayout *layout, const TmRow *old, const TmRow *new, bool may_omit)
 {
+	bool		omitted[MaxHeapAttributeNumber];
 	int			offsets[MaxHeapAttributeNumber + 1];	/* of old columns in out */
 	bool		convert = needs_conversion();
 	int			start = out->len;
@@ -468,7 +543,11 @@ tm_put_logged_pair(StringInfo out, TmLayout *layout, const TmRow *old, const TmR
 			TmColumn   *column = &layout->columns[i];
 
 			offsets[i] = out->len;
-			put_column(out, column, *old, convert);
+			omitted[i] = false;
+			if (may_omit && layout->has_binding && new != NULL)
+				omitted[i] = put_or_omit(out, layout, column, old, new, convert);
+			else
+				put_column(out, column, *old, convert);
 		}
 		offsets[layout->ncolumns] = out->len;
 		shift = close_optional(out, start);
@@ -482,13 +561,8 @@ tm_put_logged_pair(StringInfo out, TmLayout *layout, const TmRow *old, const TmR
 	for (int i = 0; i < layout->ncolumns; i++)
 	{
 		TmColumn   *column = &layout->columns[i];
-		Datum		value = new->values[column->index];
 
-		if (new->nulls[column->index])
-			put_column(out, column, *new, convert);
-		else if (old != NULL && !old->nulls[column->index] &&
-				 (is_unlogged(column, value) ||
-				  datumIsEqual(value, old->values[column->index], column->byval, column->typlen)))
+		if (old != NULL && (omitted[i] || is_left_alone(column, old, new)))
 		{
 			int			length = offsets[i + 1] - offsets[i];
 
@@ -496,7 +570,7 @@ tm_put_logged_pair(StringInfo out, TmLayout *layout, const TmRow *old, const TmR
 			memcpy(out->data + out->len, out->data + offsets[i] + shift, length);
 			out->len += length;
 		}
-		else if (is_unlogged(column, value))
+		else if (!new->nulls[column->index] && is_unlogged(column, new->values[column->index]))
 			ereport(ERROR,
 					(errcode(ERRCODE_TM_BROKEN_STREAM),
 					 errmsg("the log lacks a value of column %d of replicated table " INT64_FORMAT,

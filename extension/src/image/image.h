@@ -95,6 +95,7 @@ typedef struct TmImageReader
 
 /* What readers give as the text of an omitted value. */
 extern const char tm_omitted_text[];
+#define TM_OMITTED ((TmBytes) {tm_omitted_text, 0})
 
 static inline bool
 tm_is_omitted(TmBytes text)
@@ -170,6 +171,7 @@ extern void tm_check_rights_to_code(Relation rel);
 /* decode.c */
 extern bool tm_next_pair(TmBytes *delta, TmBytes *old, TmBytes *new);
 extern bool tm_next_column(TmImageReader *reader);
+extern bool tm_image_omits(TmBytes image);
 extern bool tm_split_image(TmLayout *layout, TmBytes image, TmBytes *texts);
 extern char *tm_server_string(TmBytes text);
 extern bool tm_parse_integer(TmBytes text, int64 *result);
@@ -193,9 +195,10 @@ extern void tm_fix_session_settings(void);
 extern bool tm_type_needs_settings(Oid type);
 extern void tm_put_uvarint(StringInfo out, uint32 value);
 extern void tm_put_optional(StringInfo out, TmBytes image);
+extern void tm_put_entry(StringInfo out, int32 id, TmBytes text);
 extern void tm_put_image(StringInfo out, TmLayout *layout, TmRow row);
 extern void tm_put_logged_pair(StringInfo out, TmLayout *layout,
-							   const TmRow *old, const TmRow *new);
+							   const TmRow *old, const TmRow *new, bool may_omit);
 extern uint64 tm_image_size(TmLayout *layout, TmRow row);
 extern bool tm_value_reads_back(TmColumn *column, Datum value);
 extern bool tm_row_matches(TmLayout *layout, TmRow row, TmBytes image, StringInfo scratch);

@@ -23,6 +23,7 @@
 
 PG_FUNCTION_INFO_V1(tidemark_batch_at);
 PG_FUNCTION_INFO_V1(tidemark_former_rows);
+PG_FUNCTION_INFO_V1(tidemark_net_since);
 
 Datum
 tidemark_batch_at(PG_FUNCTION_ARGS)
@@ -34,19 +35,46 @@ tidemark_batch_at(PG_FUNCTION_ARGS)
 }
 
 static void
-count_pairs(const char *data, int length, void *net)
+count_image(void *net, TmBytes image, int64 count)
 {
-	TmBytes		delta = {data, length};
-	TmBytes		old;
-	TmBytes		new;
+	tm_multiset_add(net, image, count);
+}
 
-	while (tm_next_pair(&delta, &old, &new))
+/* As tm_net_since, but each image keeps the columns of its own time. */
+static tm_multiset_hash *
+exact_net(int64 table_id, int64 u, Snapshot snapshot)
+{
+	tm_multiset_hash *net = tm_multiset_create(CurrentMemoryContext, 256, NULL);
+
+	tm_read_whole_history(table_id, u, snapshot, &(TmImageSink) {.count = count_image,.arg = net});
+	return net;
+}
+
+/* net_since(id, u) */
+Datum
+tidemark_net_since(PG_FUNCTION_ARGS)
+{
+	ReturnSetInfo *result = (ReturnSetInfo *) fcinfo->resultinfo;
+	tm_multiset_hash *net = exact_net(PG_GETARG_INT64(0), PG_GETARG_INT64(1), GetActiveSnapshot());
+	TmBytes		absent = {NULL, 0};
+	tm_multiset_iterator iterator;
+	TmCounted  *counted;
+	StringInfoData delta;
+
+	InitMaterializedSRF(fcinfo, MAT_SRF_USE_EXPECTED_DESC);
+	initStringInfo(&delta);
+	tm_multiset_start_iterate(net, &iterator);
+	while ((counted = tm_multiset_iterate(net, &iterator)) != NULL)
 	{
-		if (old.data != NULL)
-			tm_multiset_add(net, old, -1);
-		if (new.data != NULL)
-			tm_multiset_add(net, new, +1);
+		resetStringInfo(&delta);
+		appendStringInfoSpaces(&delta, VARHDRSZ);
+		tm_put_optional(&delta, counted->count < 0 ? counted->image : absent);
+		tm_put_optional(&delta, counted->count < 0 ? absent : counted->image);
+		SET_VARSIZE(delta.data, delta.len);
+		for (int64 i = 0; i < Max(counted->count, -counted->count); i++)
+			tuplestore_putvalues(result->setResult, result->setDesc, &(Datum) {PointerGetDatum(delta.data)}, &(bool) {false});
 	}
+	return (Datum) 0;
 }
 
 /* Both the image and the ids are in rising order of id. */
@@ -107,7 +135,6 @@ tidemark_former_rows(PG_FUNCTION_ARGS)
 	Relation	rel = tm_try_open_table(PG_GETARG_INT64(0), AccessShareLock);
 	Snapshot	snapshot = tm_fresh_snapshot(PG_GETARG_INT64(1));
 	TmScan	   *live = rel ? tm_scan_begin(rel, snapshot) : NULL;
-	tm_multiset_hash *net = tm_multiset_create(CurrentMemoryContext, 256, NULL);
 	MemoryContext per_row = AllocSetContextCreate(CurrentMemoryContext, "tidemark row", ALLOCSET_DEFAULT_SIZES);
 	MemoryContext caller;
 	TmPastScan *past;
@@ -123,8 +150,7 @@ tidemark_former_rows(PG_FUNCTION_ARGS)
 	deconstruct_array(PG_GETARG_ARRAYTYPE_P(3), TEXTOID, -1, false, TYPALIGN_INT, &names, NULL, &nnames);
 	births = texts_of(PG_GETARG_ARRAYTYPE_P(4), nids);
 	InitMaterializedSRF(fcinfo, MAT_SRF_USE_EXPECTED_DESC);
-	tm_read_history(PG_GETARG_INT64(0), PG_GETARG_INT64(1), snapshot, count_pairs, net);
-	past = tm_past_begin(live, net);
+	past = tm_past_begin(live, exact_net(PG_GETARG_INT64(0), PG_GETARG_INT64(1), snapshot));
 
 	caller = MemoryContextSwitchTo(per_row);
 	while (tm_past_next(past))

@@ -55,12 +55,18 @@ has_other_key(Tally *tally, TmBytes image)
 	return !tm_bytes_equal(reader.text, tally->key);
 }
 
+static bool
+may_have_key(void *tally, TmBytes image)
+{
+	return ((Tally *) tally)->key_id == 0 || !has_other_key(tally, image);
+}
+
 /* Counts an image, less any columns that have been dropped since. */
 static void
-count_image(Tally *tally, TmBytes image, int count)
+count_image(void *arg, TmBytes image, int64 count)
 {
-	if (tally->key_id != 0 && has_other_key(tally, image))
-		return;
+	Tally	   *tally = arg;
+
 	if (!tm_split_image(tally->layout, image, tally->texts))
 	{
 		TmImageReader reader = {.rest = image};
@@ -78,22 +84,6 @@ count_image(Tally *tally, TmBytes image, int count)
 		image = (TmBytes) {tally->trimmed.data, tally->trimmed.len};
 	}
 	tm_multiset_add(tally->net, image, count);
-}
-
-static void
-count_delta(const char *data, int length, void *tally)
-{
-	TmBytes		delta = {data, length};
-	TmBytes		old;
-	TmBytes		new;
-
-	while (tm_next_pair(&delta, &old, &new))
-	{
-		if (old.data != NULL)
-			count_image(tally, old, -1);
-		if (new.data != NULL)
-			count_image(tally, new, +1);
-	}
 }
 
 tm_multiset_hash *
@@ -114,7 +104,7 @@ tm_net_of_key(TmLayout *layout, int64 u, Snapshot snapshot, AttrNumber attnum, i
 	tally.net = tm_multiset_create(CurrentMemoryContext, 256, NULL);
 	tally.texts = palloc(sizeof(TmBytes) * layout->ncolumns);
 	initStringInfo(&tally.trimmed);
-	tm_read_history(layout->id, u, snapshot, count_delta, &tally);
+	tm_read_whole_history(layout->id, u, snapshot, &(TmImageSink) {count_image, may_have_key, &tally});
 	return tally.net;
 }
 
@@ -205,6 +195,16 @@ was_added(TmPastScan *past)
 	return true;
 }
 
+void
+tm_lacks_added_row(Relation rel)
+{
+	ereport(ERROR,
+			(errcode(ERRCODE_TM_DIVERGED),
+			 errmsg("table \"%s\" lacks a row that its history added", RelationGetRelationName(rel)),
+			 errhint("Run \"tidemark verify --deep\"."),
+			 errtable(rel)));
+}
+
 /* Resets the current memory context for each row that it passes over. */
 bool
 tm_past_next(TmPastScan *past)
@@ -227,15 +227,7 @@ tm_past_next(TmPastScan *past)
 			return false;
 		past->repeats = -past->removed->count;
 		if (past->repeats < 0 && past->live != NULL)
-		{
-			Relation	rel = past->live->desc->rs_rd;
-
-			ereport(ERROR,
-					(errcode(ERRCODE_TM_DIVERGED),
-					 errmsg("table \"%s\" lacks a row that its history added", RelationGetRelationName(rel)),
-					 errhint("Run \"tidemark verify --deep\"."),
-					 errtable(rel)));
-		}
+			tm_lacks_added_row(past->live->desc->rs_rd);
 	}
 	Assert(past->repeats > 0 && past->live_done);
 	past->repeats--;

@@ -61,7 +61,20 @@ extern void tm_await_catalogs(int64 u);
 extern void tm_naming_init(void);
 extern void tm_check_schema_name(Oid relid);
 
+/* omitted.c */
+
+typedef struct TmImageSink
+{
+	void		(*count) (void *arg, TmBytes image, int64 count);
+	bool		(*wants) (void *arg, TmBytes image);	/* may be NULL; is also shown images that omit values */
+	void	   *arg;
+} TmImageSink;
+
+/* Counts the images that a table's history above u has added and removed, with the values that it omits. */
+extern void tm_read_whole_history(int64 table_id, int64 u, Snapshot snapshot, TmImageSink *sink);
+
 /* past.c */
+extern void tm_lacks_added_row(Relation rel);
 
 /*
  * The net of a table's history above u: how many more times each

@@ -593,7 +593,7 @@ refresh(TmIdentity *identity, Relation rel)
 	identity->column_ids = ids;
 	identity->births = births;
 	identity->parents = parents;
-	return changed;
+	return tm_refresh_binding(identity, rel, is_new) || changed;
 }
 
 int64

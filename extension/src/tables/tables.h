@@ -39,6 +39,9 @@ typedef struct TmIdentity
 	TransactionId xmin;
 } TmIdentity;
 
+/* binding.c: for an identity whose column ids are up to date.  True if that changed it. */
+extern bool tm_refresh_binding(TmIdentity *identity, Relation rel, bool is_new);
+
 /* former_positions.c */
 extern void tm_former_positions_init(void);
 extern void tm_keep_position(int64 id, int64 value, bool called);

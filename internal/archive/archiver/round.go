@@ -105,13 +105,9 @@ func (r *round) run(ctx context.Context, tables []change.TableID) (left []change
 
 // divide cuts the tables into the pieces of each part. A table that has been dropped has none.
 func (r *round) divide(ctx context.Context, tables []change.TableID) (loads [][]piece, err error) {
-	ids := make([]int64, len(tables))
-	for i, id := range tables {
-		ids[i] = int64(id)
-	}
 	var id, length, room int64
 	rows, _ := r.conn.Query(ctx, `
-		SELECT id, coalesce(pg_relation_size(relid), 0) / current_setting('block_size')::int FROM `+history.StoredTables+` t WHERE id = ANY ($1) ORDER BY id`, ids)
+		SELECT id, coalesce(pg_relation_size(relid), 0) / current_setting('block_size')::int FROM `+history.StoredTables+` t WHERE id = ANY ($1) ORDER BY id`, asIntegers(tables))
 	_, err = pgx.ForEachRow(rows, []any{&id, &length}, func() error {
 		for first := int64(0); first < length; first += partPages {
 			p := piece{change.TableID(id), first, min(partPages, length-first)}
@@ -199,14 +195,27 @@ func (r *round) readInverse(ctx context.Context, conn *pgx.Conn, tables []change
 		return problem.New(problem.Superseded, "could not finish a base snapshot: the node's history no longer leads from sync point %d", r.base.At.Number).
 			WithHint("It has been promoted or copied again. Another snapshot is taken by itself.")
 	}
-	var table change.TableID
-	rows, _ := conn.Query(ctx, `SELECT table_id, tidemark.pieces(delta) FROM tidemark.history WHERE u > $1 AND table_id <> 0 ORDER BY u, step`, int64(r.base.At.U))
-	return database.EachDelta(rows, []any{(*int64)(&table)}, func(delta change.Flow) error {
-		if _, wanted := slices.BinarySearch(tables, table); !wanted {
-			return nil
-		}
-		return add(table, delta, true)
-	})
+	same, rebound, err := history.SplitByRebinding(ctx, conn, r.base.At.U, asIntegers(tables))
+	if err != nil {
+		return err
+	}
+	addInverse := func(query string, tables []int64) error {
+		var table change.TableID
+		rows, _ := conn.Query(ctx, query, int64(r.base.At.U), tables)
+		return database.EachDelta(rows, []any{(*int64)(&table)}, func(delta change.Flow) error { return add(table, delta, true) })
+	}
+	if err := addInverse(history.NetSince, rebound); err != nil {
+		return err
+	}
+	return addInverse(`SELECT table_id, tidemark.pieces(delta) FROM tidemark.history WHERE u > $1 AND table_id = ANY ($2) ORDER BY u, step`, same)
+}
+
+func asIntegers(tables []change.TableID) []int64 {
+	ids := make([]int64, len(tables))
+	for i, id := range tables {
+		ids[i] = int64(id)
+	}
+	return ids
 }
 
 func (r *round) readPieces(ctx context.Context, conn *pgx.Conn, pieces []piece, add adder) error {

@@ -50,7 +50,7 @@ func sourcesOf(it *archive.Itinerary, scratch string) (sources []source) {
 type block struct {
 	changes []*wire.ArchivedChange
 	bytes   int64
-	long    longImages
+	long    longValues
 }
 
 // fetch visits the sources' blocks in order, while it reads and decompresses the next ones.
@@ -122,7 +122,7 @@ func (s source) read(ctx context.Context, a *archive.Archive, blocks chan<- bloc
 		}
 		for more := true; more; {
 			var m wire.ArchivedChanges
-			long := longImages{}
+			long := longValues{}
 			if s.scratch != "" {
 				r.Shorten = func(c *wire.ArchivedChange, delta io.Reader) ([]byte, error) {
 					if !s.counts(c) || c.Table == 0 { // which is a schema change

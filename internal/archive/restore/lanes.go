@@ -3,7 +3,6 @@ package restore
 import (
 	"cmp"
 	"context"
-	"io"
 	"maps"
 	"slices"
 
@@ -72,8 +71,13 @@ func (p plan) divide(rows map[change.TableID]int64) (lanes []lane) {
 
 // sift cuts the rows that are left at the sync point into loads, the same way every time. emit is called from each lane.
 func (n *node) sift(ctx context.Context, rows map[change.TableID]int64, spent <-chan []byte, emit func(load) error) error {
+	lineages, err := lineagesOf(n.Itinerary)
+	if err != nil {
+		return err
+	}
 	lanes := n.plan.divide(rows)
 	for i := range lanes {
+		lanes[i].lineages = lineages
 		lanes[i].loads = &packer{
 			limit: n.plan.LoadBytes, stride: int64(len(lanes)), emit: emit, spent: spent, next: load{number: int64(i)}, places: map[change.TableID]int{},
 		}
@@ -144,14 +148,14 @@ func (n *node) runLane(ctx context.Context, l lane, queue <-chan block) error {
 		}
 		for _, c := range b.changes {
 			table := change.TableID(c.Table)
-			give := func(image change.Image) {
-				if long := b.long.open(image); long != nil {
+			give := func(r row) {
+				if long := r.long.open(r.image); long != nil {
 					l.loads.addLong(table, long)
 				} else {
-					l.loads.add(table, image)
+					l.loads.add(table, r.image)
 				}
 			}
-			if l.tables[table] && l.sift(table, c.Delta, give) != nil {
+			if l.tables[table] && l.sift(table, c.Delta, b.long, give) != nil {
 				return n.inconsistent(table, "A delta cannot be parsed.")
 			}
 		}
@@ -197,12 +201,12 @@ func (p *packer) add(table change.TableID, image change.Image) {
 }
 
 // addLong makes a load of one row.
-func (p *packer) addLong(table change.TableID, image *io.SectionReader) {
+func (p *packer) addLong(table change.TableID, image *longImage) {
 	p.flush()
 	p.next.tables = []int64{int64(table)}
 	p.next.rows = []int64{1}
 	p.next.long = image
-	p.bytes = int(image.Size())
+	p.bytes = int(image.size)
 	p.flush()
 }
 

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -19,46 +20,51 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 )
 
-// One row can be larger than an agent's memory. So as an agent reads the archive, each image of over change.Long bytes goes into
-// a file, and a short stand-in takes its place in the delta. Equal images have equal stand-ins, so the sieve needs to know nothing
-// of this. A command has no budget, and holds such rows whole.
+// One row can be larger than an agent's memory. So as an agent reads the archive, the large values of each image of over change.Long
+// bytes go into a file, and short stand-ins take their places in the image. A command has no budget, and holds such rows whole.
 
-// standInPrefix begins no image, because it is no varint. The image's hash follows it.
-var standInPrefix = bytes.Repeat([]byte{0xff}, binary.MaxVarintLen64+1)
+// standInPrefix is long enough for a stand-in to count as a large value. The hash of the value follows it.
+var standInPrefix = bytes.Repeat([]byte{0xff}, change.LargeAbove)
 
 // scratchReserve is the room that long images leave on their disk, which may be the server's too.
 const scratchReserve = reservedBytes
 
-// longImages has the images of one block, by their stand-ins. Their files have no names, and the collector closes each once the
-// last lane and load has let go of it.
-type longImages map[string]*io.SectionReader
+// longValues has the values of one block or row, by the hashes in their stand-ins. Their files have no names, and the collector closes
+// each once the last lane and load has let go of it.
+type longValues map[[32]byte]*io.SectionReader
+
+// longImage is an image that is read from memory and files, once.
+type longImage struct {
+	io.Reader
+	size int64
+}
 
 // scratchOf is the folder for the long images of a server's agent.
 func scratchOf(cfg *config.Config, server config.Server) string {
 	return filepath.Join(cfg.StateDir, string(server.Name))
 }
 
-// shorten gives a delta with the same effect as the one that it reads, in which each long image has a stand-in.
-func (l longImages) shorten(delta io.Reader, folder string) (short change.Delta, err error) {
-	err = change.EachImage(delta, func(content io.Reader, size int64, isNew bool) (err error) {
+// shorten gives the delta that it reads, with stand-ins in its long images.
+func (l longValues) shorten(delta io.Reader, folder string) (short change.Delta, err error) {
+	var old change.Image
+	err = change.EachOptionalImage(delta, func(content io.Reader, size int64, isNew bool) (err error) {
 		var image change.Image
 		if size > change.Long {
 			image, err = l.add(content, size, folder)
-		} else {
+		} else if content != nil {
 			image = make(change.Image, size)
 			_, err = io.ReadFull(content, image)
 		}
 		if isNew {
-			short = short.Append(change.Pair{New: image})
-		} else {
-			short = short.Append(change.Pair{Old: image})
+			short = short.Append(change.Pair{Old: old, New: image})
 		}
+		old = image
 		return err
 	})
 	return short, err
 }
 
-func (l longImages) add(content io.Reader, size int64, folder string) (standIn change.Image, err error) {
+func (l longValues) add(content io.Reader, size int64, folder string) (short change.Image, err error) {
 	if err := os.MkdirAll(folder, 0o700); err != nil {
 		return nil, err
 	}
@@ -73,40 +79,81 @@ func (l longImages) add(content io.Reader, size int64, folder string) (standIn c
 	if err := os.Remove(file.Name()); err != nil {
 		return nil, err
 	}
-	hash := blake3.New(32, nil)
-	if _, err := io.Copy(io.MultiWriter(file, hash), content); err != nil {
-		return nil, err
-	}
-	standIn = hash.Sum(bytes.Clone(standInPrefix))
-	l[string(standIn)] = io.NewSectionReader(file, 0, size)
-	return standIn, nil
+	var offset int64
+	err = change.EachEntry(content, func(e change.Entry, text *io.LimitedReader) error {
+		if text.N <= change.LargeAbove {
+			small, err := io.ReadAll(text)
+			short = append(append(short, e.Raw...), small...)
+			return err
+		}
+		hash := blake3.New(32, nil)
+		size, err := io.Copy(io.MultiWriter(file, hash), text)
+		l[[32]byte(hash.Sum(nil))] = io.NewSectionReader(file, offset, size)
+		short, offset = short.AppendText(e.ID, hash.Sum(bytes.Clone(standInPrefix))), offset+size
+		return err
+	})
+	return short, err
 }
 
-// open gives a reader of its own of the image that a stand-in stands for, or nil for any other image.
-func (l longImages) open(image change.Image) *io.SectionReader {
-	if len(l) == 0 {
+// stored gives the value that a text stands in for, or nil, and its hash.
+func (l longValues) stored(text []byte) (value *io.SectionReader, digest [32]byte) {
+	if rest, found := bytes.CutPrefix(text, standInPrefix); found && len(rest) == len(digest) {
+		return l[[32]byte(rest)], [32]byte(rest)
+	}
+	return nil, digest
+}
+
+// digest is the same for a value and for its stand-in.
+func (l longValues) digest(text []byte) [32]byte {
+	if value, digest := l.stored(text); value != nil {
+		return digest
+	}
+	return blake3.Sum256(text)
+}
+
+// with adds those of the others that an image needs. l may be nil.
+func (l longValues) with(others longValues, image change.Image) longValues {
+	for _, text := range image.Columns() {
+		if value, digest := others.stored(text); value != nil && l == nil {
+			l = longValues{digest: value}
+		} else if value != nil {
+			l[digest] = value
+		}
+	}
+	return l
+}
+
+// open gives an image with its values in the place of their stand-ins, or nil if it has none.
+func (l longValues) open(image change.Image) *longImage {
+	if len(l) == 0 || longValues(nil).with(l, image) == nil {
 		return nil
 	}
-	stored := l[string(image)]
-	if stored == nil {
-		return nil
+	var parts []io.Reader
+	var size int64
+	for e := range image.Entries() {
+		if value, _ := l.stored(e.Text); value == nil {
+			parts, size = append(parts, bytes.NewReader(e.Raw)), size+int64(len(e.Raw))
+		} else {
+			head := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(e.ID)), uint64(value.Size()))
+			parts = append(parts, bytes.NewReader(head), io.NewSectionReader(value, 0, value.Size()))
+			size += int64(len(head)) + value.Size()
+		}
 	}
-	return io.NewSectionReader(stored, 0, stored.Size())
+	return &longImage{io.MultiReader(parts...), size}
 }
 
 // apply is sum.Apply for a delta that may have stand-ins. unread is a failure to read a file, and malformed one to parse the delta.
-func (l longImages) apply(sum *checksum.Table, delta change.Delta) (unread, malformed error) {
+func (l longValues) apply(sum *checksum.Table, delta change.Delta) (unread, malformed error) {
+	hashIfLong := func(image change.Image, isNew bool) (unhashed change.Image) {
+		long := l.open(image)
+		if long == nil {
+			return image
+		}
+		unread = cmp.Or(unread, sum.ChangeFrom(long, isNew))
+		return nil
+	}
 	malformed = delta.Each(func(p change.Pair) {
-		// shorten gives each image a pair of its own.
-		long := l.open(p.Old)
-		if long == nil {
-			long = l.open(p.New)
-		}
-		if long == nil {
-			sum.Change(p)
-		} else if unread == nil {
-			unread = sum.ChangeFrom(long, p.New != nil)
-		}
+		sum.Change(change.Pair{Old: hashIfLong(p.Old, false), New: hashIfLong(p.New, true)})
 	})
 	return unread, malformed
 }
@@ -117,8 +164,8 @@ func (n *node) storeLong(ctx context.Context, conn *pgx.Conn, l load) error {
 	if n.rehearsal == nil {
 		sql = fmt.Sprintf(`WITH noted AS (INSERT INTO tidemark.restore_loads VALUES (%d)) `, l.number) + sql
 	}
-	head := binary.AppendUvarint([]byte{0}, uint64(l.long.Size())+1) // a pair with no old image, up to the new one
-	return database.ExecLong(ctx, conn, sql, int64(len(head))+l.long.Size(), func(server io.Writer) error {
+	head := binary.AppendUvarint([]byte{0}, uint64(l.long.size)+1) // a pair with no old image, up to the new one
+	return database.ExecLong(ctx, conn, sql, int64(len(head))+l.long.size, func(server io.Writer) error {
 		_, err := io.Copy(server, io.MultiReader(bytes.NewReader(head), l.long))
 		return err
 	})

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"context"
+	"math/rand/v2"
 
 	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/change"
@@ -18,13 +19,30 @@ func Prove(ctx context.Context, a *archive.Archive, it *archive.Itinerary) error
 // prove keeps long rows in the folder scratch, unless that is empty.
 func prove(ctx context.Context, a *archive.Archive, it *archive.Itinerary, scratch string) error {
 	n, sums := &node{Itinerary: it}, checksum.Tables{}
+	n.archive, n.scratch = a, scratch
+	lineages, err := lineagesOf(it)
+	if err != nil {
+		return err
+	}
+	rebound := map[change.TableID]int64{}
+	for id, d := range it.Contents.Definitions {
+		sums[id] = checksum.NewTable(d.Binding)
+		if l := lineages[id]; l != nil && l.rebound {
+			rebound[id] = it.Contents.Tables[id].Rows
+		} else if l != nil {
+			sums[id] = sums[id].Ignoring(l.dropped)
+		}
+	}
+	if err := n.hashSifted(ctx, rebound, sums); err != nil {
+		return err
+	}
 	if err := fetch(ctx, a, sourcesOf(it, scratch), func(b block) error {
 		for _, c := range b.changes {
 			id := change.TableID(c.Table)
-			if !it.Contents.Definitions[id].IsTable() {
+			if _, sifted := rebound[id]; sifted || !it.Contents.Definitions[id].IsTable() {
 				continue
 			}
-			unread, malformed := b.long.apply(sums.Of(id, it.Contents.Definitions[id].Binding), c.Delta)
+			unread, malformed := b.long.apply(sums[id], c.Delta)
 			if unread != nil {
 				return unread
 			}
@@ -38,9 +56,27 @@ func prove(ctx context.Context, a *archive.Archive, it *archive.Itinerary, scrat
 	}
 	found := history.NewContents()
 	for id := range it.Contents.Definitions {
-		if found.SetTable(id, sums.Of(id, nil)); found.Tables[id] != it.Contents.Tables[id] {
+		if found.SetTable(id, sums[id]); found.Tables[id] != it.Contents.Tables[id] {
 			return n.inconsistent(id, "Its archived rows do not give its checksum.")
 		}
 	}
 	return nil
+}
+
+// siftingBytes is the memory for hashSifted.
+const siftingBytes = 32 << 20
+
+// hashSifted is for tables whose binding has changed. Their older deltas omit values that the present form of the checksum needs, so
+// the rows are put together first.
+func (n *node) hashSifted(ctx context.Context, rows map[change.TableID]int64, sums checksum.Tables) error {
+	n.plan = plan{Salt: rand.Uint64(), SieveRows: sieveRows(siftingBytes), LoadBytes: loadBytes, Lanes: 1}
+	return n.sift(ctx, rows, nil, func(l load) (err error) {
+		if l.long != nil {
+			return sums[change.TableID(l.tables[0])].ChangeFrom(l.long, true)
+		}
+		for i := 0; err == nil && i < len(l.tables); i++ {
+			err = sums[change.TableID(l.tables[i])].Apply(l.deltas[i])
+		}
+		return err
+	})
 }

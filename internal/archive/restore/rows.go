@@ -3,7 +3,6 @@ package restore
 import (
 	"context"
 	"fmt"
-	"io"
 	"strings"
 	"sync/atomic"
 
@@ -30,7 +29,7 @@ type load struct {
 	tables []int64
 	rows   []int64
 	deltas [][]byte
-	long   *io.SectionReader // in place of deltas: the image of its only row
+	long   *longImage // in place of deltas: the image of its only row
 }
 
 // loadRows stores the loads that are missing.

@@ -20,15 +20,18 @@ const goneBytes = 64
 // If even that is too much, the sieve gives up half of its range of hashes, and notes that as a share for a later pass
 // over the same deltas. Its output depends only on its input, its salt and its limit, which is what lets a restore resume.
 type sieve struct {
-	salt  uint64
-	limit int
+	salt     uint64
+	limit    int
+	lineages map[change.TableID]*lineage
 
 	share
 	later []share
 	seen  int64 // deltas in this pass
 	// gone has a map for each table, so that the lookups of one delta stay in the processor's cache.
 	gone       map[change.TableID]copies
-	remembered int // entries in all of them
+	trails     map[trailKey][]trail
+	remembered int          // entries in gone, and the weight of the trails
+	outline    change.Image // scratch
 }
 
 // share is the work of one pass: the images whose hashes lie in a range, bounds included. Those in the first deltas have
@@ -61,6 +64,7 @@ func (s *sieve) nextPass() bool {
 	}
 	s.share, s.later = s.later[len(s.later)-1], s.later[:len(s.later)-1]
 	s.seen, s.gone, s.remembered = 0, map[change.TableID]copies{}, 0
+	s.trails = map[trailKey][]trail{}
 	return true
 }
 
@@ -68,26 +72,40 @@ func (s *sieve) nextPass() bool {
 // hashes.
 func (s *sieve) hash(table change.TableID, image change.Image) (xxh3.Uint128, bool) {
 	h := xxh3.Hash128Seed(image, s.salt)
-	h.Hi += uint64(table) * 0x9e3779b97f4a7c15 // so that one image in many tables can be divided among shares
+	h.Hi += tableOffset(table)
 	return h, s.low <= h.Hi && h.Hi <= s.high
 }
 
-// sift gives out the rows of a delta that are in the result.
-func (s *sieve) sift(table change.TableID, delta change.Delta, give func(change.Image)) error {
+// tableOffset lets one image in many tables be divided among shares.
+func tableOffset(table change.TableID) uint64 { return uint64(table) * 0x9e3779b97f4a7c15 }
+
+// sift gives out the rows of a delta that are in the result, and those that it completes.
+func (s *sieve) sift(table change.TableID, delta change.Delta, long longValues, give func(row)) error {
 	s.seen++
 	whole, giving, gone := s.low == 0 && s.high == math.MaxUint64, s.seen > s.given, s.gone[table]
+	lineage := s.lineages[table]
 	s.remembered -= len(gone)
 	err := delta.Each(func(p change.Pair) {
-		if keep := p.New != nil; keep {
-			if len(gone) > 0 || !whole {
-				h, ours := s.hash(table, p.New)
-				keep = ours && !gone.cancel(h)
+		if lineage != nil {
+			p = p.Without(lineage.dropped)
+		}
+		result := row{p.New, long}
+		var waiting row
+		if lineage != nil && p.New.HasLarge() {
+			if result = s.takeTrail(table, result); result.image.Omits() {
+				result, waiting = row{}, result
 			}
-			if keep && giving {
-				give(p.New)
+		} else if p.New != nil && (len(gone) > 0 || !whole) {
+			if h, ours := s.hash(table, p.New); !ours || gone.cancel(h) {
+				result = row{}
 			}
 		}
-		if p.Old != nil {
+		if result.image != nil && giving {
+			give(result)
+		}
+		if lineage != nil && p.Old.HasLarge() {
+			s.leaveTrail(table, row{p.Old, long}, waiting)
+		} else if p.Old != nil {
 			if h, ours := s.hash(table, p.Old); ours {
 				if gone == nil {
 					gone = copies{}
@@ -120,6 +138,14 @@ func (s *sieve) halve() {
 	middle := s.low + (s.high-s.low)/2
 	s.later = append(s.later, share{middle + 1, s.high, max(s.given, s.seen)})
 	s.high = middle
+	for key, trails := range s.trails {
+		if key.place > middle {
+			delete(s.trails, key)
+			for _, t := range trails {
+				s.remembered -= s.weight(key, t)
+			}
+		}
+	}
 	for _, gone := range s.gone {
 		for h := range gone {
 			if h.Hi > middle {
@@ -136,6 +162,9 @@ func (s *sieve) unexplained() (change.TableID, bool) {
 		if len(gone) > 0 {
 			return table, true
 		}
+	}
+	for key := range s.trails {
+		return key.table, true
 	}
 	return 0, false
 }

@@ -51,7 +51,7 @@ func randomHistory(random *rand.Rand) (deltas []tableDelta, left map[string]int)
 func siftAll(t *testing.T, s *sieve, deltas []tableDelta) (order []string, passes int, explained bool) {
 	for explained = true; s.nextPass(); passes++ {
 		for _, d := range deltas {
-			err := s.sift(d.table, d.delta, func(row change.Image) { order = append(order, fmt.Sprint(d.table, row)) })
+			err := s.sift(d.table, d.delta, nil, func(r row) { order = append(order, fmt.Sprint(d.table, r.image)) })
 			remembered := 0
 			for _, gone := range s.gone {
 				remembered += len(gone)

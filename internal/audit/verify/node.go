@@ -284,7 +284,7 @@ func (r *reader) countAt(ctx context.Context, tables []int64, u fleet.Timestamp)
 			return err
 		}
 	}
-	return r.countQuery(ctx, true, `SELECT table_id, tidemark.pieces(delta) FROM tidemark.history WHERE u > $1 AND table_id = ANY ($2)`, int64(u), tables)
+	return r.takeBackHistory(ctx, tables, u)
 }
 
 // checkDefinitions makes sure that each identity still goes by its recorded names, unless the schema has been changed

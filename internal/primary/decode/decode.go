@@ -98,7 +98,8 @@ func start(ctx context.Context, server config.Server, conn *pgconn.PgConn, slot 
 	}
 	s := &Stream{server: server, conn: raw.Conn, in: bufio.NewReaderSize(raw.Conn, 64<<10)}
 	s.detach = context.AfterFunc(ctx, func() { s.conn.Close() })
-	command := fmt.Sprintf(`START_REPLICATION SLOT %s LOGICAL %v ("format" '1', "from" '%v')`, slot, from, from)
+	omit := slot == database.SlotName // a verification reads a copy of the slot, and needs whole rows
+	command := fmt.Sprintf(`START_REPLICATION SLOT %s LOGICAL %v ("format" '1', "from" '%v', "omit" '%t')`, slot, from, from, omit)
 	if err := s.send(&pgproto3.Query{String: command}); err != nil {
 		s.Close()
 		return nil, err

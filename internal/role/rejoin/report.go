@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -25,7 +26,9 @@ type Change struct {
 	// Before and After give each column's text by its name, or null.
 	Before map[string]*Text `json:"before,omitzero"`
 	After  map[string]*Text `json:"after,omitzero"`
-	SQL    string           `json:"sql,omitempty"`
+	// Unchanged names the columns that are in neither, because the update left their large values alone.
+	Unchanged []string `json:"unchanged,omitempty"`
+	SQL       string   `json:"sql,omitempty"`
 }
 
 // Text is a column's value as a row image holds it. That is UTF-8, unless the database has no encoding or the value cannot be converted.
@@ -45,6 +48,17 @@ func describe(id change.TableID, d change.Definition, p change.Pair) Change {
 	c := Change{Operation: "update", Schema: d.Schema, Table: d.Name, Before: columns(d, p.Old), After: columns(d, p.New)}
 	if d.ID == 0 {
 		c.Table = fmt.Sprintf("#%d", id)
+	}
+	for e := range p.New.Entries() {
+		if e.Kind == change.OmittedEntry {
+			name := fmt.Sprintf("#%d", e.ID)
+			if i := slices.IndexFunc(d.Columns, func(c change.Column) bool { return c.ID == e.ID }); i >= 0 {
+				name = d.Columns[i].Name
+			}
+			delete(c.Before, name)
+			delete(c.After, name)
+			c.Unchanged = append(c.Unchanged, name)
+		}
 	}
 	if p.Old == nil {
 		c.Operation = "insert"

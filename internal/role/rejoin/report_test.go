@@ -18,10 +18,12 @@ func TestALostChangeKeepsEveryValue(t *testing.T) {
 		t.Fatal(err)
 	}
 	plain, wider := change.Image("\x01\x015"), change.Image("\x01\x015\x02\x00\x09\x01x")
+	omitting := change.Image("\x01\x015\x00L\x02")
 	for want, c := range map[string]Change{
 		`{"op":"update","schema":"s","table":"t","before":{"id":"5","note":null},"after":{"#9":"x","id":"5","note":""}}`: describe(7, known, change.Pair{Old: plain, New: wider}),
 		`{"op":"insert","schema":"s","table":"t","after":{"id":null,"note":null}}`:                                       describe(7, known, change.Pair{New: change.Image{}}),
 		`{"op":"delete","table":"#8","before":{"#1":"5"}}`:                                                               describe(8, change.Definition{}, change.Pair{Old: plain}),
+		`{"op":"update","schema":"s","table":"t","before":{"id":"5"},"after":{"id":"5"},"unchanged":["note"]}`:           describe(7, known, change.Pair{Old: omitting, New: omitting}),
 	} {
 		if got, _ := json.Marshal(c); string(got) != want {
 			t.Errorf("the report has\n%s, not\n%s", got, want)

@@ -26,7 +26,8 @@ type chunk struct {
 	isOfReader bool
 }
 
-func (c *chunk) add(table change.TableID, p change.Pair) {
+// add gives what fold.add does.
+func (c *chunk) add(table change.TableID, p change.Pair) (lacking checksum.Tag) {
 	f := c.tables[table]
 	if f == nil {
 		if c.tables == nil {
@@ -35,10 +36,10 @@ func (c *chunk) add(table change.TableID, p change.Pair) {
 		f = &fold{byImage: map[string]int32{}}
 		c.tables[table] = f
 	}
-	f.add(p)
 	f.changes++
 	c.bytes += len(p.Old) + len(p.New)
 	c.memory += rowOverhead
+	return f.add(p)
 }
 
 // share is the part of a chunk that one connection applies, in one transaction.

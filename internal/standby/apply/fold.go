@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/checksum"
 )
 
 // fold joins a run of changes to one table into a delta, in which each row appears once.
@@ -18,6 +19,8 @@ type fold struct {
 	rows    []foldedRow
 	// byImage gives, for each image that some row now has, that row's index.
 	byImage map[string]int32
+	// byOutline gives, for each outline of an image with large values, the row that last got it.
+	byOutline map[string]int32
 }
 
 type foldedRow struct {
@@ -29,10 +32,23 @@ type foldedRow struct {
 const rowOverhead = 128
 
 // add keeps pointers into the pair's images, which must not change afterwards.
-func (f *fold) add(p change.Pair) {
+//
+// Where one change omits a value that another change to the row carries, their join has images that neither had. The result is what
+// the delta's tag thereby lacks, to equal the primary's.
+func (f *fold) add(p change.Pair) (lacking checksum.Tag) {
 	i, continues := int32(0), false
 	if p.Old != nil {
 		i, continues = f.byImage[string(p.Old)]
+	}
+	if !continues && len(f.byOutline) > 0 && p.Old.HasLarge() {
+		var joined change.Pair
+		if i, continues = f.byOutline[string(p.Old.AppendOutline(nil))]; continues {
+			joined, continues = f.rows[i].Then(p)
+		}
+		if continues {
+			lacking = checksum.TagOf(f.rows[i].Pair).Plus(checksum.TagOf(p)).Plus(checksum.TagOf(change.Pair{Old: joined.New, New: joined.Old}))
+			f.rows[i].Old, p = joined.Old, change.Pair{Old: f.rows[i].New, New: joined.New}
+		}
 	}
 	if !continues {
 		i = int32(len(f.rows))
@@ -50,6 +66,13 @@ func (f *fold) add(p change.Pair) {
 		}
 		f.byImage[view(p.New)] = i
 	}
+	if p.New.HasLarge() {
+		if f.byOutline == nil {
+			f.byOutline = map[string]int32{}
+		}
+		f.byOutline[view(p.New.AppendOutline(nil))] = i
+	}
+	return lacking
 }
 
 // Fold joins changes to one table, given in log order, into a delta.

@@ -57,7 +57,7 @@ func (b *batch) addRow(ctx context.Context, table change.TableID, p change.Pair)
 			return err
 		}
 	}
-	b.chunk.add(table, p)
+	b.countTag(table, b.chunk.add(table, p))
 	b.chunk.storesLookups = b.chunk.storesLookups || isLookup && len(p.New) > 0
 	b.chunk.isOfReader = isReader
 	return nil

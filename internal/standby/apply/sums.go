@@ -30,6 +30,15 @@ func (b *batch) count(effects checksum.Effects) {
 	}
 }
 
+// countTag counts a tag that belongs to no change of the rows.
+func (b *batch) countTag(table change.TableID, tag checksum.Tag) {
+	if tag != (checksum.Tag{}) {
+		effects := b.blankEffects(int64(table))
+		effects[table].Tag = tag
+		b.count(effects)
+	}
+}
+
 // soFar gives a table's checksum with all that has been counted in this batch.
 func (b *batch) soFar(id change.TableID) *checksum.Table {
 	sum := b.state.Sum(id).Clone()
