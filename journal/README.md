@@ -35,6 +35,7 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [A way past a statement that fails](replacing-a-statement.md)
 - [Orders that the two sides do not share](index-order.md)
 - [Changes that leave no rows in the log](changes-that-leave-no-rows.md)
+- [Indexes and validation without a pause](spare-indexes.md)
 - [The first copy](first-copy.md)
 - [Copying everything that the stream carries](copying-every-object.md)
 - [A slot that skips commits](copied-slots.md)

@@ -103,6 +103,9 @@ BEGIN
             DETAIL = format('This node is on the %s side in reign %s.', n.side, n.reign),
             HINT = 'Read the role record again.';
     END IF;
+    IF changes AND side = 'primary' THEN
+        PERFORM tidemark.retire_spares();
+    END IF;
     UPDATE tidemark.node SET side = take_side.side, reign = take_side.reign, armed = armed OR changes;
     PERFORM tidemark.void_lease(changes);
 

@@ -28,3 +28,20 @@ CREATE FUNCTION tidemark.oids_in_body(function oid) RETURNS SETOF oid
         SELECT objid FROM pg_depend UNION ALL SELECT oid FROM pg_namespace UNION ALL SELECT oid FROM pg_roles)
 $$;
 REVOKE ALL ON FUNCTION tidemark.oids_in_body FROM PUBLIC;
+
+CREATE FUNCTION tidemark.body_may_read(body text) RETURNS boolean LANGUAGE c STABLE STRICT AS 'MODULE_PATHNAME', 'tidemark_body_may_read';
+
+-- The indexes and the checks of domains that call a function which may read a table, each with the bodies that say so.
+CREATE FUNCTION tidemark.reading_functions() RETURNS TABLE (class oid, object oid, bodies text) LANGUAGE sql STABLE AS $$
+    WITH used (class, object, function) AS (
+        SELECT d.classid, d.objid, coalesce(o.oprcode::oid, d.refobjid)
+        FROM pg_depend d LEFT JOIN pg_operator o ON (o.tableoid, o.oid) = (d.refclassid, d.refobjid)
+        WHERE d.refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass) AND d.refobjid >= 16384
+          AND (d.classid = 'pg_class'::regclass OR d.classid = 'pg_constraint'::regclass AND d.objid IN (SELECT oid FROM pg_constraint WHERE contypid > 0))
+    ), reader (function, bodies) AS (
+        SELECT function, lower(string_agg(body, ' ')) FROM (SELECT DISTINCT function FROM used) each_once, tidemark.bodies_reached(function)
+        WHERE language NOT IN ('c', 'internal') AND (language NOT IN ('sql', 'plpgsql') OR tidemark.body_may_read(body)) GROUP BY function
+    )
+    SELECT class, object, bodies FROM used JOIN reader USING (function)
+$$;
+REVOKE ALL ON FUNCTION tidemark.body_may_read, tidemark.reading_functions FROM PUBLIC;

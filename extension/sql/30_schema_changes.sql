@@ -5,7 +5,7 @@ CREATE FUNCTION tidemark.apply_schema_change(term bigint, u bigint, step int, ch
 -- Ends the processes that have kept a backend waiting for a lock for longer than the patience, and counts them. They may be sessions,
 -- WAL senders or another extension's workers. Tidemark's own sessions are ended only for a table or an object, and not at all with spares_own.
 --
--- Two kinds get no patience. The archive's dump is thrown away if the schema changes. Autovacuum would give way when the
+-- Three kinds get no patience. A spare is only a guess. The archive's dump is thrown away if the schema changes. Autovacuum would give way when the
 -- waiter looks for a deadlock, which the applier puts off.
 --
 -- A vacuum that prevents wraparound never gives way by itself, and the standby runs those at other times than the primary. It starts again once
@@ -22,6 +22,7 @@ CREATE FUNCTION tidemark.end_blockers(pid int, patience interval, spares_own boo
                AND mxid_age(datminmxid) < current_setting('vacuum_multixact_failsafe_age')::int
             FROM pg_database WHERE datname = current_database())
         WHEN a.application_name = 'tidemark archive dump' AND NOT spares_own THEN true
+        WHEN a.application_name = 'tidemark spare' AND a.usename = session_user THEN true
         WHEN a.application_name LIKE 'tidemark %' AND a.usename = session_user THEN
             too_long AND NOT spares_own AND a.backend_type = 'client backend' AND l.locktype IN ('relation', 'object')
         ELSE too_long

@@ -118,16 +118,18 @@ END $$;
 -- partition that is being detached. Its twin has neither. Sessions that use those tables are ended.
 --
 -- The invalid indexes of an unfinished refill are no leftovers. It has switched them off, and builds them when it goes on.
+-- Spares are only retired, which disturbs no reader.
 CREATE FUNCTION tidemark.finish_interrupted_changes() RETURNS void
     LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET session_replication_role = replica AS $$
 DECLARE
     leftover record;
 BEGIN
+    PERFORM tidemark.retire_spares();
     FOR leftover IN
         SELECT ARRAY[indrelid] AS tables, format('DROP INDEX IF EXISTS %s', indexrelid::regclass) AS sql
         FROM pg_index JOIN tidemark.tables ON relid = indrelid
         WHERE NOT indisvalid AND indrelid NOT IN (SELECT p.relid FROM pg_stat_progress_create_index p WHERE command LIKE 'REINDEX%')
-          AND NOT EXISTS (SELECT FROM tidemark.restore WHERE stage <> 'done')
+          AND NOT EXISTS (SELECT FROM tidemark.restore WHERE stage <> 'done') AND indexrelid NOT IN (SELECT index FROM tidemark.spares())
         UNION ALL
         SELECT ARRAY[inhparent, inhrelid], format('ALTER TABLE %s DETACH PARTITION %s FINALIZE', inhparent::regclass, inhrelid::regclass)
         FROM pg_inherits WHERE inhdetachpending

@@ -67,6 +67,8 @@ static void (*const parts[]) (void) = {
 	tm_subscription_init,		/* Xact */
 	tm_nested_init,				/* fmgr */
 	tm_elsewhere_init,			/* Xact */
+	tm_announce_init,			/* shmem_request, shmem_startup, Xact */
+	tm_trusted_init,			/* ExecutorRun */
 	tm_vacated_init,			/* object_access */
 	tm_restored_init,			/* ProcessUtility */
 	tm_made_init,				/* object_access */

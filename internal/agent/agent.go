@@ -24,6 +24,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/operate/metrics"
 	"github.com/tidemark-db/tidemark/internal/operate/probe"
 	"github.com/tidemark-db/tidemark/internal/partner"
+	"github.com/tidemark-db/tidemark/internal/primary/builds"
 	"github.com/tidemark-db/tidemark/internal/primary/gossip"
 	"github.com/tidemark-db/tidemark/internal/primary/resolver"
 	"github.com/tidemark-db/tidemark/internal/primary/ship"
@@ -107,6 +108,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	a.feed.Register(server)
 	a.archiver.Register(server)
 	a.seeds.Register(server)
+	builds.Register(server, a.server, a.feed.Admit)
 	a.audits.Register(server)
 	a.clocks.Register(server)
 	truetime.Register(server)

@@ -25,6 +25,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/role/rejoin"
 	"github.com/tidemark-db/tidemark/internal/standby/apply"
 	"github.com/tidemark-db/tidemark/internal/standby/session"
+	"github.com/tidemark-db/tidemark/internal/standby/spares"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
@@ -282,6 +283,7 @@ func (d duty) startPrimary(ctx context.Context, group *errgroup.Group) {
 	d.finish(ctx, group, "refreshing materialized views", promote.RefreshViews)
 	if d.role.Reign > 1 && d.role.Phase == fleet.Open {
 		d.finish(ctx, group, "completing the statistics", d.completeStatistics)
+		d.finish(ctx, group, "dropping retired spares", func(ctx context.Context, _ lease.Env, _ fleet.Role) error { return spares.DropRetired(ctx, d.server) })
 	}
 }
 
@@ -354,6 +356,7 @@ func (d duty) startStandby(ctx context.Context, group *errgroup.Group) {
 		group.Go(func() error {
 			return supervise.Retry(ctx, d.log, "keeping statistics", func(ctx context.Context) error { return d.analyzer.Keep(ctx, d.server, d.log) })
 		})
+		group.Go(func() error { return session.BuildSpares(ctx, env, d.role) })
 	}
 	if d.role.CatchingUp {
 		group.Go(func() error {

@@ -47,7 +47,7 @@ func audienceOf(method string) audience {
 		return renewers
 	case service == "Barrier", service == "Gossip":
 		return agents
-	case service == "Feed", service == "Seed", service == "Reign", service == "Deposits", service == "Audit" && (call == "Scan" || call == "Inventory"):
+	case service == "Feed", service == "Builds", service == "Seed", service == "Reign", service == "Deposits", service == "Audit" && (call == "Scan" || call == "Inventory"):
 		return twins
 	case service == "Spool" && call != "Unapplied":
 		return peers

@@ -72,6 +72,7 @@ func Scenarios() []Scenario {
 		overlapScenarios(),
 		migrationScenarios(),
 		choreScenarios(),
+		spareScenarios(),
 		leaderScenarios(),
 		soloScenarios(),
 		patroniScenarios(),

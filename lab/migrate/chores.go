@@ -63,6 +63,8 @@ var chores = []struct{ name, sql string }{
 	{"new_key", `ALTER TABLE {s}.items DROP CONSTRAINT items_pkey, ADD PRIMARY KEY (id, n)`},
 	{"new_key", `ALTER TABLE {s}.items DROP CONSTRAINT items_pkey, ADD PRIMARY KEY (id)`},
 	{"validate", `ALTER TABLE {s}.items DROP CONSTRAINT IF EXISTS sane, ADD CONSTRAINT sane CHECK (n >= 0) NOT VALID; ALTER TABLE {s}.items VALIDATE CONSTRAINT sane`},
+	{"validate", `ALTER TABLE {s}.items ALTER document DROP NOT NULL; ALTER TABLE {s}.items ALTER document SET NOT NULL`},
+	{"validate", `ALTER TABLE {s}.items ADD CONSTRAINT own FOREIGN KEY (id) REFERENCES {s}.items (id); ALTER TABLE {s}.items DROP CONSTRAINT own`},
 	{"bulk_insert", fillUp},
 	{"bulk_update", `UPDATE {s}.items SET n = n + 1`},
 	{"bulk_delete", `DELETE FROM {s}.items WHERE random() < 0.4`},

@@ -40,7 +40,7 @@ func Describe(ctx context.Context, conn *pgx.Conn, prefix string, excluded ...st
 	if err != nil {
 		return nil, err
 	}
-	if err := checkIndexes(ctx, conn); err != nil {
+	if err := CheckIndexes(ctx, conn); err != nil {
 		return nil, err
 	}
 	unsaid, err := texts(ctx, conn, notDumped, append([]string{"tidemark"}, excluded...))
@@ -63,8 +63,8 @@ func Describe(ctx context.Context, conn *pgx.Conn, prefix string, excluded ...st
 	return lines, nil
 }
 
-// checkIndexes borrows amcheck's function for one transaction, and so leaves the database as it was.
-func checkIndexes(ctx context.Context, conn *pgx.Conn) error {
+// CheckIndexes borrows amcheck's function for one transaction, and so leaves the database as it was.
+func CheckIndexes(ctx context.Context, conn *pgx.Conn) error {
 	_, err := conn.Exec(ctx, `BEGIN; SET LOCAL tidemark.internal = on;
 		CREATE FUNCTION pg_temp.check_index(regclass, boolean) RETURNS void LANGUAGE c STRICT AS '$libdir/amcheck', 'bt_index_check';
 		SET LOCAL tidemark.internal = off; SET TRANSACTION READ ONLY;

@@ -196,6 +196,30 @@ may_compress(Relation index, TupleTableSlot *slot, Relation rel)
 	return false;
 }
 
+/*
+ * An invalid index here is most likely a spare.  That may refuse a row that the primary took, since the
+ * primary's index was not ready yet, or its build has failed.  That must not stop apply.
+ */
+static void
+insert_into_spare(Entries *entries, Relation index, IndexInfo *info)
+{
+	bool		takes_any_row = index->rd_rel->relam == BTREE_AM_OID && info->ii_Expressions == NIL && info->ii_Predicate == NIL &&
+		tm_raw_length(entries->applier->rel, tm_row_of(entries->slot)) <= TOAST_TUPLE_THRESHOLD;
+
+	if (takes_any_row)
+		insert_entries(entries);
+	else if (!tm_attempt_code(insert_entries, entries))
+	{
+		if (!list_member_oid(list_concat(tm_spares(false), tm_spares(true)), RelationGetRelid(index)))
+			tm_with_either_compression(insert_entries, entries);
+		else
+		{
+			tm_retire_spare(RelationGetRelid(index));
+			info->ii_ReadyForInserts = false;
+		}
+	}
+}
+
 /* One index at a time, because the entries that were made before a failure stay. */
 static void
 insert_each_entry(Entries entries)
@@ -209,7 +233,9 @@ insert_each_entry(Entries entries)
 	{
 		one.ri_IndexRelationDescs = &all->ri_IndexRelationDescs[i];
 		one.ri_IndexRelationInfo = &all->ri_IndexRelationInfo[i];
-		if (may_compress(all->ri_IndexRelationDescs[i], entries.slot, all->ri_RelationDesc))
+		if (!all->ri_IndexRelationDescs[i]->rd_index->indisvalid)
+			insert_into_spare(&entries, all->ri_IndexRelationDescs[i], all->ri_IndexRelationInfo[i]);
+		else if (may_compress(all->ri_IndexRelationDescs[i], entries.slot, all->ri_RelationDesc))
 			tm_with_either_compression(insert_entries, &entries);
 		else
 			insert_entries(&entries);

@@ -96,11 +96,33 @@ extern void tm_read_history(int64 table_id, int64 u, Snapshot snapshot, TmDeltaS
 
 /* placement.c */
 typedef struct TmBounds TmBounds;
+extern bool tm_places_by_library(Oid parent);
 extern TmBounds *tm_begin_bounds(Relation rel);
 extern bool tm_is_within_bounds(TmBounds *bounds, TupleTableSlot *row);
 extern void tm_end_bounds(TmBounds *bounds);
 extern void tm_note_misplaced(int64 table_id, Oid relid);
 extern bool tm_holds_misplaced(Oid relid);
+
+/* spares.c */
+typedef enum TmSpareStage
+{
+	TM_SPARE_EMPTY,
+	TM_SPARE_FILLED,			/* apply keeps it up to date, but it may lack older rows */
+	TM_SPARE_COMPLETE,
+	TM_SPARE_RETIRED,			/* or gone */
+} TmSpareStage;
+
+extern List *tm_spares(bool retired);
+extern char *tm_choose_spare_name(int64 build, Oid schema);
+extern int64 tm_build_of_spare(Oid spare);
+extern void tm_mark_as_spare(Oid index);
+extern TmSpareStage tm_stage_of_spare(Oid spare);
+extern void tm_set_stage_of_spare(Oid spare, TmSpareStage stage);
+extern void tm_retire_spare(Oid spare);
+extern void tm_lock_spares(void);
+extern void tm_lock_as_builder(Oid spare);
+extern HeapTuple tm_index_row(Oid index);
+extern void tm_store_index_row(HeapTuple row);
 
 /* term.c */
 

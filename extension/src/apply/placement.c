@@ -100,30 +100,42 @@ struct TmBounds
 	bool		runs_code;		/* some key calls what is not part of PostgreSQL */
 };
 
-/* Gives what tm_is_within_bounds needs, or NULL if no key above this table sorts by a library. */
-TmBounds *
-tm_begin_bounds(Relation rel)
+static bool
+any_key_sorts_by_library(List *parents, bool *runs_code)
 {
 	bool		found = false;
-	bool		runs_code = false;
-	TmBounds   *bounds;
 	ListCell   *cell;
 
-	if (!rel->rd_rel->relispartition)
-		return NULL;
-	foreach(cell, get_partition_ancestors(RelationGetRelid(rel)))
+	foreach(cell, parents)
 	{
 		HeapTuple	key = SearchSysCacheCopy1(PARTRELID, ObjectIdGetDatum(lfirst_oid(cell)));
 		bool		isnull;
 		Datum		expressions;
 
 		if (key == NULL)
-			return NULL;
+			return false;
 		expressions = SysCacheGetAttr(PARTRELID, key, Anum_pg_partitioned_table_partexprs, &isnull);
-		runs_code |= has_added_operator_class(key) || (!isnull && calls_added_code(stringToNode(TextDatumGetCString(expressions)), NULL));
+		*runs_code |= has_added_operator_class(key) || (!isnull && calls_added_code(stringToNode(TextDatumGetCString(expressions)), NULL));
 		found |= sorts_by_library(key, !isnull);
 	}
-	if (!found)
+	return found;
+}
+
+/* Does the key of this partitioned table sort by a library, or any key above it? */
+bool
+tm_places_by_library(Oid parent)
+{
+	return any_key_sorts_by_library(lcons_oid(parent, get_partition_ancestors(parent)), &(bool) {false});
+}
+
+/* Gives what tm_is_within_bounds needs, or NULL if no key above this table sorts by a library. */
+TmBounds *
+tm_begin_bounds(Relation rel)
+{
+	bool		runs_code = false;
+	TmBounds   *bounds;
+
+	if (!rel->rd_rel->relispartition || !any_key_sorts_by_library(get_partition_ancestors(RelationGetRelid(rel)), &runs_code))
 		return NULL;
 	bounds = palloc(sizeof(TmBounds));
 	*bounds = (TmBounds) {CreateExecutorState(), makeNode(ResultRelInfo), runs_code};

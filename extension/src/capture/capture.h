@@ -12,6 +12,12 @@
 
 #include "ddl/ddl.h"
 
+/* announce.c */
+extern void tm_announce_build(Oid index);
+extern void tm_await_spare(Oid relid);
+extern char *tm_builds_in_progress(void);
+extern void tm_announce_init(void);
+
 /* builds.c */
 extern void tm_builds_init(void);
 extern void tm_exclude_schema_commits(void);

@@ -518,8 +518,16 @@ tm_note_concurrent_build(TmStatement *statement)
 {
 	Oid			index = first_of_class(statement->created, RelationRelationId);
 
-	if (statement->first_definition == NULL && OidIsValid(index))
+	if (!OidIsValid(index))
+		return;
+	if (statement->first_definition == NULL)
+	{
 		statement->first_definition = MemoryContextStrdup(GetMemoryChunkContext(statement), index_definition(index));
+		/* What an event trigger did before is replayed with the build, and may need its table. */
+		if (list_length(tm_change->statements) == 1)
+			tm_announce_build(index);
+	}
+	tm_await_spare(IndexGetRelation(index, false));
 }
 
 /*
@@ -834,6 +842,7 @@ log_records(TmChange *change, List *records, List **filled)
 	appendStringInfo(&json, ",\"format\":%d", TM_FORMAT);
 	if (!only_truncates)
 		put_local_roles(&json, change);
+	put_member(&json, "builds", tm_builds_in_progress());
 	put_member(&json, "database", get_database_name(MyDatabaseId));
 	locks += tm_put_discarded(&json, change);
 	appendStringInfo(&json, ",\"locks\":%d", locks);

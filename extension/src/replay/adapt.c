@@ -349,7 +349,7 @@ drops_check(AlterTableStmt *alter, Form_pg_constraint check, Node *expression)
 }
 
 static List *
-suspend_checks_of(AlterTableStmt *alter, Oid relid, List *suspended)
+suspend_checks_of(AlterTableStmt *alter, Oid relid, bool is_large, List *suspended)
 {
 	Relation	constraints = table_open(ConstraintRelationId, RowExclusiveLock);
 	ScanKeyData key;
@@ -370,7 +370,8 @@ suspend_checks_of(AlterTableStmt *alter, Oid relid, List *suspended)
 		if (check->contype != CONSTRAINT_CHECK || !check->convalidated || isnull)
 			continue;
 		expression = stringToNode(TextDatumGetCString(stored));
-		if (!contain_mutable_functions(expression) || drops_check(alter, check, expression) || added_check(alter, NameStr(check->conname), false) != NULL)
+		if (!(contain_mutable_functions(expression) || is_large) ||
+			drops_check(alter, check, expression) || added_check(alter, NameStr(check->conname), false) != NULL)
 			continue;
 		entry = palloc(sizeof(SuspendedCheck));
 		*entry = (SuspendedCheck) {relid, NameStr(check->conname)};
@@ -387,8 +388,8 @@ suspend_checks_of(AlterTableStmt *alter, Oid relid, List *suspended)
 
 /*
  * A change of type makes the column's checks anew, and validates those that were
- * valid.  So the ones that are not immutable are marked NOT VALID until
- * tm_resume_checks.  One that the statement drops is left alone, since a new check
+ * valid.  So the ones that are not immutable, and all those of a large family, are marked
+ * NOT VALID until tm_resume_checks.  One that the statement drops is left alone, since a new check
  * that really is NOT VALID could take its name.  So is one that it merges with a
  * new column's check, which cannot be postponed.
  */
@@ -397,12 +398,14 @@ tm_suspend_checks(Node *tree)
 {
 	Oid			relid = tm_has_subcommand(tree, AT_AlterColumnType) ? target_of(tree) : InvalidOid;
 	List	   *suspended = NIL;
+	List	   *family = OidIsValid(relid) ? find_all_inheritors(relid, AccessExclusiveLock, NULL) : NIL;
+	bool		is_large = false;
 	ListCell   *cell;
 
-	if (!OidIsValid(relid))
-		return NIL;
-	foreach(cell, find_all_inheritors(relid, AccessExclusiveLock, NULL))
-		suspended = suspend_checks_of((AlterTableStmt *) tree, lfirst_oid(cell), suspended);
+	foreach(cell, family)
+		is_large = is_large || tm_is_worth_trusting(lfirst_oid(cell));
+	foreach(cell, family)
+		suspended = suspend_checks_of((AlterTableStmt *) tree, lfirst_oid(cell), is_large, suspended);
 	return suspended;
 }
 

@@ -221,6 +221,7 @@ run_adapted(JsonbContainer *record, Node *tree, const char *sql, bool second_try
 	List	   *created = NIL;
 	List	   *postponed = NIL;
 	List	   *suspended = NIL;
+	List	   *trust;
 	bool		trusts_domain = false;
 	ListCell   *cell;
 
@@ -234,13 +235,15 @@ run_adapted(JsonbContainer *record, Node *tree, const char *sql, bool second_try
 		tree = tm_keep_passwords(tree, member(record, "secret_sql") != NULL, own_roles);
 	if (tree != NULL && !is_replacement)
 		tree = tm_trust_checks(tree, &trusts_domain);
-	if (tree == NULL)
-		return NIL;
+	if (tree == NULL || tm_create_from_spare(tree, sql, &created))
+		return created;
 	if (!is_replacement)
 		suspended = tm_suspend_checks(tree);
 	postponed = list_concat(postponed, tm_postpone_merges(tree, suspended));
+	trust = tm_begin_trust(tree, !is_replacement);
 	foreach(cell, tm_adapt_statement(tree, optional_string(record, "bound")))
 		created = list_concat(created, run_tree(lfirst(cell), sql, optional_string(record, "dropped_constraints")));
+	tm_end_trust(trust);
 	tm_resume_checks(suspended);
 	if (trusts_domain)
 		tm_mark_new_checks_valid(created);
@@ -481,6 +484,14 @@ replay(JsonbContainer *record)
 	return created;
 }
 
+static void
+clear_spares(JsonbContainer *change)
+{
+	char	   *builds = member(change, "replaces") == NULL ? optional_string(change, "builds") : NULL;
+
+	tm_clear_spares_for_change(builds, builds != NULL && member(change, "then") == NULL ? peek_at_statement(change) : NULL);
+}
+
 /* Is the statement a GRANT or a REVOKE on objects? */
 static bool
 sets_privileges(JsonbContainer *record)
@@ -606,6 +617,8 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	change = DatumGetJsonbP(DirectFunctionCall1(jsonb_in, CStringGetDatum(pg_any_to_server(json, strlen(json), PG_UTF8))));
 
 	require_known_format(&change->root);
+	if (!restoring)
+		clear_spares(&change->root);
 	exclude_readers(&change->root);
 	replayed_batch = u;
 	is_replacement = member(&change->root, "replaces") != NULL;

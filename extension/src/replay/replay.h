@@ -26,6 +26,10 @@ extern bool tm_family_has_rows(Oid relid);
 extern void tm_check_local_values(Oid relid, int column);
 extern void tm_purge_dead_rows(Node *tree);
 
+/* adoption.c */
+extern bool tm_create_from_spare(Node *tree, const char *sql, List **created);
+extern void tm_clear_spares_for_change(const char *builds, Node *only_statement);
+
 /* alias.c */
 extern void tm_begin_alias(const char *name, Node *tree);
 extern void tm_end_alias(void);
@@ -42,6 +46,12 @@ extern List *tm_postpone_defaults(Node *tree);
 
 /* temporary.c */
 extern List *tm_replay_past_temporary_objects(TmReplayer run, JsonbContainer *record);
+
+/* trusted.c */
+extern bool tm_is_worth_trusting(Oid relid);
+extern List *tm_begin_trust(Node *tree, bool ran_on_primary);
+extern void tm_end_trust(List *checks);
+extern void tm_trusted_init(void);
 
 /* vacated.c */
 extern void tm_vacated_init(void);

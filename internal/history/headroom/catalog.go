@@ -101,7 +101,7 @@ const columnsSQL = `
 		FROM (
 			SELECT conbin, false, 0, coninhcount > 0 FROM pg_constraint WHERE conrelid = class AND contype = 'c'
 			UNION ALL
-			SELECT indexprs, true, 0, relispartition FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = class AND indexprs IS NOT NULL
+			SELECT indexprs, true, 0, relispartition FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = class AND indislive AND indexprs IS NOT NULL
 			UNION ALL
 			SELECT adbin, false, adnum, attinhcount > 0 FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum WHERE adrelid = class AND attgenerated <> ''
 		) expressions (tree, indexed, generates, inherited) WHERE strpos(tree::text, ':varattno ' || number || ' ') + strpos(tree::text, ':varattno 0 ') > 0

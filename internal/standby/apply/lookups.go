@@ -18,22 +18,12 @@ const lookupTables = `
 	                    WHERE typtype = 'b' AND typcategory <> 'A')`
 
 // readerTables finds the tables whose rows are stored with the help of a function that may read other tables: one in an index, or in
-// the check of a domain. The catalogs do not say what a body reads, so this goes by its words, and errs towards yes.
-// The second column says whether it may read that very table.
+// the check of a domain. The second column says whether it may read that very table.
 const readerTables = `
-	WITH used (class, object, function) AS (
-	    SELECT d.classid, d.objid, coalesce(o.oprcode::oid, d.refobjid)
-	    FROM pg_depend d LEFT JOIN pg_operator o ON (o.tableoid, o.oid) = (d.refclassid, d.refobjid)
-	    WHERE d.refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass) AND d.refobjid >= 16384
-	      AND (d.classid = 'pg_class'::regclass OR d.classid = 'pg_constraint'::regclass AND d.objid IN (SELECT oid FROM pg_constraint WHERE contypid <> 0))
-	), reader (function, bodies) AS (
-	    SELECT function, lower(string_agg(body, ' ')) FROM (SELECT DISTINCT function FROM used) each_once, tidemark.bodies_reached(function)
-	    WHERE language NOT IN ('c', 'internal') AND (language NOT IN ('sql', 'plpgsql') OR body ~* '\m(from|table|execute)\M') GROUP BY function
-	), reading (relid, bodies) AS (
-	    SELECT indrelid, bodies FROM used JOIN reader USING (function) JOIN pg_index ON class = 'pg_class'::regclass AND indexrelid = object
+	WITH reader AS MATERIALIZED (SELECT * FROM tidemark.reading_functions()), reading (relid, bodies) AS (
+	    SELECT indrelid, bodies FROM reader JOIN pg_index ON class = 'pg_class'::regclass AND indexrelid = object
 	    UNION ALL
-	    SELECT unnest(tidemark.tables_using(ARRAY[contypid])), bodies
-	    FROM used JOIN reader USING (function) JOIN pg_constraint c ON (c.tableoid, c.oid) = (class, object)
+	    SELECT unnest(tidemark.tables_using(ARRAY[contypid])), bodies FROM reader JOIN pg_constraint c ON (c.tableoid, c.oid) = (class, object)
 	)
 	SELECT id, bool_or(EXISTS (
 	    SELECT FROM pg_class WHERE oid = ANY (t.relid::oid || parents) AND bodies ~ ('(^|\W)' || regexp_replace(lower(relname), '\W', '.', 'g') || '($|\W)')))

@@ -1,0 +1,69 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/standby/spares"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// askEvery is how soon the standby hears of an index build, and the build of its spare.
+const askEvery = 100 * time.Millisecond
+
+// BuildSpares builds a spare for each of the twin's concurrent index builds, until ctx ends. It runs on from one session to the next.
+func BuildSpares(ctx context.Context, env Env, role fleet.Role) error {
+	builder := spares.NewBuilder(env.Server, env.Log, env.Monitor.appliedInSession)
+	var group errgroup.Group
+	group.Go(func() error { return builder.Run(ctx) })
+	group.Go(func() error {
+		return supervise.Retry(ctx, env.Log, "following the twin's index builds", func(ctx context.Context) error { return followBuilds(ctx, env, role, builder) })
+	})
+	return group.Wait()
+}
+
+func followBuilds(ctx context.Context, env Env, role fleet.Role, builder *spares.Builder) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	silence := time.AfterFunc(silenceTimeout, func() { fail(errors.New("the twin is silent")) })
+	defer silence.Stop()
+	cfg := env.Config
+	if fresh, err := cfg.Reload(); err == nil {
+		cfg = fresh
+	}
+	twin, err := dialTwin(ctx, fail, cfg, env.Transport, env.Store.WatchLeader(ctx, role.Primary, env.Server.Node))
+	if err != nil {
+		return err
+	}
+	defer twin.Close()
+	stream, err := wire.NewBuildsClient(twin).Follow(ctx)
+	if err != nil {
+		return streamError(ctx, "the twin", err)
+	}
+	return supervise.Every(ctx, askEvery, func(ctx context.Context) error {
+		// A failed send shows its reason at the next receive.
+		_ = stream.Send(&wire.SpareReport{Twin: twinID(cfg, env.Server, role), Settled: builder.Settled()})
+		list, err := stream.Recv()
+		if err != nil {
+			return streamError(ctx, "the twin", err)
+		}
+		silence.Reset(silenceTimeout)
+		builder.Hear(list)
+		return nil
+	})
+}
+
+// appliedInSession gives the newest seal, or 0 unless a session is applying.
+func (m *Monitor) appliedInSession() fleet.Timestamp {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.progress.Stage != Connecting && m.progress.Stage != Streaming {
+		return 0
+	}
+	return m.progress.Applied
+}
