@@ -11,11 +11,13 @@ import (
 // lookupTables finds the tables of each extension that has a base type. Reading a value of such a type may consult them, as
 // PostGIS's geography consults spatial_ref_sys.
 const lookupTables = `
-	WITH members AS (SELECT refobjid AS extension, classid, objid FROM pg_depend
-	                 WHERE refclassid = 'pg_extension'::regclass AND deptype = 'e')
-	SELECT id, true FROM members JOIN tidemark.tables ON classid = 'pg_class'::regclass AND objid = relid
-	WHERE extension IN (SELECT extension FROM members JOIN pg_type t ON (t.tableoid, t.oid) = (classid, objid)
-	                    WHERE typtype = 'b' AND typcategory <> 'A')`
+	WITH members AS MATERIALIZED (
+	    SELECT refobjid AS extension, classid, objid FROM pg_depend
+	    WHERE refclassid = 'pg_extension'::regclass AND refobjid = ANY (ARRAY(SELECT oid FROM pg_extension WHERE extname <> 'tidemark'))
+	      AND deptype = 'e' AND classid IN ('pg_class'::regclass, 'pg_type'::regclass))
+	SELECT id, true FROM tidemark.tables WHERE relid = ANY (ARRAY(
+	    SELECT objid FROM members WHERE classid = 'pg_class'::regclass AND extension IN (
+	        SELECT extension FROM members JOIN pg_type t ON (t.tableoid, t.oid) = (classid, objid) WHERE typtype = 'b' AND typcategory <> 'A')))`
 
 // readerTables finds the tables whose rows are stored with the help of a function that may read other tables: one in an index, or in
 // the check of a domain. The second column says whether it may read that very table.
