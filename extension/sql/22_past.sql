@@ -25,6 +25,10 @@ CREATE FUNCTION tidemark.at_restores(some_table anyelement, d bigint, site int,
                                      key_column name DEFAULT NULL, key bigint DEFAULT NULL, family bigint DEFAULT NULL) RETURNS SETOF anyelement
     LANGUAGE c STABLE AS 'MODULE_PATHNAME', 'tidemark_at_restores';
 
+-- For the first half: a value of a live row, or NULL if its column did not exist yet.
+CREATE FUNCTION tidemark.at_column(value anyelement, d bigint, member oid, column_name name) RETURNS anyelement
+    LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_at_column';
+
 CREATE FUNCTION tidemark.images_at(id bigint, u bigint) RETURNS SETOF bytea
     LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_images_at';
 REVOKE ALL ON FUNCTION tidemark.images_at FROM PUBLIC;

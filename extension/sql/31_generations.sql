@@ -1,6 +1,6 @@
 
--- The table ids that batch u ended without their rows being logged as deleted: see src/past/aside.c. The C code knows the order of
--- the columns.
+-- The table ids that batch u ended without their rows being logged as deleted: see src/past/aside.c. The C code knows that
+-- table_id comes first.
 CREATE TABLE tidemark.discarded_tables (
     table_id bigint PRIMARY KEY,
     u        bigint NOT NULL,

@@ -359,6 +359,7 @@ conclude(bool wrote)
 			if (!tm_is_concurrent(tree))
 				tm_lock_schema_changes();
 			enlist();
+			tm_find_births(tm_change, tm_statement);
 			tm_images_after(tm_change, tm_statement);
 			tm_record_statement(tm_change, tm_statement);
 			tm_change->newest_subxact = GetCurrentSubTransactionId();

@@ -18,6 +18,12 @@ extern void tm_await_spare(Oid relid);
 extern char *tm_builds_in_progress(void);
 extern void tm_announce_init(void);
 
+/* births.c */
+extern bool tm_may_give_births(AlterTableStmt *alter, Oid relid);
+extern bool tm_expect_births(TmStatement *statement, Oid relid);
+extern void tm_find_births(TmChange *change, TmStatement *statement);
+extern void tm_settle_births(TmChange *change, Oid relid);
+
 /* builds.c */
 extern void tm_builds_init(void);
 extern void tm_exclude_schema_commits(void);
@@ -47,7 +53,8 @@ extern void tm_log_role_changes(void);
 extern void tm_lock_schema_changes_when_logged(void);
 
 /* generation.c */
-extern bool tm_end_generation(TmChange *change, Oid relid);
+extern bool tm_can_end_generation(Oid relid);
+extern void tm_end_generation(TmChange *change, Oid relid);
 extern char *tm_truncation_sql(TmChange *change);
 extern int	tm_put_discarded(StringInfo json, TmChange *change);
 

@@ -47,27 +47,29 @@ can_be_set_aside(Relation rel)
 	return rel->rd_rel->relam == HEAP_TABLE_AM_OID && !tm_stores_names(RelationGetRelid(rel));
 }
 
-/*
- * Has the standby set a table's files aside before the change.  The caller has
- * locked the table, and lists it as emptied.  False if its rows must be logged.
- */
+/* For a tracked table that the caller has locked. */
 bool
-tm_end_generation(TmChange *change, Oid relid)
+tm_can_end_generation(Oid relid)
 {
 	Relation	rel = table_open(relid, NoLock);
-	bool		ends = !tm_is_small_table(relid) && can_be_set_aside(rel);
+	bool		can = !tm_is_small_table(relid) && can_be_set_aside(rel);
 
-	if (ends)
-	{
-		MemoryContext caller = MemoryContextSwitchTo(change->memory);
-		Generation *generation = palloc(sizeof(Generation));
-
-		*generation = (Generation) {relid, tm_table_id(relid), list_length(RelationGetIndexList(rel)) + 2};
-		change->generations = lappend(change->generations, generation);
-		MemoryContextSwitchTo(caller);
-	}
 	table_close(rel, NoLock);
-	return ends;
+	return can;
+}
+
+/* Has the standby set such a table's files aside before the change.  The caller lists the table as emptied. */
+void
+tm_end_generation(TmChange *change, Oid relid)
+{
+	MemoryContext caller = MemoryContextSwitchTo(change->memory);
+	Relation	rel = table_open(relid, NoLock);
+	Generation *generation = palloc(sizeof(Generation));
+
+	*generation = (Generation) {relid, tm_table_id(relid), list_length(RelationGetIndexList(rel)) + 2};
+	change->generations = lappend(change->generations, generation);
+	table_close(rel, NoLock);
+	MemoryContextSwitchTo(caller);
 }
 
 /* What a report shows for a change that only truncates.  Nobody runs it. */

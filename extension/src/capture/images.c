@@ -175,9 +175,10 @@ take_rows_away(TmChange *change, Oid relid, bool text_stays)
 		return;
 	remember(change, &change->emptied, relid);
 	change->newest_subxact = GetCurrentSubTransactionId();
-	if (text_stays && !creating_extension && tm_end_generation(change, relid))
-		return;
-	tm_log_rows(relid, true);
+	if (text_stays && !creating_extension && tm_can_end_generation(relid))
+		tm_end_generation(change, relid);
+	else
+		tm_log_rows(relid, true);
 	if (creating_extension)
 		tm_keep_rows_for_script(change, relid);
 }
@@ -287,6 +288,7 @@ before_alter_table(TmChange *change, AlterTableStmt *alter)
 	LOCKMODE	lockmode = AlterTableGetLockLevel(alter->cmds);
 	Oid			relid = AlterTableLookupRelation(alter, lockmode);
 	bool		adds_column = false;
+	bool		gives_values = false;
 	bool		alters_rows = false;
 	List	   *family;
 	ListCell   *cell;
@@ -304,7 +306,7 @@ before_alter_table(TmChange *change, AlterTableStmt *alter)
 			(list_length(alter->cmds) > 1 || get_attnum(relid, column->colname) == InvalidAttrNumber))
 		{
 			adds_column = true;
-			alters_rows |= gives_value(column);
+			gives_values |= gives_value(column);
 		}
 		else if (command->subtype == AT_AlterColumnType)
 		{
@@ -325,6 +327,7 @@ before_alter_table(TmChange *change, AlterTableStmt *alter)
 	}
 	if (!adds_column && !alters_rows)
 		return;
+	alters_rows |= gives_values && !tm_may_give_births(alter, relid);
 
 	family = list_make1_oid(relid);
 	if (get_rel_relkind(relid) == RELKIND_COMPOSITE_TYPE)
@@ -339,7 +342,7 @@ before_alter_table(TmChange *change, AlterTableStmt *alter)
 			/* Even a NULL field shows in the text of a composite value. */
 			if (adds_column)
 				empty_users(change, get_rel_type_id(lfirst_oid(member)));
-			if (alters_rows)
+			if (alters_rows || (gives_values && has_logged_rows(change, lfirst_oid(member)) && !tm_expect_births(tm_statement, lfirst_oid(member))))
 				empty_table(change, lfirst_oid(member));
 		}
 	}

@@ -404,6 +404,8 @@ record_text(TmStatement *statement)
 		put_member(json, "role_is", ((RenameStmt *) statement->tree)->newname);
 	}
 	put_member(json, "bound", computed_bound(statement->tree));
+	if (statement->births != NULL)
+		appendStringInfo(json, ",\"births\":%s", statement->births);
 	if (tm_scripted_extension(statement->tree) != NULL)
 	{
 		put_member(json, "extension", tm_scripted_extension(statement->tree));
@@ -781,6 +783,7 @@ put_identities(StringInfo json, TmChange *change, List **filled)
 			if (id == 0)
 				*filled = list_append_unique_oid(*filled, relid);
 			tm_track(relid);
+			tm_settle_births(change, relid);
 			tm_admit_table(relid, TM_SAMPLE_ROWS);
 			tm_admit_rebuilt_indexes(relid);
 			definition = tm_definition(relid);

@@ -57,6 +57,8 @@ typedef struct TmStatement
 	List	   *half_detached;	/* tables, when it began */
 	List	   *half_detached_reached;	/* those of which it dropped or altered a part */
 	List	   *also_dropped;	/* names of those that it dropped */
+	List	   *widened;		/* tables that it may give birth values; see births.c */
+	char	   *births;			/* those values, as a JSON object of literals */
 	List	   *records;		/* what the standby must run, as JSON */
 } TmStatement;
 
@@ -72,6 +74,7 @@ typedef struct TmChange
 	List	   *emptied;		/* tables whose rows were logged as deleted */
 	List	   *retired;		/* ids, as JSON, of emptied tables that get new ones */
 	List	   *generations;	/* of emptied tables whose rows were not logged; see generation.c */
+	List	   *births;			/* of the columns that it added; see births.c */
 	List	   *script_rows;	/* what small emptied tables held before a script; see scripts.c */
 	List	   *held;			/* tables whose rows the output plugin holds back; see held.c */
 	bool		holds_rows;		/* or leaves out */

@@ -275,6 +275,19 @@ image_text(TmColumn *column, Datum value, bool convert, char *small)
 	return unlikely(convert) ? to_utf8(text) : text;
 }
 
+/* The same under any settings, and in new memory. */
+TmBytes
+tm_text_of(TmColumn *column, Datum value)
+{
+	char		small[MAXDATELEN + 1];
+	int			level = tm_fix_settings();
+	TmBytes		text = image_text(column, value, needs_conversion(), small);
+
+	text.data = memcpy(palloc(text.length), text.data, text.length);
+	tm_restore_settings(level);
+	return text;
+}
+
 /* The inverse of tm_next_column. */
 void
 tm_put_entry(StringInfo out, int32 id, TmBytes text)

@@ -199,6 +199,7 @@ extern void tm_put_entry(StringInfo out, int32 id, TmBytes text);
 extern void tm_put_image(StringInfo out, TmLayout *layout, TmRow row);
 extern void tm_put_logged_pair(StringInfo out, TmLayout *layout,
 							   const TmRow *old, const TmRow *new, bool may_omit);
+extern TmBytes tm_text_of(TmColumn *column, Datum value);
 extern uint64 tm_image_size(TmLayout *layout, TmRow row);
 extern bool tm_value_reads_back(TmColumn *column, Datum value);
 extern bool tm_row_matches(TmLayout *layout, TmRow row, TmBytes image, StringInfo scratch);
@@ -232,6 +233,7 @@ extern Datum tm_empty_list(Oid element);
 extern bool tm_is_seg(Oid type);
 
 /* layout.c */
+extern void tm_describe_column(TmColumn *column, Form_pg_attribute attribute, MemoryContext memory);
 extern TmLayout *tm_layout(Relation rel);	/* NULL if not a tracked table */
 extern TmLayout *tm_require_layout(Relation rel);
 extern Relation tm_try_open_table(int64 id, LOCKMODE lockmode);

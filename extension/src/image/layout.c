@@ -162,8 +162,8 @@ growth_of(Oid type)
  * A domain is read as its base type.  The primary has accepted the value, and
  * a check that is NOT VALID or depends on the time could refuse it here.
  */
-static void
-describe_column(TmColumn *column, Form_pg_attribute attribute, MemoryContext memory)
+void
+tm_describe_column(TmColumn *column, Form_pg_attribute attribute, MemoryContext memory)
 {
 	Oid			function;
 	bool		is_varlena;
@@ -223,7 +223,7 @@ build(Relation rel)
 		if (identity->births[i] != NULL)
 			layout->columns[layout->ncolumns].birth = tm_bytes_of(DatumGetByteaPCopy(PointerGetDatum(identity->births[i])));
 		layout->columns[layout->ncolumns].not_null = tm_has_no_nulls(desc, i);
-		describe_column(&layout->columns[layout->ncolumns], TupleDescAttr(desc, i), memory);
+		tm_describe_column(&layout->columns[layout->ncolumns], TupleDescAttr(desc, i), memory);
 		layout->needs_settings |= tm_type_needs_settings(layout->columns[layout->ncolumns++].type);
 	}
 

@@ -54,12 +54,6 @@
 PG_FUNCTION_INFO_V1(tidemark_drop_holder);
 PG_FUNCTION_INFO_V1(tidemark_removals);
 
-/* The leading columns of tidemark.discarded_tables, from 1. */
-enum
-{
-	DISCARDED_ID = 1, DISCARDED_U, DISCARDED_RELID
-};
-
 static object_access_hook_type next_object_access;
 static ProcessUtility_hook_type next_process_utility;
 
@@ -207,22 +201,9 @@ tm_set_aside(Relation rel, int64 u)
 int64
 tm_id_at(Oid relid, int64 u, Snapshot snapshot)
 {
-	Relation	rel = table_open(tm_own_relid("discarded_tables"), AccessShareLock);
-	Relation	index = index_open(tm_own_relid("discarded_tables_order"), AccessShareLock);
-	ScanKeyData keys[2];
-	SysScanDesc scan;
-	HeapTuple	first;
-	int64		id;
+	HeapTuple	first = tm_first_after("discarded_tables", "discarded_tables_order", ObjectIdGetDatum(relid), u, snapshot);
 
-	ScanKeyInit(&keys[0], DISCARDED_RELID, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(relid));
-	ScanKeyInit(&keys[1], DISCARDED_U, BTGreaterStrategyNumber, F_INT8GT, Int64GetDatum(u));
-	scan = systable_beginscan_ordered(rel, index, snapshot, lengthof(keys), keys);
-	first = systable_getnext_ordered(scan, ForwardScanDirection);
-	id = first != NULL ? *(int64 *) GETSTRUCT(first) : tm_table_id(relid);
-	systable_endscan_ordered(scan);
-	index_close(index, AccessShareLock);
-	table_close(rel, AccessShareLock);
-	return id;
+	return first != NULL ? *(int64 *) GETSTRUCT(first) : tm_table_id(relid);
 }
 
 /* drop_holder(holder, wait) */

@@ -282,7 +282,7 @@ null_row(TupleDesc desc)
 
 /* Adds a member's rows to the result, with the columns of the relation that was asked for. */
 static void
-return_rows(Reading *reading, Relation rel, TmPastScan *past, ReturnSetInfo *result)
+return_rows(Reading *reading, Relation rel, TmPastScan *past, List *young, ReturnSetInfo *result)
 {
 	TmLayout   *layout = tm_require_layout(rel);
 	AttrMap    *map = tm_attrmap_by_name(RelationGetDescr(rel), result->setDesc);
@@ -304,7 +304,7 @@ return_rows(Reading *reading, Relation rel, TmPastScan *past, ReturnSetInfo *res
 		}
 		for (int i = 0; i < map->maplen; i++)
 		{
-			if (map->attnums[i] == InvalidAttrNumber)
+			if (map->attnums[i] == InvalidAttrNumber || list_member_int(young, map->attnums[i]))
 				continue;
 			out.values[i] = row.values[map->attnums[i] - 1];
 			out.nulls[i] = row.nulls[map->attnums[i] - 1];
@@ -332,7 +332,7 @@ return_members(FunctionCallInfo fcinfo, Reading *reading, bool only_removed)
 		TmPastScan *past = only_removed && !member->renewed ? tm_past_begin(NULL, shared_net(reading, member, rel)) :
 			tm_past_of_table(rel, reading->u, snapshot);
 
-		return_rows(reading, rel, past, (ReturnSetInfo *) fcinfo->resultinfo);
+		return_rows(reading, rel, past, tm_columns_born_since(rel, reading->u, snapshot), (ReturnSetInfo *) fcinfo->resultinfo);
 		tm_past_end(past);
 		table_close(rel, NoLock);
 		MemoryContextSwitchTo(caller);

@@ -12,6 +12,7 @@
 #include "access/htup_details.h"
 #include "access/table.h"
 #include "access/xact.h"
+#include "catalog/pg_type.h"
 #include "miscadmin.h"
 #include "storage/latch.h"
 #include "storage/lmgr.h"
@@ -46,24 +47,40 @@ typedef struct Quarantine
 	int64		below_u;
 } Quarantine;
 
-/* The first row, in the order of a one-column index, at or above a value. */
+/* The first row, in the order of an index, at or above a bigint.  With a prefix, that is the index's second column, and its first must equal the prefix. */
 static HeapTuple
-first_from(const char *table, const char *index_name, int64 value, Snapshot snapshot)
+first_in_index(const char *table, const char *index_name, Datum *prefix, int64 value, Snapshot snapshot)
 {
 	Relation	rel = table_open(tm_own_relid(table), AccessShareLock);
 	Relation	index = index_open(tm_own_relid(index_name), AccessShareLock);
-	ScanKeyData key;
+	int			last = prefix != NULL;
+	ScanKeyData keys[2];
 	SysScanDesc scan;
 	HeapTuple	tuple;
 
-	ScanKeyInit(&key, index->rd_index->indkey.values[0], BTGreaterEqualStrategyNumber, F_INT8GE,
+	if (prefix != NULL)
+		ScanKeyInit(&keys[0], index->rd_index->indkey.values[0], BTEqualStrategyNumber,
+					index->rd_opcintype[0] == OIDOID ? F_OIDEQ : F_INT8EQ, *prefix);
+	ScanKeyInit(&keys[last], index->rd_index->indkey.values[last], BTGreaterEqualStrategyNumber, F_INT8GE,
 				Int64GetDatum(value));
-	scan = systable_beginscan_ordered(rel, index, snapshot, 1, &key);
+	scan = systable_beginscan_ordered(rel, index, snapshot, last + 1, keys);
 	tuple = heap_copytuple(systable_getnext_ordered(scan, ForwardScanDirection));
 	systable_endscan_ordered(scan);
 	index_close(index, AccessShareLock);
 	table_close(rel, AccessShareLock);
 	return tuple;
+}
+
+static HeapTuple
+first_from(const char *table, const char *index_name, int64 value, Snapshot snapshot)
+{
+	return first_in_index(table, index_name, NULL, value, snapshot);
+}
+
+HeapTuple
+tm_first_after(const char *table, const char *index_name, Datum value, int64 u, Snapshot snapshot)
+{
+	return first_in_index(table, index_name, &value, u + 1, snapshot);
 }
 
 static Marker *
@@ -81,6 +98,14 @@ first_batch_from(int64 u, Snapshot snapshot)
 	HeapTuple	tuple = first_from("batches", "batches_pkey", u, snapshot);
 
 	return tuple ? (int64 *) GETSTRUCT(tuple) : NULL;
+}
+
+int64
+tm_oldest_batch(Snapshot snapshot)
+{
+	int64	   *u = first_batch_from(0, snapshot);
+
+	return u ? *u : 0;
 }
 
 static void

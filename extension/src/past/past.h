@@ -47,6 +47,10 @@ extern void tm_check_bound_type(Oid relid);
 extern bool tm_collations_outdated(void);
 
 /* moment.c */
+
+/* The first row after batch u in one of our tables, by an index on some value and then on u. */
+extern HeapTuple tm_first_after(const char *table, const char *index_name, Datum value, int64 u, Snapshot snapshot);
+extern int64 tm_oldest_batch(Snapshot snapshot);
 extern bool tm_altered_after(Snapshot snapshot, Oid relid);
 
 /* Each raises an error if the past cannot be shown. */
@@ -107,5 +111,13 @@ extern void tm_note_rights_after(Node *tree, int64 u);
 
 /* whole.c */
 extern void tm_whole_init(void);
+
+/* young.c */
+
+/* The numbers of the columns that have a birth value, and did not exist at u. */
+extern List *tm_columns_born_since(Relation rel, int64 u, Snapshot snapshot);
+
+/* Those for which that holds in any member of a table's family, at any batch that can be read. */
+extern List *tm_young_columns(Oid relid);
 
 #endif							/* TIDEMARK_PAST_H */

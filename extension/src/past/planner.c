@@ -182,20 +182,26 @@ parse_union(Relation rel, int site, AttrNumber key_attnum)
 		quote_literal_cstr(NameStr(TupleDescAttr(RelationGetDescr(rel), key_attnum - 1)->attname));
 	int64		family = tm_family_digest(find_all_inheritors(RelationGetRelid(rel), AccessShareLock, NULL));
 	char	   *last_arguments = psprintf("%s::pg_catalog.name, NULL::bigint, '" INT64_FORMAT "'::bigint", key_column, family);
+	List	   *young = tm_young_columns(RelationGetRelid(rel));
 	StringInfoData columns;
+	StringInfoData live_columns;
 
 	initStringInfo(&columns);
+	initStringInfo(&live_columns);
 	for (int i = 0; i < RelationGetNumberOfAttributes(rel); i++)
 	{
 		Form_pg_attribute column = TupleDescAttr(RelationGetDescr(rel), i);
+		const char *name = column->attisdropped ? "NULL::integer" : quote_identifier(NameStr(column->attname));
 
-		appendStringInfo(&columns, "%s%s", i > 0 ? ", " : "",
-						 column->attisdropped ? "NULL::integer" : quote_identifier(NameStr(column->attname)));
+		appendStringInfo(&columns, "%s%s", i > 0 ? ", " : "", name);
+		if (list_member_int(young, i + 1))
+			name = psprintf("tidemark.at_column(%s, 0::bigint, tableoid, %s::pg_catalog.name)", name, quote_literal_cstr(NameStr(column->attname)));
+		appendStringInfo(&live_columns, "%s%s", i > 0 ? ", " : "", name);
 	}
 	state->p_sourcetext =
 		psprintf("SELECT %s FROM %s WHERE tidemark.at_keeps(NULL::%s, 0::bigint, %d, tableoid, ctid, %s) "
 				 "UNION ALL SELECT %s FROM tidemark.at_restores(NULL::%s, 0::bigint, %d, %s)",
-				 columns.data, table, table, site, last_arguments, columns.data, table, site, last_arguments);
+				 live_columns.data, table, table, site, last_arguments, columns.data, table, site, last_arguments);
 	return transformTopLevelStmt(state, linitial(raw_parser(state->p_sourcetext, RAW_PARSE_DEFAULT)));
 }
 
@@ -242,10 +248,14 @@ replace_call(Query *query, int number, FuncExpr *call, int *sites)
 		Query	   *both = parse_union(rel, ++*sites, attnum);
 		Query	   *live = rt_fetch(1, both->rtable)->subquery;
 		Query	   *removed = rt_fetch(2, both->rtable)->subquery;
+		ListCell   *cell;
 
 		/* This scan is right with any snapshot, so it need not wait for a whole one; see whole.c. */
 		rt_fetch(1, live->rtable)->inFromCl = false;
 		pass_arguments(live, live->jointree->quals, lsecond(call->args), key);
+		foreach(cell, live->targetList)
+			if (IsA(lfirst_node(TargetEntry, cell)->expr, FuncExpr))
+				pass_arguments(live, (Node *) lfirst_node(TargetEntry, cell)->expr, lsecond(call->args), NULL);
 		pass_arguments(removed, linitial_node(RangeTblFunction, rt_fetch(1, removed->rtable)->functions)->funcexpr,
 					   lsecond(call->args), key);
 		entry->rtekind = RTE_SUBQUERY;

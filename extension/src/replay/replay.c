@@ -229,8 +229,10 @@ run_adapted(JsonbContainer *record, Node *tree, const char *sql, bool second_try
 		tm_look_up_column_types(tree);
 	if (member(record, "from_index") != NULL)
 		tree = tm_look_up_index_names(tree, sql);
-	if (restoring || second_try)
-		postponed = tm_postpone_defaults(tree);
+	if (member(record, "births") != NULL)
+		postponed = tm_postpone_defaults(tree, container_of(member(record, "births"), "births"));
+	else if (restoring || second_try)
+		postponed = tm_postpone_defaults(tree, NULL);
 	if (restoring)
 		tree = tm_keep_passwords(tree, member(record, "secret_sql") != NULL, own_roles);
 	if (tree != NULL && !is_replacement)
@@ -528,6 +530,27 @@ replay_with_loan(Jsonb *change, JsonbContainer *record)
 	return created;
 }
 
+/* No checksum would show at once that the rows here got another value in a new column than the primary's. */
+static void
+check_births(Oid relid, int32 known)
+{
+	Relation	rel = table_open(relid, NoLock);
+	TmLayout   *layout = tm_require_layout(rel);
+
+	for (TmColumn *column = layout->columns; column < layout->columns + layout->ncolumns; column++)
+	{
+		bool		isnull = true;
+		Datum		value = column->id > known && column->birth.data != NULL ? getmissingattr(RelationGetDescr(rel), column->index + 1, &isnull) : 0;
+
+		if (!isnull && !tm_bytes_equal(tm_text_of(column, value), column->birth))
+			ereport(ERROR,
+					(errcode(ERRCODE_TM_DIVERGED),
+					 errmsg("the rows of \"%s\" have another value in a new column than on the primary", RelationGetRelationName(rel)),
+					 errtable(rel)));
+	}
+	table_close(rel, NoLock);
+}
+
 /*
  * A new table must be empty, whatever the statement put in it: its rows follow.
  * In a restore, where u is 0, they follow only after the last statement.  So
@@ -538,10 +561,12 @@ static void
 bind_definition(JsonbValue *value, int64 u)
 {
 	int64		id = pg_strtoint64(string_of(member(container_of(value, "defined"), "id"), "id"));
-	bool		is_new = !OidIsValid(tm_table_relid(id));
+	TmIdentity *former = tm_identity_by_id(id);
 	Oid			relid = tm_bind(JsonbValueToJsonb(value), u);
 
-	if (is_new && u != 0 && get_rel_relkind(relid) == RELKIND_RELATION)
+	if (former != NULL && !former->is_sequence && !is_replacement)
+		check_births(relid, former->last_column_id);
+	if (former == NULL && u != 0 && get_rel_relkind(relid) == RELKIND_RELATION)
 		tm_clear_table(relid);
 }
 

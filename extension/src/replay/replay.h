@@ -42,7 +42,7 @@ extern int64 tm_replayed_batch(void);
 
 /* restoring.c */
 extern Node *tm_keep_passwords(Node *tree, bool opened, List *own_roles);
-extern List *tm_postpone_defaults(Node *tree);
+extern List *tm_postpone_defaults(Node *tree, JsonbContainer *births);
 
 /* temporary.c */
 extern List *tm_replay_past_temporary_objects(TmReplayer run, JsonbContainer *record);

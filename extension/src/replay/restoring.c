@@ -136,15 +136,15 @@ is_added_twice(AlterTableStmt *alter, ColumnDef *column)
 }
 
 /*
- * Gives the new column DEFAULT NULL, and returns the command that puts its real
+ * Gives the new column a literal or NULL as its default, and returns the command that puts its real
  * default in place.  That is DROP DEFAULT if the default is its domain's.
  * Returns NULL, and changes nothing, if it has none.
  */
 static AlterTableCmd *
-take_default(ColumnDef *column)
+take_default(ColumnDef *column, JsonbValue *literal)
 {
 	AlterTableCmd *later = makeNode(AlterTableCmd);
-	A_Const    *null = makeNode(A_Const);
+	A_Const    *constant = makeNode(A_Const);
 	Constraint *clause = NULL;
 	ListCell   *cell;
 
@@ -171,9 +171,11 @@ take_default(ColumnDef *column)
 	later->subtype = AT_ColumnDefault;
 	later->name = column->colname;
 	later->def = clause->raw_expr;
-	null->isnull = true;
-	null->location = -1;
-	clause->raw_expr = (Node *) null;
+	constant->isnull = literal == NULL || literal->type != jbvString;
+	if (!constant->isnull)
+		constant->val.sval = *makeString(pnstrdup(literal->val.string.val, literal->val.string.len));
+	constant->location = -1;
+	clause->raw_expr = (Node *) constant;
 	return later;
 }
 
@@ -183,9 +185,12 @@ take_default(ColumnDef *column)
  * tables.  SET DEFAULT evaluates nothing.  So this takes the defaults out of the
  * statement, and gives the statements that set them afterwards.  The standby does
  * the same if the statement has failed there, since its table is empty there too.
+ *
+ * If the primary has said which values its rows got, as "births", the rows here
+ * get those.  See capture/births.c.
  */
 List *
-tm_postpone_defaults(Node *tree)
+tm_postpone_defaults(Node *tree, JsonbContainer *births)
 {
 	AlterTableStmt *alter = (AlterTableStmt *) tree;
 	List	   *statements = NIL;
@@ -196,7 +201,7 @@ tm_postpone_defaults(Node *tree)
 		return NIL;
 	/* An extension's script may have filled it. */
 	relid = RangeVarGetRelid(alter->relation, NoLock, true);
-	if (!OidIsValid(relid) || tm_family_has_rows(relid))
+	if (!OidIsValid(relid) || (births == NULL && tm_family_has_rows(relid)))
 		return NIL;
 
 	foreach(cell, alter->cmds)
@@ -204,13 +209,15 @@ tm_postpone_defaults(Node *tree)
 		AlterTableCmd *command = lfirst(cell);
 		ColumnDef  *column = (ColumnDef *) command->def;
 		AlterTableCmd *later;
+		JsonbValue *birth;
 		List	   *tables;
 		ListCell   *table;
 
 		if (command->subtype != AT_AddColumn || is_added_twice(alter, column))
 			continue;
 		tables = receivers(alter, relid, column->colname);
-		later = tables != NIL ? take_default(column) : NULL;
+		birth = births ? getKeyJsonValueFromContainer(births, column->colname, strlen(column->colname), NULL) : NULL;
+		later = tables != NIL ? take_default(column, birth) : NULL;
 		if (later == NULL || has_command(alter, AT_ColumnDefault, column->colname))
 			continue;
 		foreach(table, tables)

@@ -2,6 +2,7 @@ package rejoin
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/hex"
@@ -145,6 +146,9 @@ func writeLongImage(out *bufio.Writer, member string, d change.Definition, image
 		return nil
 	}
 	values := map[change.ColumnID]*extent{}
+	for id, birth := range d.Values(change.Image{}) {
+		values[id] = &extent{bytes.NewReader(birth), 0, int64(len(birth))}
+	}
 	for rest := *image; rest.size > 0; {
 		id, err := rest.takeUvarint()
 		if err != nil {
@@ -154,7 +158,13 @@ func writeLongImage(out *bufio.Writer, member string, d change.Definition, image
 		if err != nil {
 			return err
 		}
-		if values[change.ColumnID(id)], err = rest.take(size); err != nil {
+		if id == 0 { // an entry with no text, whose id follows its kind
+			id, err = rest.takeUvarint()
+			values[change.ColumnID(id)] = nil
+		} else {
+			values[change.ColumnID(id)], err = rest.take(size)
+		}
+		if err != nil {
 			return err
 		}
 	}

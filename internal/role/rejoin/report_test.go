@@ -43,7 +43,8 @@ func TestTheReportKeepsBytesThatAreNotUTF8(t *testing.T) {
 
 func TestAChangeThatIsTooLongToHoldReadsLikeAnyOther(t *testing.T) {
 	known, err := change.ParseDefinition([]byte(`{"id": "7", "kind": "table", "schema": "s", "name": "t",
-		"columns": [{"id": 1, "name": "z<", "type": "text"}, {"id": 2, "name": "absent", "type": "text"}]}`))
+		"columns": [{"id": 1, "name": "z<", "type": "text"}, {"id": 2, "name": "absent", "type": "text"},
+			{"id": 10, "name": "born", "type": "text", "birth": "41"}, {"id": 11, "name": "cleared", "type": "text", "birth": "42"}]}`))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -57,7 +58,7 @@ func TestAChangeThatIsTooLongToHoldReadsLikeAnyOther(t *testing.T) {
 	for padding := range 5 {
 		for _, end := range []string{"", "\"\n\u2028", "\xfc", "\x80\x80\x80\x80\x80\x80"} {
 			value := strings.Repeat("x", textPiece-padding) + "\U0001F30A" + end
-			long := append(binary.AppendUvarint([]byte("\x09\x00\x01"), uint64(len(value))), value...)
+			long := append(binary.AppendUvarint([]byte("\x09\x00\x01"), uint64(len(value))), value+"\x00N\x0b"...)
 			for _, p := range []change.Pair{{New: long}, {Old: long}, {Old: change.Image{}, New: long}} {
 				var got bytes.Buffer
 				err := writeLongChange(&got, 7, known, stored(p.Old), stored(p.New))

@@ -140,24 +140,17 @@ func (f *fold) independent(guarded []change.ColumnID) bool {
 	return !(frees && takes)
 }
 
-// agree reports whether two images have the same text in some columns, or both lack it.
+// agree reports whether two images have the same entries for some columns, or both lack them.
 func agree(a, b change.Image, columns []change.ColumnID) bool {
-	find := func(im change.Image, wanted change.ColumnID) ([]byte, bool) {
-		for id, value := range im.Columns() {
-			if id == wanted {
-				return value, true
+	find := func(im change.Image, wanted change.ColumnID) []byte {
+		for e := range im.Entries() {
+			if e.ID == wanted {
+				return e.Raw
 			}
 		}
-		return nil, false
+		return nil
 	}
-	for _, id := range columns {
-		x, inA := find(a, id)
-		y, inB := find(b, id)
-		if inA != inB || !bytes.Equal(x, y) {
-			return false
-		}
-	}
-	return true
+	return !slices.ContainsFunc(columns, func(id change.ColumnID) bool { return !bytes.Equal(find(a, id), find(b, id)) })
 }
 
 // runs cuts independent rows into n deltas of neighbours in the log. Those tend to be neighbours on disk too, so that
