@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/lab/pgserver"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
@@ -126,5 +129,34 @@ func TestGenerationsCountTheirLocks(t *testing.T) {
 		w.expect(w.reader, fmt.Sprintf(`SELECT greatest(0, count(DISTINCT (locktype, relation, objid)) - %d) FROM pg_locks WHERE pid IS NULL`,
 			change.SchemaChangeLocks(w.pending[0].Schema)+ofAnyBatch), "0")
 		w.publish()
+	}
+}
+
+func TestAStatementThatSendsALargeTableWarns(t *testing.T) {
+	w := startSchemaTwins(t)
+	warnings := 0
+	settings := w.app.Config()
+	settings.OnNotice = func(_ *pgconn.PgConn, n *pgconn.Notice) {
+		if n.Severity == "WARNING" {
+			warnings++
+		}
+	}
+	conn, err := pgx.ConnectConfig(t.Context(), settings)
+	pgtest.Must(t, err)
+	defer conn.Close(t.Context())
+	for _, c := range []struct {
+		sql      string
+		warnings int
+	}{
+		{`SET tidemark.small_table_size = '16kB'; CREATE TYPE mood AS ENUM ('sad'); CREATE TABLE t AS SELECT generate_series(1, 2000) i, 'sad'::mood`, 0},
+		{`CREATE TABLE small AS SELECT 1 i; ALTER TABLE small ADD r float8 DEFAULT random(); ALTER TABLE t ADD fee int DEFAULT 0`, 0},
+		{`ALTER TABLE t ADD r float8 DEFAULT random()`, 1},
+		{`ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'`, 1},
+		{`TRUNCATE t`, 0},
+	} {
+		warnings = 0
+		if w.exec(conn, c.sql); warnings != c.warnings {
+			t.Errorf("%s gave %d warnings", c.sql, warnings)
+		}
 	}
 }

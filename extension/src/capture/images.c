@@ -37,6 +37,7 @@
 #include "miscadmin.h"
 #include "nodes/makefuncs.h"
 #include "parser/parse_type.h"
+#include "storage/bufmgr.h"
 #include "storage/lmgr.h"
 #include "utils/acl.h"
 #include "utils/lsyscache.h"
@@ -108,6 +109,22 @@ log_delta(const char *delta, int length, void *arg)
 		tm_log_message(&logger->message);
 }
 
+/* The rows of a new table are the statement's own work.  Any others of a large table are worth a warning, once for each change. */
+static void
+warn_of_slow_path(Relation rel, bool remove)
+{
+	Oid			relid = RelationGetRelid(rel);
+
+	if (tm_change == NULL || tm_change->warned || !(remove || list_member_oid(tm_change->emptied, relid)) ||
+		RelationGetNumberOfBlocks(rel) == 0 || tm_is_small_table(relid))
+		return;
+	tm_change->warned = true;
+	ereport(WARNING,
+			(errmsg("this statement sends all rows of \"%s\" to the standby", RelationGetRelationName(rel)),
+			 errdetail("The table stays locked meanwhile, and sync points wait until the standby has stored them."),
+			 errhint("\"What it costs\" in Tidemark's reference on schema changes lists the statements that send no rows.")));
+}
+
 /* The transaction's own snapshot may be older than the lock, and miss rows. */
 static void
 log_table(Oid relid, bool remove, AttrNumber dropped)
@@ -119,6 +136,7 @@ log_table(Oid relid, bool remove, AttrNumber dropped)
 	for (int i = 0; i < layout->ncolumns; i++)
 		if (layout->columns[i].index == dropped - 1)
 			logger.dropped_column = layout->columns[i].id;
+	warn_of_slow_path(rel, remove);
 	initStringInfo(&logger.message);
 	initStringInfo(&logger.image);
 	tm_scan_deltas(rel, GetLatestSnapshot(), remove, log_delta, &logger);

@@ -85,6 +85,7 @@ typedef struct TmChange
 	SubTransactionId newest_subxact;	/* that the above depend on */
 	bool		drops_named_object; /* one that a regclass or its kin could name */
 	bool		broken;			/* part of it was rolled back */
+	bool		warned;			/* that it logs the rows of a large table */
 	bool		logged;
 } TmChange;
 
