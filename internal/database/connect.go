@@ -120,6 +120,12 @@ func ConnectUnsynced(ctx context.Context, server config.Server, purpose string) 
 	return connect(ctx, server, purpose, "off")
 }
 
+// CommitLocally makes a connection's commits wait for the server's own disk, and not for its replica.
+func CommitLocally(ctx context.Context, q Querier) error {
+	_, err := q.Exec(ctx, `SET synchronous_commit = local`)
+	return err
+}
+
 func connect(ctx context.Context, server config.Server, purpose, synchronousCommit string) (*pgx.Conn, error) {
 	settings, err := Settings(server, purpose)
 	if err != nil {

@@ -1,6 +1,7 @@
 package lease_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"strings"
@@ -210,6 +211,10 @@ func TestAReplicaThatItsLeaderWentOnWithoutAppliesWhatItMissedBeforeItIsRead(t *
 	if !n.is("west-n0-b", "bool_and(u IN (SELECT u FROM tidemark.batches)) AND count(*) = max(number) FROM tidemark.markers") {
 		t.Error("the promoted replica lacks a sync point")
 	}
+	verifying, cancel := context.WithTimeout(ctx, pgtest.Patience)
+	defer cancel()
+	_, err = n.Output(verifying, "verify", "--deep")
+	pgtest.Must(t, err)
 }
 
 func TestAnEmptyServerIsNotTakenInWhileAnotherMayHoldItsNode(t *testing.T) {

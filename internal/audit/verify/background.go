@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
@@ -74,6 +75,19 @@ func (s *Service) scanSlowly(ctx context.Context, settings config.Verify, newAud
 	}
 }
 
+// recording is connected, for a step that stores what the audit has found. Only a finding must reach the node's replica, so an audit that
+// has none ends although that is away.
+func (a *audit) recording(ctx context.Context, step func(*pgx.Conn) error) error {
+	return a.connected(ctx, func(conn *pgx.Conn) error {
+		if len(a.found) == 0 {
+			if err := database.CommitLocally(ctx, conn); err != nil {
+				return err
+			}
+		}
+		return step(conn)
+	})
+}
+
 // record keeps the outcome of a deep verification of the whole node. It began when point was the head, or later.
 func (s *Service) record(ctx context.Context, a *audit, point uint64) error {
 	if a.uncompared != "" {
@@ -90,7 +104,7 @@ func (s *Service) record(ctx context.Context, a *audit, point uint64) error {
 		m.Rows = nil // those who may see the status may not see rows
 		found = append(found, m)
 	}
-	err := a.connected(ctx, func(conn *pgx.Conn) error {
+	err := a.recording(ctx, func(conn *pgx.Conn) error {
 		if _, err := conn.Exec(ctx, `
 			INSERT INTO tidemark.scans AS s (reign, finished, mismatches, good_point, good_at)
 			SELECT reign, now(), $1, CASE WHEN $2 THEN $3::bigint ELSE 0 END, CASE WHEN $2 THEN now() END
@@ -115,7 +129,7 @@ func (s *Service) record(ctx context.Context, a *audit, point uint64) error {
 
 // recordSchemas replaces what is known of the schemas and roles, and keeps all that the last deep scan found otherwise.
 func (s *Service) recordSchemas(ctx context.Context, a *audit) error {
-	return a.connected(ctx, func(conn *pgx.Conn) error {
+	return a.recording(ctx, func(conn *pgx.Conn) error {
 		if err := s.load(ctx, conn, a.role.Reign); err != nil {
 			return err
 		}
@@ -139,7 +153,7 @@ func (s *Service) recordSchemas(ctx context.Context, a *audit) error {
 
 // forgive takes back those findings about the rows of some tables, and about the markers, that an audit did not repeat.
 func (s *Service) forgive(ctx context.Context, a *audit, tables []int64) error {
-	return a.connected(ctx, func(conn *pgx.Conn) error {
+	return a.recording(ctx, func(conn *pgx.Conn) error {
 		if err := s.load(ctx, conn, a.role.Reign); err != nil {
 			return err
 		}

@@ -213,10 +213,14 @@ func (p pair) applying() Holdup {
 
 func (p pair) lacksReplica(s side, stage Stage) Holdup {
 	cause := "commits are waiting for a synchronous replica"
+	if stage == StageApply {
+		cause = "a standby's commits have no synchronous replica"
+	}
 	if len(s.replicas) > 0 {
 		cause += fmt.Sprintf(", and %s does not confirm them", strings.Join(s.replicas, " or "))
 	}
-	hint := "Start or resume a replica of this node. If it runs and cannot follow, its log says why: after a new or an old disk of its leader, it needs a new base backup."
+	hint := "Start or resume a replica of this node. If it runs and cannot follow, its log says why: after a new or an old disk of its leader, it needs a new base backup. " +
+		"Until then the node applies, but cannot open, be copied or take in a new epoch."
 	if stage == StageMark {
 		hint = probe.HintNoReplica + " Until then its shards commit nothing."
 	}

@@ -41,9 +41,9 @@ func (d *diagnosis) findWarnings() {
 				`Run "tidemark recopy" for that node, or drop them with tidemark.internal on.`)
 		}
 		// A handoff waits for such a node in silence, and no holdup is looked for during one.
-		for _, s := range []side{p.primary, p.standby} {
+		for i, s := range []side{p.primary, p.standby} {
 			// Another cause may have been found first, such as a gap whose new copy cannot commit.
-			h := p.lacksReplica(s, StageMark)
+			h := p.lacksReplica(s, []Stage{StageMark, StageApply}[i])
 			said := slices.ContainsFunc(d.report.HoldingBack, func(o Holdup) bool { return o.Server == h.Server && o.Code == h.Code })
 			if s.database().GetLacksReplica() && !said {
 				d.warn(h.Code, h.Server, h.Cause, h.Hint)

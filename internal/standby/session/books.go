@@ -165,7 +165,7 @@ func (b *books) storeProposals(ctx context.Context) error {
 				return err
 			}
 			defer database.Close(conn)
-			if err := commitLocally(ctx, conn); err != nil {
+			if err := database.CommitLocally(ctx, conn); err != nil {
 				return err
 			}
 		}

@@ -49,12 +49,6 @@ func newReplica(settled fleet.Timestamp) *replica {
 	return &replica{changed: make(chan struct{}, 1), sure: settled}
 }
 
-// commitLocally makes a connection's commits wait for the server's own disk alone.
-func commitLocally(ctx context.Context, q database.Querier) error {
-	_, err := q.Exec(ctx, `SET synchronous_commit = local`)
-	return err
-}
-
 // await gives the replica its time to flush all that has been committed. replicated is nil if the node has no replica.
 func (r *replica) await(ctx context.Context, q database.Querier) (flushed fleet.LSN, replicated *fleet.LSN, err error) {
 	r.mu.Lock()

@@ -132,7 +132,7 @@ func (s *session) takeTerm(ctx context.Context) (err error) {
 		return err
 	}
 	// A term only keeps this server's own sessions apart, so no replica needs it.
-	if err := commitLocally(ctx, s.conn); err != nil {
+	if err := database.CommitLocally(ctx, s.conn); err != nil {
 		return err
 	}
 	if s.term, err = history.TakeTerm(ctx, s.conn); err != nil {
@@ -390,7 +390,7 @@ func (s *session) settle(ctx context.Context, authority store.Authority) (state 
 	if err != nil {
 		return state, err
 	}
-	if err := commitLocally(ctx, s.conn); err != nil { // see replica.go
+	if err := database.CommitLocally(ctx, s.conn); err != nil { // see replica.go
 		return state, err
 	}
 	batch, found, err := history.Settle(ctx, s.conn, s.term, keep)
