@@ -20,6 +20,8 @@ CREATE FUNCTION tidemark.lease_wall_ms() RETURNS bigint
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_lease_wall_ms';
 CREATE FUNCTION tidemark.enrolment_required() RETURNS boolean
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_enrolment_required';
+CREATE FUNCTION tidemark.handed_back_by() RETURNS bigint
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_handed_back_by';
 CREATE FUNCTION tidemark.begin_lease() RETURNS bigint
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_begin_lease';
 
@@ -176,5 +178,5 @@ REVOKE ALL ON FUNCTION
     tidemark.state, tidemark.begin_lease, tidemark.lock_node, tidemark.publish_node, tidemark.redeem_token,
     tidemark.void_lease, tidemark.seal_epoch, tidemark.commits_in_flight, tidemark.require_durable,
     tidemark.enrolled_node, tidemark.enrol, tidemark.take_side, tidemark.grant_lease,
-    tidemark.drain, tidemark.lease_wall_ms, tidemark.await_commit, tidemark.hearing
+    tidemark.drain, tidemark.lease_wall_ms, tidemark.await_commit, tidemark.hearing, tidemark.handed_back_by
 FROM PUBLIC;

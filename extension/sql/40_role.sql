@@ -118,6 +118,7 @@ BEGIN
         END IF;
     END IF;
     NEW.life := tidemark.incarnation();
+    NEW.final_clock := NULL;
     -- In this order, so that no mark is missed by both.
     NEW.marked_by := pg_current_wal_insert_lsn();
     NEW.marked := greatest(NEW.marked, tidemark.newest_mark());

@@ -11,6 +11,8 @@ CREATE TABLE tidemark.starts (
 
 -- The incarnation whose row in tidemark.starts is complete.
 ALTER TABLE tidemark.clock_ceiling ADD dated_incarnation bigint;
+-- Set if the life that wrote the row has given its lease back, and has given out no later timestamp: see src/workers/hand_back.c.
+ALTER TABLE tidemark.clock_ceiling ADD final_clock bigint;
 
 -- No mark is logged before an incarnation has raised the ceiling, so every mark comes after its start's row.
 CREATE FUNCTION tidemark.note_start() RETURNS trigger

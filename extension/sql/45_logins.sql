@@ -60,6 +60,7 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT tidemark.require_login('tidemark_lease');
     SELECT jsonb_build_object(
         'state', (SELECT to_jsonb(s) FROM tidemark.state() s),
+        'handed_back_by', tidemark.handed_back_by()::text,
         'lease_wall_ms', tidemark.lease_wall_ms(),
         'commit_awaits_renewal', current_setting('tidemark.commit_awaits_renewal')::boolean,
         'hearing', (SELECT to_jsonb(h) FROM tidemark.hearing() h),

@@ -156,6 +156,7 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 	if err != nil {
 		return refused, err
 	}
+	k.seen = k.env.Memory.ownNode.Load()
 	result, err := k.hear(steadyNow(), o, renewal, verdict)
 	switch result {
 	case claim:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/database"
@@ -49,6 +50,8 @@ func precedes(a, b time.Time) bool { return a.Before(b) && a.Round(0).Before(b.R
 // The zero Memory has seen nothing. It is safe for concurrent use.
 type Memory struct {
 	asking sync.Mutex // held while others are asked, so that one answer serves all renewers
+
+	ownNode atomic.Pointer[sight] // see TimeRenewals
 
 	mu sync.Mutex
 	// heldUntil is the latest end of a lease that some server of the cluster was seen to hold, by the identity of the etcd

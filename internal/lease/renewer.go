@@ -10,7 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/store"
 )
 
-// A server starts with its clock at its last ceiling, up to a second ahead of the other nodes', and the clock stands there until the
+// After a crash a server starts with its clock at its last ceiling, up to a second ahead of the other nodes', and the clock stands there until the
 // time has caught up. A commit meanwhile would be ordered after later ones on other nodes. clockRunsOn is more than a standing clock
 // gains by its readings alone.
 const clockRunsOn = 10 * time.Millisecond
@@ -37,6 +37,8 @@ type Observation struct {
 	KnowsTime bool
 	// CutShort has the incarnations at whose end this disk was known to lack commits that were acknowledged in its present reign.
 	CutShort []string
+	// HandedBackBy is the incarnation before this one on its disk, if that gave its lease back as it shut down.
+	HandedBackBy string
 	// CommitsAwait is the setting tidemark.commit_awaits_renewal.
 	CommitsAwait bool
 	Hearing      Hearing
@@ -57,6 +59,8 @@ type renewer struct {
 	// rival is another server that may still hold the lease, until rivalEnds.
 	rival     store.Holder
 	rivalEnds time.Time
+	// seen is the last renewal of its own node that this process has timed, or nil.
+	seen *sight
 }
 
 type outcome string
@@ -140,8 +144,7 @@ func (r *renewer) hear(now time.Time, o Observation, asked store.Renewal, v stor
 	case !v.Leader.Is(o.Leader):
 		return claim, nil
 	case v.Holder.Revision != 0 && !v.Holder.Is(o.Leader) && v.Holder != asked.Holder:
-		// This server leads now, so the holder's last renewal came before this verdict.
-		r.rival, r.rivalEnds = v.Holder, now.Add(Outlast(r.role.Lease))
+		r.rival, r.rivalEnds = v.Holder, endOfRivalsLease(now, o, v, r.role.Lease, r.seen)
 		return askAnew, nil
 	case v.Holder != asked.Holder:
 		return askAnew, nil

@@ -67,6 +67,9 @@ type Verdict struct {
 	Leader  Leader
 	Holder  Holder
 	Head    fleet.Marker
+	// Leased is the life that was last allowed the lease, and Last that renewal. They are read only if this one is refused.
+	Leased Leader
+	Last   LastRenewal
 	// Voters is how many members have a vote, if that etcd was founded by force. It is 0 for any other.
 	Voters int
 }
@@ -91,7 +94,8 @@ func (s *Store) Renew(ctx context.Context, r Renewal) (v Verdict, err error) {
 	}
 	reads := []clientv3.Op{clientv3.OpGet(s.leaderKey(cluster, r.Node)), clientv3.OpGet(holderKey), clientv3.OpGet(s.headKey())}
 	// The role record names every node, so it is sent back only if it may have changed.
-	allowed, refused := append(writes, reads...), append([]clientv3.Op{clientv3.OpGet(s.roleKey())}, reads...)
+	why := []clientv3.Op{clientv3.OpGet(s.roleKey()), clientv3.OpGet(s.leasedKey(r.Role.Reign, cluster, r.Node)), clientv3.OpGet(s.ceilingKey(r.Role.Reign, cluster, r.Node))}
+	allowed, refused := append(writes, reads...), append(why, reads...)
 	type counted struct {
 		*clientv3.TxnResponse
 		voters int
@@ -116,6 +120,10 @@ func (s *Store) Renew(ctx context.Context, r Renewal) (v Verdict, err error) {
 	if v.Allowed {
 		v.Role = r.Role
 	} else if v.Role.Revision, err = decodeReply(reply, 0, &v.Role); err != nil {
+		return v, err
+	} else if _, err = decodeReply(reply, 1, &v.Leased); err != nil {
+		return v, err
+	} else if v.Last.Revision, err = decodeReply(reply, 2, &v.Last.Ceiling); err != nil {
 		return v, err
 	}
 	if v.Leader.Term, err = decodeReply(reply, first, &v.Leader); err != nil {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"encoding/json"
 	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -50,4 +51,15 @@ func (s *Store) Renewals(ctx context.Context, role fleet.Role, exact bool) (Rene
 		renewals[fleet.NodeName(strings.TrimPrefix(string(kv.Key), prefix))] = last
 	}
 	return renewals, nil
+}
+
+// WatchedRenewal is a LastRenewal as a watch decodes it. The key's value is the ceiling alone.
+type WatchedRenewal struct{ LastRenewal }
+
+// UnmarshalJSON reads that value.
+func (r *WatchedRenewal) UnmarshalJSON(text []byte) error { return json.Unmarshal(text, &r.Ceiling) }
+
+// WatchRenewal yields the renewals of one node of role's primary.
+func (s *Store) WatchRenewal(ctx context.Context, role fleet.Role, node fleet.NodeName) <-chan WatchedRenewal {
+	return watch(ctx, s, s.ceilingKey(role.Reign, role.Primary, node), func(r *WatchedRenewal, revision int64) { r.Revision = revision })
 }

@@ -231,7 +231,7 @@ tm_lease_void(void)
 void
 tm_lease_after_commit(bool granted)
 {
-	if (granted && redeemed.until != 0 && redeemed.epoch == tm_get(&tm_shared->epoch))
+	if (granted && !tm_shared->handed_back && redeemed.until != 0 && redeemed.epoch == tm_get(&tm_shared->epoch))
 	{
 		Assert(LWLockHeldByMeInMode(tm_shared->lock, LW_EXCLUSIVE));
 
@@ -387,6 +387,16 @@ Datum
 tm_incarnation(PG_FUNCTION_ARGS)
 {
 	PG_RETURN_INT64(tm_shared->incarnation);
+}
+
+/* The life before this one, if that gave its lease back. */
+PG_FUNCTION_INFO_V1(tm_handed_back_by);
+Datum
+tm_handed_back_by(PG_FUNCTION_ARGS)
+{
+	if (!tm_node_here() || tm_shared->handed_back_by == 0)
+		PG_RETURN_NULL();
+	PG_RETURN_INT64(tm_shared->handed_back_by);
 }
 
 /* What the fence goes by.  It follows the setting a moment after a reload. */

@@ -205,8 +205,8 @@ tm_own_table(const char *name)
 }
 
 /* The latest row of a table that has at most one, whatever our privileges; or NULL. */
-static HeapTuple
-read_singleton(const char *name, TupleDesc *columns)
+HeapTuple
+tm_read_singleton(const char *name, TupleDesc *columns)
 {
 	Oid			relid = tm_own_table(name);
 	Relation	table;
@@ -243,7 +243,7 @@ int64
 tm_earlier_marks(void)
 {
 	TupleDesc	columns;
-	HeapTuple	row = tm_get(&tm_shared->ceiling) != 0 ? read_singleton("clock_ceiling", &columns) : NULL;
+	HeapTuple	row = tm_get(&tm_shared->ceiling) != 0 ? tm_read_singleton("clock_ceiling", &columns) : NULL;
 
 	return row != NULL ? DatumGetInt64(field(row, columns, "marked")) : tm_shared->boot_ceiling;
 }
@@ -252,7 +252,7 @@ static void
 read_node(TmNode *node)
 {
 	TupleDesc	columns;
-	HeapTuple	row = read_singleton("node", &columns);
+	HeapTuple	row = tm_read_singleton("node", &columns);
 
 	memset(node, 0, sizeof(*node));
 	if (row == NULL)
@@ -309,13 +309,31 @@ publish(const TmNode *node, bool with_lease)
 	tm_wake(s->marker);
 }
 
+/* Starts above the last life's final clock if that is known, and else above its ceiling. */
+static void
+start_clock(void)
+{
+	TupleDesc	columns;
+	HeapTuple	row = tm_read_singleton("clock_ceiling", &columns);
+
+	tm_shared->handed_back_by = 0;
+	if (row != NULL)
+	{
+		int			final = SPI_fnumber(columns, "final_clock");	/* missing before an upgrade */
+		bool		handed_back = final > 0 && !heap_attisnull(row, final, columns);
+
+		tm_shared->boot_ceiling = DatumGetInt64(field(row, columns, handed_back ? "final_clock" : "ceiling"));
+		if (handed_back)
+			tm_shared->handed_back_by = DatumGetInt64(field(row, columns, "life"));
+	}
+	tm_clock_start(tm_shared->boot_ceiling);
+}
+
 /* Restores all that a restart or a promotion lost, then lets the other backends in. */
 void
 tm_node_load(void (*load_prepared) (void))
 {
 	TmNode		node;
-	TupleDesc	columns;
-	HeapTuple	row;
 
 	Assert(MyLatch == tm_shared->keeper && !tm_node_is_loaded());
 	loading = true;
@@ -323,10 +341,7 @@ tm_node_load(void (*load_prepared) (void))
 	PushActiveSnapshot(GetTransactionSnapshot());
 	/* First, so that a prepared transaction whose lock holds us up can be rolled back. */
 	load_prepared();
-	row = read_singleton("clock_ceiling", &columns);
-	if (row != NULL)
-		tm_shared->boot_ceiling = DatumGetInt64(field(row, columns, "ceiling"));
-	tm_clock_start(tm_shared->boot_ceiling);
+	start_clock();
 	read_node(&node);
 	PopActiveSnapshot();
 	CommitTransactionCommand();

@@ -8,6 +8,8 @@
 #ifndef TIDEMARK_NODE_H
 #define TIDEMARK_NODE_H
 
+#include "access/htup.h"
+#include "access/tupdesc.h"
 #include "access/xact.h"
 #include "nodes/parsenodes.h"
 #include "port/atomics.h"
@@ -182,11 +184,13 @@ typedef struct TmShared
 	pg_atomic_uint64 promoted_at;	/* until its agent has compared a standby with the ledger; see past/whole.c */
 	volatile bool started_enrolled; /* see waiver.c */
 	volatile bool waiver_on_disk;
+	bool		handed_back;	/* see workers/hand_back.c */
 
-	/* These three change only if the database is dropped and made again. */
+	/* These four change only if the database is dropped and made again. */
 	pg_atomic_uint32 database;	/* InvalidOid until the node is loaded */
 	int64		incarnation;
 	int64		boot_ceiling;
+	int64		handed_back_by; /* the life before this one, if it did; else 0 */
 
 	LWLock	   *lock;
 	LWLock	   *prepared_lock;
@@ -340,6 +344,7 @@ extern void tm_node_require(void);
 extern bool tm_node_is_named(const char *name, int length);
 extern Oid	tm_own_table(const char *name);
 extern int64 tm_earlier_marks(void);
+extern HeapTuple tm_read_singleton(const char *name, TupleDesc *columns);
 extern void tm_node_forget_replaced(void);
 extern void tm_node_load(void (*load_prepared) (void));
 extern void tm_node_touch(void);

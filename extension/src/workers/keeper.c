@@ -69,6 +69,7 @@ tm_keeper_main(Datum arg)
 
 	tm_worker_start(TM_KEEPER);
 	before_shmem_exit(resign, 0);
+	before_shmem_exit(tm_hand_back, 0);
 	tm_shared->keeper = MyLatch;
 	tm_waiver_share();
 	tm_node_forget_replaced();

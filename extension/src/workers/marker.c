@@ -38,7 +38,7 @@ log_mark(int64 resolved)
 	char		message[1 + sizeof(big_endian)] = {TM_MESSAGE_MARK};
 
 	Assert(resolved > tm_get(&tm_shared->resolved) && resolved > tm_shared->boot_ceiling);
-	Assert(resolved <= tm_get(&tm_shared->ceiling) && resolved <= tm_get(&tm_shared->last));
+	Assert((resolved <= tm_get(&tm_shared->ceiling) || tm_shared->handed_back) && resolved <= tm_get(&tm_shared->last));
 	if (!tm_is_enrolled())
 		return;
 	memcpy(message + 1, &big_endian, sizeof(big_endian));

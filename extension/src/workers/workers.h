@@ -9,6 +9,9 @@
 
 #include "tidemark.h"
 
+/* hand_back.c */
+extern void tm_hand_back(int code, Datum arg);
+
 /* keeper.c */
 extern PGDLLEXPORT void tm_keeper_main(Datum arg);
 

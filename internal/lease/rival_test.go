@@ -1,0 +1,42 @@
+package lease
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/store"
+)
+
+func TestANewLeaderWaitsOnlyForWhatMayBeLeftOfTheLease(t *testing.T) {
+	role := fleet.Role{Primary: "east", Phase: fleet.Open, Epoch: 1, Reign: 1, Nodes: []fleet.NodeName{"n0"}, Lease: 6 * time.Second}
+	now, whole := time.Unix(100, 0), Outlast(role.Lease)
+	last := store.LastRenewal{Revision: 9, Ceiling: 500}
+	seen := func(r store.LastRenewal) *sight { return &sight{r, now.Add(-2 * time.Second)} }
+	for name, c := range map[string]struct {
+		handedBackBy string
+		seen         *sight
+		wait         time.Duration
+	}{
+		"nothing is known":                     {"", nil, whole},
+		"the holder handed it back":            {"7", nil, 0},
+		"an earlier life did":                  {"6", nil, whole},
+		"the last renewal was seen":            {"", seen(last), whole - 2*time.Second},
+		"the watch has missed one":             {"", seen(store.LastRenewal{Revision: 8, Ceiling: 500}), whole},
+		"a restored etcd repeats the revision": {"", seen(store.LastRenewal{Revision: 9, Ceiling: 400}), whole},
+	} {
+		o := Observation{State: database.State{Side: fleet.Primary, Reign: 1, Ceiling: 1}, Leader: store.Leader{Server: "b"}, HandedBackBy: c.handedBackBy}
+		r := renewer{cluster: "east", node: "n0", role: role, seen: c.seen}
+		verdict := store.Verdict{Role: role, Leader: o.Leader, Holder: store.Holder{Server: "a", Revision: 1}, Leased: store.Leader{Incarnation: "7"}, Last: last}
+		if _, err := r.hear(now, o, store.Renewal{}, verdict); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := r.ask(now.Add(c.wait-time.Millisecond), o); err == nil {
+			t.Errorf("if %s, it asks before %v have passed", name, c.wait)
+		}
+		if asked, err := r.ask(now.Add(c.wait), o); err != nil || asked.Holder != verdict.Holder {
+			t.Errorf("if %s, it does not take over after %v: %v", name, c.wait, err)
+		}
+	}
+}
