@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"log/slog"
 	"net/http"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/operate/metrics"
 	"github.com/tidemark-db/tidemark/internal/operate/probe"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
@@ -22,12 +24,13 @@ import (
 
 // showCoordinator gives a coordinator its Status service and its metrics. It must come before the coordinator runs, and that must
 // wait until recalled is closed.
-func (d *deployment) showCoordinator(ctx context.Context, group *errgroup.Group, server *grpc.Server, self config.Coordinator, c *coordinator.Coordinator, clock *truetime.Clock, log *slog.Logger) (recalled <-chan struct{}) {
+func (d *deployment) showCoordinator(ctx context.Context, group *errgroup.Group, server *grpc.Server, self config.Coordinator, c *coordinator.Coordinator, clock *truetime.Clock, leases *lease.Memory, log *slog.Logger) (recalled <-chan struct{}) {
 	var newest atomic.Pointer[wire.Marker]
 	var service *probe.Service
 	service = probe.New(d.transport, func(_ context.Context, status *wire.ProcessStatus) {
 		status.Publishing, status.Point = c.Publishing(), newest.Load()
 		status.SlowPoints = c.SlowPoints()
+		status.Silence, _ = json.Marshal(leases.Silence()) // it holds only numbers and text
 		probe.DescribeTime(clock, status)
 		status.Secured = int64(c.Secured(service.Role().Reign))
 		status.MostSecured = int64(c.MostSecured())

@@ -151,7 +151,8 @@ func coordinatorCommand(o *options) *cobra.Command {
 		}
 		formatHolds := d.store.WhileFormatHolds(ctx)
 		group, ctx := errgroup.WithContext(formatHolds)
-		recalled := d.showCoordinator(ctx, group, server, self, c, clock, o.log)
+		leases := lease.Env{Config: cfg, Store: d.store, Time: clock, Transport: d.transport, Log: o.log, Memory: new(lease.Memory)}
+		recalled := d.showCoordinator(ctx, group, server, self, c, clock, leases.Memory, o.log)
 		group.Go(func() error { return transport.Serve(ctx, server, self.Listen) })
 		group.Go(func() error { return clock.Run(ctx) })
 		group.Go(func() error {
@@ -163,8 +164,8 @@ func coordinatorCommand(o *options) *cobra.Command {
 		})
 		group.Go(func() error { return c.WatchRivals(ctx, cfg.Cluster(self.Cluster).Coordinators) })
 		planner := handoff.Planner{Config: cfg, Store: d.store, Transport: d.transport}
-		group.Go(func() error { return handoff.Assist(ctx, planner, name, o.log) })
-		leases := lease.Env{Config: cfg, Store: d.store, Time: clock, Transport: d.transport, Log: o.log, Memory: new(lease.Memory)}
+		group.Go(func() error { return handoff.Assist(ctx, planner, leases.Memory, name, o.log) })
+		group.Go(func() error { return lease.KeepLookout(ctx, leases, self.Cluster) })
 		group.Go(func() error { return lease.BackUp(ctx, leases, lease.WardsOfCoordinator) })
 		group.Go(func() error { return lease.KeepVigil(ctx, leases, name) })
 		return firstCause(formatHolds, group.Wait())

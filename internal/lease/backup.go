@@ -103,11 +103,15 @@ func (k *keeper) runningLow(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, k.role.Lease)
 	defer cancel()
 	k.commitsAwait = false
-	if k.connect(ctx) != nil {
-		return false
-	}
 	var replica bool
-	if err := k.conn.QueryRow(ctx, `SELECT pg_is_in_recovery()`).Scan(&replica); err != nil || replica {
+	err := k.connect(ctx)
+	if err == nil {
+		err = k.conn.QueryRow(ctx, `SELECT pg_is_in_recovery()`).Scan(&replica)
+	}
+	if err == nil || database.ServerError(err).Code != "" {
+		k.env.Memory.wardAnswered.Store(new(steadyNow()))
+	}
+	if err != nil || replica {
 		return false
 	}
 	asked := time.Now()

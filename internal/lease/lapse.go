@@ -51,7 +51,9 @@ func precedes(a, b time.Time) bool { return a.Before(b) && a.Round(0).Before(b.R
 type Memory struct {
 	asking sync.Mutex // held while others are asked, so that one answer serves all renewers
 
-	ownNode atomic.Pointer[sight] // see TimeRenewals
+	lookout      lookout                   // see KeepLookout
+	ownNode      atomic.Pointer[sight]     // see TimeRenewals
+	wardAnswered atomic.Pointer[time.Time] // when a server last answered a backup, on the raw clock
 
 	mu sync.Mutex
 	// heldUntil is the latest end of a lease that some server of the cluster was seen to hold, by the identity of the etcd

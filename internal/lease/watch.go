@@ -38,9 +38,15 @@ func (p Pulse) Alive() bool { return len(p.Renewing) > 0 }
 // no node can commit any more. Renewals in the first part, grace, do not count: they may have been sent before a fault that
 // has only just happened.
 func Watch(ctx context.Context, s *store.Store, role fleet.Role, grace time.Duration, enough func(Pulse) bool) (Pulse, error) {
+	return Silence{}.Watch(ctx, s, role, grace, enough)
+}
+
+// Watch goes on from what a lookout has just seen, unless a lease has been renewed since.
+func (known Silence) Watch(ctx context.Context, s *store.Store, role fleet.Role, grace time.Duration, enough func(Pulse) bool) (Pulse, error) {
 	p := Pulse{Renewing: map[fleet.NodeName]bool{}}
 	var before store.Renewals
 	var readAt time.Time
+	var own time.Duration
 	for {
 		renewals, err := s.Renewals(ctx, role, false)
 		if err != nil {
@@ -50,16 +56,19 @@ func Watch(ctx context.Context, s *store.Store, role fleet.Role, grace time.Dura
 		now := time.Now()
 		if before != nil {
 			for node, last := range renewals {
-				if last.Revision > before[node].Revision && p.Watched >= grace {
+				if last.Revision > before[node].Revision && own >= grace {
 					p.Renewing[node] = true
 				}
 			}
-			p.Watched += min(now.Sub(readAt), longestReading)
+			own += min(now.Sub(readAt), longestReading)
 		}
 		if newest := renewals.Newest(); before == nil || newest.Revision > p.Last.Revision {
 			p.Last, p.QuietSince = newest, now
 		}
 		before, readAt = renewals, now
+		if p.Watched = own; p.Last == known.Last {
+			p.Watched += known.Watched
+		}
 		if p.Watched >= role.Lease || enough(p) {
 			return p, nil
 		}

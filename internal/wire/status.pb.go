@@ -107,6 +107,8 @@ type ProcessStatus struct {
 	Publishing bool `protobuf:"varint,13,opt,name=publishing,proto3" json:"publishing,omitempty"`
 	// The slowest 1% of the sync points that it has lately published, the slowest first.
 	SlowPoints []*SlowPoint `protobuf:"bytes,170,rep,name=slow_points,json=slowPoints,proto3" json:"slow_points,omitempty"`
+	// The JSON of what it has seen since the primary last renewed a lease: lease.Silence.
+	Silence []byte `protobuf:"bytes,187,opt,name=silence,proto3" json:"silence,omitempty"`
 	// The last sync points that etcd has shown it, if they were asked for.
 	RecentPoints []*Marker `protobuf:"bytes,60,rep,name=recent_points,json=recentPoints,proto3" json:"recent_points,omitempty"`
 	// The last markers that it has sent to etcd, whatever became of them. They are given with recent_points.
@@ -313,6 +315,13 @@ func (x *ProcessStatus) GetPublishing() bool {
 func (x *ProcessStatus) GetSlowPoints() []*SlowPoint {
 	if x != nil {
 		return x.SlowPoints
+	}
+	return nil
+}
+
+func (x *ProcessStatus) GetSilence() []byte {
+	if x != nil {
+		return x.Silence
 	}
 	return nil
 }
@@ -1380,7 +1389,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/status.proto\x12\vtidemark.v1\x1a\x1binternal/wire/barrier.proto\x1a\x19internal/wire/trace.proto\"=\n" +
 	"\rStatusRequest\x12,\n" +
-	"\x12with_recent_points\x18\x01 \x01(\bR\x10withRecentPoints\"\xaf\n" +
+	"\x12with_recent_points\x18\x01 \x01(\bR\x10withRecentPoints\"\xca\n" +
 	"\n" +
 	"\rProcessStatus\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x12\n" +
@@ -1413,7 +1422,8 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"publishing\x18\r \x01(\bR\n" +
 	"publishing\x128\n" +
 	"\vslow_points\x18\xaa\x01 \x03(\v2\x16.tidemark.v1.SlowPointR\n" +
-	"slowPoints\x128\n" +
+	"slowPoints\x12\x19\n" +
+	"\asilence\x18\xbb\x01 \x01(\fR\asilence\x128\n" +
 	"\rrecent_points\x18< \x03(\v2\x13.tidemark.v1.MarkerR\frecentPoints\x12<\n" +
 	"\x0fproposed_points\x18= \x03(\v2\x13.tidemark.v1.MarkerR\x0eproposedPoints\x12<\n" +
 	"\x0foverheard_point\x18> \x01(\v2\x13.tidemark.v1.MarkerR\x0eoverheardPoint\x12\x18\n" +

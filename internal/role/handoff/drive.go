@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
@@ -104,14 +105,14 @@ func Drive(ctx context.Context, s *store.Store, watchDrains DrainWatcher, m *Mac
 	}
 }
 
-// confirmSilence lets the time in which the command watched for renewals count towards the wait for the last lease. A lease
+// confirmSilence lets the time in which this process watched for renewals count towards the wait for the last lease. A lease
 // runs from before its renewal, so if none was renewed after some instant, all have ended one lease later. It asks once, when
 // the epoch is revoked and the answer can no longer change. Without an answer the wait starts at the revocation.
 func (m *Machine) confirmSilence(ctx context.Context, s *store.Store, role fleet.Role) {
 	if m.Pulse.QuietSince.IsZero() || role.Epoch != m.Epoch || role.Phase != fleet.Revoked {
 		return
 	}
-	if renewals, err := s.Renewals(ctx, role, true); err == nil && renewals.Newest().Revision == m.Pulse.Last.Revision {
+	if renewals, err := s.Renewals(ctx, role, true); err == nil && renewals.Newest() == m.Pulse.Last {
 		m.quietSince = m.Pulse.QuietSince
 	}
 	m.Pulse.QuietSince = time.Time{}
@@ -135,10 +136,10 @@ func (v *View) hear(news store.Standing) {
 
 // Assist drives every handoff that anyone begins, until ctx ends. Every coordinator runs it, elected or not, so that a
 // handoff neither depends on its command staying alive nor waits on that command's distance from etcd.
-func Assist(ctx context.Context, p Planner, name string, log *slog.Logger) error {
+func Assist(ctx context.Context, p Planner, leases *lease.Memory, name string, log *slog.Logger) error {
 	recheck := &Recheck{planner: p, ask: p.pinsByAgents}
 	for refused := false; ; {
-		err := assistNext(ctx, p.Store, AskServers(p.Config), recheck, name, log)
+		err := assistNext(ctx, p.Store, AskServers(p.Config), recheck, leases, name, log)
 		stale := problem.Has(err, database.StaleEtcd)
 		if stale && !refused {
 			log.Error("the handoff in etcd is not driven on", "error", err)
@@ -156,7 +157,7 @@ func Assist(ctx context.Context, p Planner, name string, log *slog.Logger) error
 }
 
 // assistNext drives the newest handoff if it is not over, and else waits for the next.
-func assistNext(ctx context.Context, s *store.Store, watchDrains DrainWatcher, recheck *Recheck, name string, log *slog.Logger) error {
+func assistNext(ctx context.Context, s *store.Store, watchDrains DrainWatcher, recheck *Recheck, leases *lease.Memory, name string, log *slog.Logger) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	role, err := s.Role(ctx)
@@ -183,7 +184,7 @@ func assistNext(ctx context.Context, s *store.Store, watchDrains DrainWatcher, r
 		}
 	}()
 	var logged fleet.Step
-	_, err = Drive(ctx, s, watchDrains, &Machine{Epoch: epoch, By: name, Recheck: recheck}, func(v View, _ string) {
+	_, err = Drive(ctx, s, watchDrains, &Machine{Epoch: epoch, By: name, Pulse: leases.Silence().Pulse(epoch), Recheck: recheck}, func(v View, _ string) {
 		if step := v.Handoff.Step(); step != logged {
 			logged = step
 			log.Info("handoff", "kind", v.Handoff.Kind, "epoch", epoch, "step", step)

@@ -103,6 +103,7 @@ func (p Planner) planFailover(ctx context.Context, wish Wish) (Plan, error) {
 			WithDetail("%s has only what it held before the removal, and %s may take writes without a lease. Nothing was changed.", role.Standby, role.Primary).
 			WithHint(`Bring %q back. If it is lost for good, "tidemark restore" gives the last sync point from before the removal.`, role.Primary)
 	}
+	p.lookouts = p.askLookouts(ctx, role)
 	plan.fences = p.askForFences(ctx, role)
 	began, err := p.Store.Standing(ctx, role.Reign-1)
 	if err != nil {
@@ -230,7 +231,7 @@ func (p Planner) watchPulse(ctx context.Context, plan *Plan, strong func(lease.P
 	enough := func(pulse lease.Pulse) bool { return strong(pulse) || pulse.Watched >= role.Lease/2 && !p.mayBeRepeat }
 	if !p.silence.QuietSince.IsZero() && !p.silence.Alive() {
 		plan.Pulse = p.silence
-	} else if plan.Pulse, err = lease.Watch(ctx, p.Store, role, inFlight, enough); err != nil {
+	} else if plan.Pulse, err = p.lookouts().Watch(ctx, p.Store, role, inFlight, enough); err != nil {
 		return err
 	}
 	plan.Head, err = p.Store.Head(ctx)

@@ -54,7 +54,7 @@ type Machine struct {
 	Request Request
 	By      string // who this process is, for the timeline
 
-	// Pulse is what the command saw of the primary's leases before it asked for a failover. It is zero in other processes.
+	// Pulse is what this process saw of the primary's leases before the handoff began. It may be zero.
 	Pulse lease.Pulse
 	// Recheck is what Drive asks before it makes a move.
 	Recheck *Recheck

@@ -43,6 +43,8 @@ type Planner struct {
 
 	// silence is what an earlier plan saw of a primary that has renewed no lease since. It spares a second watch.
 	silence lease.Pulse
+	// lookouts gives what the coordinators have seen of the primary. It is set while a failover is planned.
+	lookouts func() lease.Silence
 	// mayBeRepeat says that the command could be the one that made the present primary. That primary then counts as lost only after
 	// a whole lease of silence, so that a short stall does not make a repeat undo its own work.
 	mayBeRepeat bool

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
@@ -14,6 +15,10 @@ import (
 // released, or has lost its enrolment or the library. So the primary's servers are asked. One that does not answer holds nothing up
 // beyond checkTimeout, which passes while the leases are watched.
 
+// mutePatience takes its place if a coordinator has tried in vain for that long. It covers the case that only this machine can reach
+// the primary, and is several round trips across an ocean.
+const mutePatience = 500 * time.Millisecond
+
 // askForFences begins to ask the primary's servers. The channel then gives the refusal of a failover, or nil.
 func (p Planner) askForFences(ctx context.Context, role fleet.Role) <-chan error {
 	var servers []config.Server
@@ -22,12 +27,16 @@ func (p Planner) askForFences(ctx context.Context, role fleet.Role) <-chan error
 	}
 	verdict := make(chan error, 1)
 	go func() {
+		patience := checkTimeout
+		if p.lookouts().Unanswered >= checkTimeout {
+			patience = mutePatience
+		}
 		ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 		defer cancel()
 		refusals := make([]error, len(servers))
 		var asking sync.WaitGroup
 		for i, server := range servers {
-			asking.Go(func() { refusals[i] = p.requireFence(ctx, server) })
+			asking.Go(func() { refusals[i] = p.requireFence(ctx, server, patience) })
 		}
 		asking.Wait()
 		verdict <- cmp.Or(refusals...)
@@ -36,8 +45,8 @@ func (p Planner) askForFences(ctx context.Context, role fleet.Role) <-chan error
 }
 
 // requireFence fails only for a server that answers, and says that it has no fence.
-func (p Planner) requireFence(ctx context.Context, server config.Server) error {
-	conn, err := database.Connect(ctx, server, "failover")
+func (p Planner) requireFence(ctx context.Context, server config.Server, patience time.Duration) error {
+	conn, err := database.ConnectUnlessMute(ctx, server, "failover", patience)
 	if err != nil {
 		return nil
 	}

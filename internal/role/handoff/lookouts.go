@@ -1,0 +1,44 @@
+package handoff
+
+import (
+	"context"
+	"encoding/json"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/lease"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// lookoutTimeout is short, since without an answer a command only has to watch the leases itself.
+const lookoutTimeout = 500 * time.Millisecond
+
+// askLookouts begins to ask the standby's coordinators what they have seen of the primary, and gives what waits for the first answer.
+//
+// That only spares a command its own watch. It never shortens the command's wait for the last lease: a coordinator drives the
+// failover too, and swaps the clusters by its own clock.
+func (p Planner) askLookouts(ctx context.Context, role fleet.Role) func() lease.Silence {
+	ctx, cancel := context.WithTimeout(ctx, lookoutTimeout)
+	coordinators := p.Config.Cluster(role.Standby).Coordinators
+	answers := make(chan []byte, len(coordinators))
+	for _, coordinator := range coordinators {
+		go func() {
+			var status *wire.ProcessStatus
+			if conn, err := p.Transport.Shared(coordinator.Address); err == nil {
+				status, _ = wire.NewStatusClient(conn).Describe(ctx, &wire.StatusRequest{})
+			}
+			answers <- status.GetSilence()
+		}()
+	}
+	return sync.OnceValue(func() lease.Silence {
+		defer cancel()
+		for range coordinators {
+			var seen lease.Silence
+			if json.Unmarshal(<-answers, &seen) == nil && seen.Role == role.Version() {
+				return seen
+			}
+		}
+		return lease.Silence{}
+	})
+}
