@@ -1,6 +1,6 @@
 // Package agent is the process beside each PostgreSQL server. It watches the role record and its server, and runs the
 // duty that they call for. A change to either ends the duty and starts the right one afresh. Only the lease's
-// renewals and the filling of the spool run on from one duty to the next.
+// renewals and the filling of the spool run on from one duty to the next. The announcement of a switchover ends no duty.
 package agent
 
 import (
@@ -155,11 +155,11 @@ func (a *Agent) Run(ctx context.Context) error {
 	group.Go(func() error { return supervise.Follow(ctx, a.store.WatchRole(ctx), a.keepFence) })
 	group.Go(func() error { return a.archiver.EmptyOutbox(ctx) })
 	group.Go(func() error { return a.receiver.Sync(ctx) })
-	group.Go(func() error { return supervise.Follow(ctx, a.store.WatchRole(ctx), a.receive) })
+	group.Go(func() error { return supervise.Follow(ctx, a.store.WatchDuty(ctx), a.receive) })
 	group.Go(func() error {
 		life := ctx
 		defer a.tenure.End()
-		return supervise.Follow(ctx, a.store.WatchRole(ctx), func(ctx context.Context, role fleet.Role) error {
+		return supervise.Follow(ctx, a.store.WatchDuty(ctx), func(ctx context.Context, role fleet.Role) error {
 			a.tenure.Follow(role)
 			if role.Reign > a.heardReign {
 				a.beforeReign = a.heardAt
@@ -167,7 +167,7 @@ func (a *Agent) Run(ctx context.Context) error {
 			a.heardAt = time.Now()
 			a.heardReign = role.Reign
 			return supervise.Retry(ctx, a.log, "the duty", func(ctx context.Context) error {
-				err := a.serve(ctx, life, role)
+				err := a.serve(ctx, life, a.store.Announced(role))
 				if problem.Has(err, problem.WrongFormat) {
 					stop(err)
 				}

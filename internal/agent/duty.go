@@ -265,12 +265,6 @@ func (d duty) startPrimary(ctx context.Context, group *errgroup.Group) {
 	if slices.Contains(coordinator.Listeners(d.role), d.server.Node) {
 		group.Go(func() error { return d.status.KeepRecentPoints(ctx, d.store) })
 	}
-	group.Go(func() error {
-		if d.role.Phase == fleet.Revoked {
-			return nil // no home has a lease to answer with
-		}
-		return d.resolve(ctx)
-	})
 	if !d.config.Agent.KeepIdleTransactions {
 		group.Go(func() error {
 			return supervise.Retry(ctx, d.log, "guarding the slot", func(ctx context.Context) error { return d.feed.EndForgottenTransactions(ctx, d.log) })
@@ -278,6 +272,19 @@ func (d duty) startPrimary(ctx context.Context, group *errgroup.Group) {
 	}
 	gossip := func(ctx context.Context) error { return d.clocks.Run(ctx, d.role.Nodes) }
 	group.Go(func() error { return supervise.Retry(ctx, d.log, "clock gossip", gossip) })
+	d.startInEachPhase(ctx, group, duty.startPrimaryPhase)
+}
+
+func (d duty) startPrimaryPhase(ctx context.Context, group *errgroup.Group) {
+	group.Go(func() error {
+		if d.role.Phase == fleet.Revoked {
+			return nil // no home has a lease to answer with
+		}
+		return d.resolve(ctx)
+	})
+	if d.role.Phase == fleet.Draining {
+		go d.prepareToFollow(ctx)
+	}
 	d.finish(ctx, group, "the handoff", promote.Acknowledge)
 	d.finish(ctx, group, "logging changes to roles", promote.LogRoleChanges)
 	d.finish(ctx, group, "refreshing materialized views", promote.RefreshViews)
@@ -349,15 +356,7 @@ func (d duty) startStandby(ctx context.Context, group *errgroup.Group) {
 			return err
 		})
 	})
-	if d.role.Phase == fleet.Open {
-		group.Go(func() error {
-			return supervise.Retry(ctx, d.log, "inspecting the server", func(ctx context.Context) error { return d.inspector.Run(ctx, d.server, d.role) })
-		})
-		group.Go(func() error {
-			return supervise.Retry(ctx, d.log, "keeping statistics", func(ctx context.Context) error { return d.analyzer.Keep(ctx, d.server, d.log) })
-		})
-		group.Go(func() error { return session.BuildSpares(ctx, env, d.role) })
-	}
+	d.startInEachPhase(ctx, group, func(d duty, ctx context.Context, group *errgroup.Group) { d.startStandbyPhase(ctx, group, env) })
 	if d.role.CatchingUp {
 		group.Go(func() error {
 			return supervise.Retry(ctx, d.log, "ending the sessions that block the failover", func(ctx context.Context) error {
@@ -367,6 +366,18 @@ func (d duty) startStandby(ctx context.Context, group *errgroup.Group) {
 	}
 	group.Go(func() error { return d.audits.Serve(ctx, d.config, d.role) })
 	d.finish(ctx, group, "the handoff", rejoin.Acknowledge)
+}
+
+func (d duty) startStandbyPhase(ctx context.Context, group *errgroup.Group, env session.Env) {
+	if d.role.Phase == fleet.Open {
+		group.Go(func() error {
+			return supervise.Retry(ctx, d.log, "inspecting the server", func(ctx context.Context) error { return d.inspector.Run(ctx, d.server, d.role) })
+		})
+		group.Go(func() error {
+			return supervise.Retry(ctx, d.log, "keeping statistics", func(ctx context.Context) error { return d.analyzer.Keep(ctx, d.server, d.log) })
+		})
+		group.Go(func() error { return session.BuildSpares(ctx, env, d.role) })
+	}
 }
 
 // whileLeading fails once a later leader of this node has been admitted, or a restored etcd names another.

@@ -36,6 +36,7 @@ func (o *options) runHandoff(cmd *cobra.Command, flags handoffFlags) error {
 		return err
 	}
 	defer d.close()
+	d.store.Hurry()
 	if err := d.transport.RequireOperator("run a " + string(flags.kind)); err != nil && !flags.dryRun {
 		return err
 	}

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"maps"
+	"reflect"
 	"slices"
 	"time"
 )
@@ -170,6 +171,15 @@ func (r Role) Uncovered(head Marker, under int64) []NodeName {
 
 // Publishes reports whether sync points may be published under this record.
 func (r Role) Publishes() bool { return r.Phase != Revoked || r.CatchingUp }
+
+// Announces reports whether r is a later record that differs from prior only in that a switchover has begun.
+func (r Role) Announces(prior Role) bool {
+	if r.Phase != Draining || prior.Phase != Open || r.Epoch != prior.Epoch {
+		return false
+	}
+	r.Phase, r.Revision = prior.Phase, prior.Revision
+	return reflect.DeepEqual(r, prior)
+}
 
 // SideOf is the side that a cluster is on.
 func (r Role) SideOf(cluster ClusterName) Side {

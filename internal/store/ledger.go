@@ -34,7 +34,7 @@ func (s *Store) WatchMarkers(ctx context.Context) <-chan fleet.Marker {
 	return watchQueued(ctx, s, s.headKey(), backlog, func(*fleet.Marker, int64) {})
 }
 
-// Authority is what a coordinator acts on. It lapses when the role record changes or another coordinator is elected.
+// Authority is what a coordinator acts on. It lapses when the role record changes, other than by an announcement, or another coordinator is elected.
 type Authority struct {
 	Role fleet.Role
 	Term int64
@@ -75,7 +75,7 @@ func (s *Store) Append(ctx context.Context, a Authority, m fleet.Marker) error {
 	if !a.Role.Publishes() {
 		return lapsed(a) // nodes are already undoing what lies beyond the head
 	}
-	reply, err := s.txn(ctx, append(s.holds(a), s.headIs(m.Predecessor())...),
+	reply, err := s.txnUnder(ctx, a, s.headIs(m.Predecessor()),
 		[]clientv3.Op{put(s.headKey(), Tip{Marker: m, Under: a.Role.Revision}), put(s.markerKey(m.Number), m)}, clientv3.OpGet(s.markerKey(m.Number)))
 	if err != nil || reply.Succeeded {
 		return err
@@ -90,7 +90,7 @@ func (s *Store) Append(ctx context.Context, a Authority, m fleet.Marker) error {
 // HeadUnder reads the head, and proves in the same step that the authority holds. Callers undo everything beyond the
 // result, so it goes through Raft as a write: a stale read here would lose a published sync point.
 func (s *Store) HeadUnder(ctx context.Context, a Authority) (head fleet.Marker, err error) {
-	reply, err := s.txn(ctx, s.holds(a), []clientv3.Op{clientv3.OpGet(s.headKey()), clientv3.OpPut(s.prefix+"sync", "")})
+	reply, err := s.txnUnder(ctx, a, nil, []clientv3.Op{clientv3.OpGet(s.headKey()), clientv3.OpPut(s.prefix+"sync", "")})
 	if err != nil {
 		return head, err
 	}

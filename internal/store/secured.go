@@ -79,6 +79,7 @@ func (s *Store) Secure(ctx context.Context, a Authority, last Secured, through f
 		record.Through = through
 		record.RaisedUnder = a.Role.Revision
 	}
+	a.Role = s.Announced(a.Role)
 	now, err := s.standingAfter(ctx, 0, append(s.holds(a), unchanged(s.securedKey(), last.revision)),
 		[]clientv3.Op{put(s.securedKey(), record)})
 	return now.Secured, err

@@ -47,7 +47,9 @@ type Store struct {
 	detour   atomic.Pointer[detour]
 	// nearestAnswers says that the first member was quick to answer the last poll.
 	nearestAnswers atomic.Bool
-	counted        atomic.Pointer[raftTerm] // the last term in which etcd was seen to have enough members
+	counted        atomic.Pointer[raftTerm]   // the last term in which etcd was seen to have enough members
+	hurry          *hurry                     // nil unless Hurry was called
+	announcement   atomic.Pointer[fleet.Role] // see Announced
 }
 
 type member struct {
@@ -163,6 +165,9 @@ func ask[T any](ctx context.Context, s *Store, request func(context.Context, *cl
 			case <-ctx.Done():
 			}
 		}(turn % len(s.members))
+		if ctx.Value(toAll{}) != nil && turn-first < len(s.members)-1 {
+			continue
+		}
 		for next := time.After(patience); next != nil; {
 			select {
 			case a := <-answers:
@@ -226,6 +231,9 @@ func refused(err error) error {
 
 // txn runs one transaction through ask.
 func (s *Store) txn(ctx context.Context, when []clientv3.Cmp, then []clientv3.Op, otherwise ...clientv3.Op) (*clientv3.TxnResponse, error) {
+	if s.hurry != nil && len(when) == 0 && !slices.ContainsFunc(then, func(op clientv3.Op) bool { return !op.IsGet() }) {
+		return s.hurry.read(ctx, s, then)
+	}
 	return ask(ctx, s, func(ctx context.Context, c *clientv3.Client) (*clientv3.TxnResponse, error) {
 		return c.Txn(ctx).If(when...).Then(then...).Else(otherwise...).Commit()
 	})

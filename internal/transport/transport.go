@@ -51,6 +51,7 @@ type Transport struct {
 
 	mu    sync.Mutex
 	conns map[string]*grpc.ClientConn
+	ahead []*grpc.ClientConn // see DialAhead
 }
 
 // New prepares a transport for the holder of this name. A person who gives no name is "operator" if that certificate
@@ -97,12 +98,21 @@ func (t *Transport) FollowEtcdMember(member config.EtcdMember) grpc.DialOption {
 // Dial gives a connection of its own, which the caller closes. A long stream should have one: after a silent partition
 // a fresh connection works at once, while an old one sits out TCP's back-off.
 func (t *Transport) Dial(address string) (*grpc.ClientConn, error) {
+	if conn := t.readyAhead(address); conn != nil {
+		return conn, nil
+	}
+	return t.dial(address)
+}
+
+const scheme = "passthrough:///"
+
+func (t *Transport) dial(address string) (*grpc.ClientConn, error) {
 	security := insecure.NewCredentials()
 	if t.keyring != nil {
 		peer := t.expected(address)
 		security = t.watchedTLS(t.keyring.ClientTLS(peer.Role, peer.Name))
 	}
-	return grpc.NewClient("passthrough:///"+address,
+	return grpc.NewClient(scheme+address,
 		grpc.WithTransportCredentials(security),
 		grpc.WithPerRPCCredentials(spoken),
 		Reconnect(),
@@ -118,7 +128,7 @@ func (t *Transport) Shared(address string) (*grpc.ClientConn, error) {
 	if conn := t.conns[address]; conn != nil {
 		return conn, nil
 	}
-	conn, err := t.Dial(address)
+	conn, err := t.dial(address)
 	if err == nil {
 		t.conns[address] = conn
 	}

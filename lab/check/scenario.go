@@ -78,6 +78,7 @@ func Scenarios() []Scenario {
 		patroniScenarios(),
 		diskScenarios(),
 		partnerScenarios(),
+		successionScenarios(),
 		enrolmentScenarios(),
 		settingScenarios(),
 		rebuildScenarios(),

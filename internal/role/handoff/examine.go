@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/audit/verify"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
@@ -34,7 +35,7 @@ func (p Planner) Examine(ctx context.Context, plan Plan, wish Wish, patience tim
 		group.Go(func() error { f.Gaps = p.gaps(ctx, plan); return nil })
 	} else if !wish.AcceptDifferences && plan.unfit == nil {
 		group.Go(func() (err error) {
-			f.differences, err = verify.Fleet{Config: p.Config, Store: p.Store, Transport: p.Transport}.LastingDifferences(ctx, plan.Role)
+			f.differences, err = verify.Fleet{Config: p.Config, Store: p.Store, Transport: p.Transport}.LastingDifferences(store.Lately(ctx), plan.Role)
 			return err
 		})
 	}

@@ -105,7 +105,7 @@ func (p Planner) planFailover(ctx context.Context, wish Wish) (Plan, error) {
 	}
 	p.lookouts = p.askLookouts(ctx, role)
 	plan.fences = p.askForFences(ctx, role)
-	began, err := p.Store.Standing(ctx, role.Reign-1)
+	began, err := p.Store.Standing(store.Lately(ctx), role.Reign-1)
 	if err != nil {
 		return plan, err
 	}
@@ -113,7 +113,7 @@ func (p Planner) planFailover(ctx context.Context, wish Wish) (Plan, error) {
 	if err != nil {
 		return plan, err
 	}
-	if plan.rejoin, err = p.Store.RejoinRevision(ctx, role.Reign); err != nil {
+	if plan.rejoin, err = p.Store.RejoinRevision(store.Lately(ctx), role.Reign); err != nil {
 		return plan, err
 	}
 	// A consent that the first command did not give takes a new failover.
@@ -153,6 +153,10 @@ func (p Planner) planFailover(ctx context.Context, wish Wish) (Plan, error) {
 	}
 	if err := refuseRepeat(plan, wish); err != nil {
 		return plan, err
+	}
+	// While the primary lives, its standby may be a moment ahead of a member of etcd, which would look like a node that has gone astray.
+	if !plan.Pulse.Alive() {
+		ctx = store.Lately(ctx)
 	}
 	if plan.unwatched, err = p.isUnwatched(ctx, plan); err != nil {
 		return plan, err
@@ -234,7 +238,7 @@ func (p Planner) watchPulse(ctx context.Context, plan *Plan, strong func(lease.P
 	} else if plan.Pulse, err = p.lookouts().Watch(ctx, p.Store, role, inFlight, enough); err != nil {
 		return err
 	}
-	plan.Head, err = p.Store.Head(ctx)
+	plan.Head, err = p.Store.Head(store.Lately(ctx))
 	return err
 }
 

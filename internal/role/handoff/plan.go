@@ -160,7 +160,7 @@ func (p Planner) damaged(ctx context.Context, plan Plan) ([]string, error) {
 	if plan.Course != fleet.Across {
 		return nil, nil
 	}
-	damaged, err := p.Store.Quarantine(ctx, plan.Role)
+	damaged, err := p.Store.Quarantine(store.Lately(ctx), plan.Role)
 	if err == nil && plan.Target.Number != 0 {
 		damaged, err = p.addMetByApply(ctx, plan, damaged)
 	}
@@ -245,7 +245,7 @@ func (p Planner) CatchUp(ctx context.Context, plan Plan, hold *Hold, limit, pati
 
 // assess brings a plan up to date, and says why it cannot begin now, if it cannot.
 func (p Planner) assess(ctx context.Context, plan *Plan) (unfit, err error) {
-	plan.Age, unfit = p.fitness(ctx, plan.Role)
+	plan.Age, unfit = p.fitness(store.Lately(ctx), plan.Role)
 	// Another operator's handoff makes the nodes look unfit. It is the one that this operator wanted, too.
 	now, err := p.Store.Standing(ctx, plan.Epoch)
 	if err != nil {

@@ -17,7 +17,7 @@ import (
 
 // mutePatience takes its place if a coordinator has tried in vain for that long. It covers the case that only this machine can reach
 // the primary, and is several round trips across an ocean.
-const mutePatience = 500 * time.Millisecond
+const mutePatience = 400 * time.Millisecond
 
 // askForFences begins to ask the primary's servers. The channel then gives the refusal of a failover, or nil.
 func (p Planner) askForFences(ctx context.Context, role fleet.Role) <-chan error {

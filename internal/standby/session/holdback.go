@@ -183,7 +183,7 @@ func (s *session) awaitRoom(ctx context.Context) error {
 		if urgent {
 			s.Archive.Hurry()
 		}
-		if why == nil || s.role.Phase != fleet.Open {
+		if why == nil || s.Store.Announced(s.role).Phase != fleet.Open {
 			return nil
 		}
 		s.Monitor.update(func(p *Progress) { p.Err = why })

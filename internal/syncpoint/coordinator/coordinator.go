@@ -77,7 +77,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 			ctx, cancel := context.WithCancel(ctx)
 			defer cancel()
 			go c.keepRoom(ctx)
-			return supervise.Follow(ctx, c.store.WatchRole(ctx), func(ctx context.Context, role fleet.Role) error {
+			return supervise.Follow(ctx, c.store.WatchDuty(ctx), func(ctx context.Context, role fleet.Role) error {
 				if role.Standby != c.self.Cluster || !role.Publishes() {
 					return nil
 				}
@@ -112,7 +112,7 @@ func (c *Coordinator) publish(ctx context.Context, authority store.Authority) er
 		c.last.Store(r)
 		defer c.round.Store(nil)
 		if authority.Role.Phase == fleet.Open {
-			go c.keepEtcdNear(ctx, r.flowing)
+			go c.keepEtcdNear(ctx, authority.Role, r.flowing)
 		}
 		if !authority.Role.CatchingUp {
 			go r.keepSecured(ctx)
@@ -141,7 +141,7 @@ func (c *Coordinator) keepRoom(ctx context.Context) {
 	})
 }
 
-func (c *Coordinator) keepEtcdNear(ctx context.Context, flowing <-chan struct{}) {
+func (c *Coordinator) keepEtcdNear(ctx context.Context, role fleet.Role, flowing <-chan struct{}) {
 	const every = 5 * time.Second
 	// etcd drops requests while its leader moves. Just after a handoff, those would be the new primary's first leases. A
 	// large fleet takes seconds over them, so the wait starts only once every node is in a sync point.
@@ -156,6 +156,9 @@ func (c *Coordinator) keepEtcdNear(ctx context.Context, flowing <-chan struct{})
 	case <-time.After(2 * time.Second):
 	}
 	_ = supervise.Every(ctx, every, func(ctx context.Context) error {
+		if c.store.Announced(role).Phase != fleet.Open {
+			return nil
+		}
 		if err := c.store.DrawLeadership(ctx, c.self.Cluster); err != nil {
 			c.log.Debug("could not move etcd's leader to this site", "error", err)
 		}

@@ -213,7 +213,7 @@ func (r *round) published(m fleet.Marker) {
 	}
 	r.post(func() {
 		r.head, r.news = m, append(r.news, wire.NewMarker(m))
-		if role := r.authority.Role; role.Phase != fleet.Open {
+		if role := r.store.Announced(r.authority.Role); role.Phase != fleet.Open {
 			r.broadcast(barrier.Orders{}) // the round is about to end
 		} else if r.newsDue == nil {
 			r.newsDue = time.After(min(time.Duration(role.Grid), time.Duration(len(role.Nodes))*newsWaitPerNode))
