@@ -52,6 +52,7 @@ DECLARE
     former bigint;
 BEGIN
     FOR former IN SELECT table_id FROM tidemark.set_aside_needs WHERE object = needed LOOP
+        PERFORM tidemark.save_dropped_values(former);
         INSERT INTO tidemark.history (u, step, table_id, delta)
         SELECT u, 2147483647, former, tidemark.removals(former) FROM tidemark.discarded_tables d
         WHERE table_id = former AND u > (SELECT min(u) FROM tidemark.batches) AND (SELECT side FROM tidemark.node) = 'standby'

@@ -24,14 +24,14 @@ $$;
 
 -- What a replayed statement must leave as it is. Every row that the primary's statement changed is in the log, before or after
 -- it, so the statement itself changes no row's image. The tables that it does not name keep their files and definitions too.
-CREATE FUNCTION tidemark.replacement_invariants(change jsonb) RETURNS TABLE (id bigint, name text, state text) LANGUAGE sql AS $$
+CREATE FUNCTION tidemark.replacement_invariants(change jsonb, u bigint) RETURNS TABLE (id bigint, name text, state text) LANGUAGE sql AS $$
     SELECT t.id, t.relid::text, CASE
         WHEN NOT EXISTS (SELECT FROM pg_class WHERE oid = t.relid) THEN 'dropped'
         WHEN NOT change->'defined' @> jsonb_build_array(jsonb_build_object('id', t.id::text)) THEN
             concat(pg_relation_filenode(t.relid), tidemark.definition(t.id) - 'key' - 'splittable',
                    ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = t.relid AND attnum > 0 ORDER BY attnum))
         WHEN t.kind = 'table' THEN
-            (SELECT concat(count(*), ' ', sum(hashtextextended(encode(image, 'base64'), 0))) FROM tidemark.images(t.id) image)
+            (SELECT concat(count(*), ' ', sum(hashtextextended(encode(image, 'base64'), 0))) FROM tidemark.page_images_for(t.id, 0, 1::bigint << 32, $2 - 1) image)
         END
     FROM tidemark.tables t WHERE NOT change->'dropped' ? t.id::text
 $$;
@@ -62,7 +62,7 @@ BEGIN
         ORDER BY role->>'name', n) named;
     replaced := jsonb_build_object('emptied', original->'emptied', 'defined', original->'defined', 'dropped', original->'dropped',
                                    'replaces', f.statements, 'replaced_by', f.replaced_by)
-        || jsonb_strip_nulls(jsonb_build_object('local_roles', roles, 'discarded', original->'discarded'))
+        || jsonb_strip_nulls(jsonb_build_object('local_roles', roles, 'discarded', original->'discarded', 'unlogged_drops', original->'unlogged_drops'))
         || coalesce(records->0, jsonb_build_object('sql', original->'sql', 'skipped', 'true'))
         || CASE WHEN jsonb_array_length(records) > 1 THEN jsonb_build_object('then', records - 0) ELSE '{}' END;
     RETURN convert_to(replaced::text, 'UTF8');
@@ -81,14 +81,14 @@ DECLARE
     harmed text;
 BEGIN
     IF NOT replaced ? 'skipped' THEN
-        SELECT jsonb_object_agg(id, ARRAY[name, state]) INTO before FROM tidemark.replacement_invariants(replaced);
+        SELECT jsonb_object_agg(id, ARRAY[name, state]) INTO before FROM tidemark.replacement_invariants(replaced, u);
         -- A table that goes on under a new id must be empty.
         SELECT coalesce(before, '{}') || coalesce(jsonb_object_agg(d->>'next', ARRAY[relid::text, '0 ']), '{}') INTO before
         FROM jsonb_array_elements(replaced->'discarded') d JOIN tidemark.tables ON id = (d->>'id')::bigint WHERE d ? 'next';
     END IF;
     PERFORM tidemark.apply_schema_change(term, u, step, replacement);
     IF NOT replaced ? 'skipped' THEN
-        SELECT before->id::text->>0 INTO harmed FROM tidemark.replacement_invariants(replaced) WHERE state <> before->id::text->>1 LIMIT 1;
+        SELECT before->id::text->>0 INTO harmed FROM tidemark.replacement_invariants(replaced, u) WHERE state <> before->id::text->>1 LIMIT 1;
         IF FOUND THEN
             RAISE 'the replacement changes %, in a way that the primary''s statement did not', harmed USING ERRCODE = 'TM002';
         END IF;

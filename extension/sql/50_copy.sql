@@ -53,6 +53,11 @@ CREATE TABLE tidemark.copy_pieces (
 CREATE FUNCTION tidemark.page_images(id bigint, first_page bigint, pages bigint) RETURNS SETOF bytea
     LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_page_images';
 
+-- The same, with the values that the rows still hold of columns that were dropped after batch u.
+CREATE FUNCTION tidemark.page_images_for(id bigint, first_page bigint, pages bigint, u bigint) RETURNS SETOF bytea
+    LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_page_images';
+REVOKE ALL ON FUNCTION tidemark.page_images_for FROM PUBLIC;
+
 -- Fails, naming the row, if these pages hold one that the primary would refuse today. It may be older than Tidemark.
 CREATE FUNCTION tidemark.admit_pages(id bigint, first_page bigint, pages bigint) RETURNS void
     LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_admit_pages';

@@ -43,6 +43,7 @@ static void (*const parts[]) (void) = {
 	tm_unloaded_init,			/* Xact */
 	tm_fields_init,				/* object_access */
 	tm_naming_init,				/* post_parse_analyze */
+	tm_rewrites_init,			/* object_access */
 	tm_bound_init,				/* object_access */
 	tm_aside_init,				/* object_access, ProcessUtility */
 	tm_whole_init,				/* ExecutorStart, ProcessUtility */

@@ -18,7 +18,7 @@ type schemaPast struct {
 
 func startSchemaPast(t *testing.T) *schemaPast {
 	w := &schemaPast{startSchemaTwins(t), map[int64]string{}}
-	w.exec(w.app, "SET tidemark.small_table_size = 0")
+	w.exec(w.app, "SET tidemark.small_table_size = 0", "SET TimeZone = UTC", "CREATE EXTENSION hstore")
 	return w
 }
 
@@ -29,7 +29,7 @@ const schemaRowsDigest = `SELECT count(*) || ' rows: ' || coalesce(md5(string_ag
 func (w *schemaPast) step(statements ...string) int64 {
 	w.t.Helper()
 	d := w.replicates(statements...)
-	w.held[d] = w.text(w.app, fmt.Sprintf(schemaRowsDigest, "t, to_jsonb(t) r"))
+	w.held[d] = w.text(w.app, fmt.Sprintf(schemaRowsDigest, "t, hstore_to_jsonb(hstore(t)) r"))
 	w.readAll()
 	return d
 }

@@ -111,6 +111,12 @@ func (s SchemaChange) Discards(id TableID) bool {
 	return slices.ContainsFunc(s.Discarded, func(g Generation) bool { return g.ID == id })
 }
 
+// UnloggedDrop is one of SchemaChange.UnloggedDrops, as the JSON has it.
+type UnloggedDrop struct {
+	ID     TableID  `json:"id"`
+	Column ColumnID `json:"column,string"`
+}
+
 // SchemaChangeLocks gives about how many locks the standby needs for a schema change, or 0 if the change does not say.
 func SchemaChangeLocks(text []byte) uint32 {
 	var raw struct {
@@ -132,10 +138,7 @@ func ParseSchemaChange(text []byte) (SchemaChange, error) {
 		Discarded []Generation `json:"discarded"`
 		Truncates bool         `json:"truncates,string"`
 
-		UnloggedDrops []struct {
-			ID     TableID  `json:"id"`
-			Column ColumnID `json:"column"`
-		} `json:"unlogged_drops"`
+		UnloggedDrops []UnloggedDrop `json:"unlogged_drops"`
 	}
 	if err := json.Unmarshal(text, &raw); raw.Format > release.Format {
 		return SchemaChange{}, problem.Newer("a schema change").WithDetail("It has format %d, and this release has %d.", raw.Format, release.Format)

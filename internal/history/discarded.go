@@ -14,8 +14,8 @@ const StoredTables = `(SELECT id, relid FROM tidemark.tables
 	UNION ALL SELECT id, relid FROM tidemark.set_aside_tables WHERE id IN (SELECT table_id FROM tidemark.discarded_tables))`
 
 // Applied is a condition on tidemark.history for the deltas that were applied. It leaves out schema changes, and the rows of files
-// that could not stay set aside, which are added to their batch at any later time.
-const Applied = `table_id <> 0 AND step < 2147483647`
+// that could not stay set aside and the values of dropped columns, which are added to their batch at any later time.
+const Applied = `table_id <> 0 AND step < 2147483647 AND (u, step) NOT IN (SELECT u, step FROM tidemark.dropped_columns)`
 
 func pruneDiscarded(ctx context.Context, q database.Querier, term Term) error {
 	statements := term.Statements()

@@ -34,6 +34,9 @@ func Prune(ctx context.Context, q database.Querier, term Term, limit fleet.Times
 	statements.Queue(`DELETE FROM tidemark.batches WHERE u < $1`, oldest)
 	statements.Queue(`DELETE FROM tidemark.history WHERE u <= $1`, oldest)
 	statements.Queue(`DELETE FROM tidemark.turns WHERE u <= $1`, oldest)
+	// A prepared batch may have updated one.
+	statements.Queue(`
+		DELETE FROM tidemark.dropped_columns WHERE ctid IN (SELECT ctid FROM tidemark.dropped_columns WHERE u <= $1 FOR UPDATE SKIP LOCKED)`, oldest)
 	return q.SendBatch(ctx, statements).Close()
 }
 

@@ -63,6 +63,8 @@ func (c Checkpoint) queue(statements *pgx.Batch) {
 func Start(ctx context.Context, q database.Querier, term Term, s State) error {
 	statements := term.Statements()
 	statements.Queue(`DELETE FROM tidemark.sums`)
+	// The rows have been written by others than apply, which alone saves the dropped values in them.
+	statements.Queue(`UPDATE tidemark.dropped_columns SET state = 'l' WHERE state = 'h'`)
 	Checkpoint{s.U, s.Sums}.queue(statements)
 	digest := s.Digest()
 	// After a reign with no sync point the node has this batch already, and the history below still leads to it.

@@ -65,7 +65,7 @@ func (s State) CatchUp(ctx context.Context, q database.Querier, from fleet.Times
 	rows, _ = q.Query(ctx, `SELECT table_id, u, step, tidemark.pieces(delta) FROM tidemark.history WHERE u > $1 AND u <= $2 AND table_id <> 0`,
 		int64(from), int64(s.U))
 	return database.EachDelta(rows, []any{(*int64)(&id), &at.u, &at.step}, func(delta change.Flow) error {
-		if turn := lastTurn[id]; !s.Definitions[id].IsTable() || at.u < turn.u || at.u == turn.u && at.step < turn.step {
+		if turn := lastTurn[id]; !s.Definitions[id].IsTable() || at.u < turn.u || at.u == turn.u && at.step <= turn.step {
 			return nil
 		}
 		return malformed(s.Sum(id).ApplyFlow(delta))

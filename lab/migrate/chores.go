@@ -49,6 +49,8 @@ var chores = []struct{ name, sql string }{
 	{"add_default", `ALTER TABLE {s}.items ADD c{k} text NOT NULL DEFAULT now()`},
 	{"drop_column", `UPDATE {s}.items SET n = n + 1 WHERE id % 50 = 0; ALTER TABLE {s}.items DROP c{k}; UPDATE {s}.items SET n = n + 1 WHERE id % 30 = 0`},
 	{"drop_column", `ALTER TABLE {s}.items DROP c{k}`},
+	{"drop_column", `ALTER TABLE {s}.items ADD copy text; UPDATE {s}.items SET copy = document WHERE id % 10 = 0; UPDATE {s}.items SET n = n + 1 WHERE id % 40 = 0;
+		ALTER TABLE {s}.items DROP copy`},
 	{"rewrite", `ALTER TABLE {s}.items ADD c{k} int DEFAULT random() * 1000`},
 	{"rewrite", `ALTER TABLE {s}.items ALTER n TYPE int USING n + 1`},
 	{"truncate", `TRUNCATE {s}.items; ` + fillUp},
@@ -62,6 +64,8 @@ var chores = []struct{ name, sql string }{
 	{"drop_index", `DROP INDEX CONCURRENTLY {s}.by_n{k}`},
 	{"new_key", `ALTER TABLE {s}.items DROP CONSTRAINT items_pkey, ADD PRIMARY KEY (id, n)`},
 	{"new_key", `ALTER TABLE {s}.items DROP CONSTRAINT items_pkey, ADD PRIMARY KEY (id)`},
+	{"new_key", `ALTER TABLE {s}.items DROP CONSTRAINT items_pkey; UPDATE {s}.items SET n = n + 1 WHERE id % 40 = 0;
+		SET tidemark.small_table_size = '1GB'; ALTER TABLE {s}.items ADD PRIMARY KEY (id)`},
 	{"validate", `ALTER TABLE {s}.items DROP CONSTRAINT IF EXISTS sane, ADD CONSTRAINT sane CHECK (n >= 0) NOT VALID; ALTER TABLE {s}.items VALIDATE CONSTRAINT sane`},
 	{"validate", `ALTER TABLE {s}.items ALTER document DROP NOT NULL; ALTER TABLE {s}.items ALTER document SET NOT NULL`},
 	{"validate", `ALTER TABLE {s}.items ADD CONSTRAINT own FOREIGN KEY (id) REFERENCES {s}.items (id); ALTER TABLE {s}.items DROP CONSTRAINT own`},

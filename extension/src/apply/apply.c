@@ -55,6 +55,7 @@ typedef struct Applier
 	Relation	rel;
 	TmLayout   *layout;
 	TmAccess   *access;
+	TmSaver    *saver;			/* NULL unless the rows hide values of dropped columns */
 	Snapshot	snapshot;		/* sees none of this delta's own work */
 	CommandId	command;
 	int			insert_options;
@@ -302,12 +303,14 @@ index_row(Applier *applier, TupleTableSlot *slot, bool update, TU_UpdateIndexes 
 		tm_gate_leave(gate);
 }
 
-/* False if an earlier pair of this delta has taken the row. */
+/* Follows a delete or an update.  False if an earlier pair of this delta has taken the row. */
 static bool
-was_ours(Applier *applier, TM_Result result)
+was_ours(Applier *applier, TupleTableSlot *old, TM_Result result)
 {
 	if (result != TM_Ok && result != TM_SelfModified)
 		diverged(applier, "Another transaction changed an old row.");
+	if (result == TM_Ok && applier->saver != NULL)
+		tm_save_dropped_values(applier->saver, old);
 	return result == TM_Ok;
 }
 
@@ -317,8 +320,8 @@ delete_row(Applier *applier, TupleTableSlot *old)
 	TM_FailureData failure;
 
 	applier->deleted = old->tts_tid;
-	return was_ours(applier, table_tuple_delete(applier->rel, &old->tts_tid, applier->command, applier->snapshot,
-												InvalidSnapshot, true, &failure, false));
+	return was_ours(applier, old, table_tuple_delete(applier->rel, &old->tts_tid, applier->command, applier->snapshot,
+													 InvalidSnapshot, true, &failure, false));
 }
 
 /* A row that has to be squeezed is only deleted here, and *in_place is cleared. */
@@ -338,8 +341,8 @@ update_row(Applier *applier, TupleTableSlot *old, TmBytes image, bool *in_place)
 		*in_place = false;
 		return delete_row(applier, old);
 	}
-	done = was_ours(applier, table_tuple_update(applier->rel, &old->tts_tid, new, applier->command, applier->snapshot,
-												InvalidSnapshot, true, &failure, &lockmode, &reindex));
+	done = was_ours(applier, old, table_tuple_update(applier->rel, &old->tts_tid, new, applier->command, applier->snapshot,
+													 InvalidSnapshot, true, &failure, &lockmode, &reindex));
 	if (done && reindex != TU_None)
 		index_row(applier, new, true, reindex);
 	ExecClearTuple(new);
@@ -585,11 +588,23 @@ prepare(Applier *applier)
 	applier->new_texts = palloc(sizeof(TmBytes) * layout->ncolumns);
 	applier->row.values = palloc0(sizeof(Datum) * natts);
 	applier->row.nulls = memset(palloc(sizeof(bool) * natts), true, sizeof(bool) * natts);
+
+	/* A repair leaves no history, and cannot know the dropped values of the rows that it puts right. */
+	applier->saver = tm_begin_saving(applier->rel);
+	if (applier->saver != NULL && applier->loading)
+	{
+		tm_lose_dropped_values(applier->rel, applier->saver);
+		applier->saver = NULL;
+	}
+	else if (applier->saver != NULL)
+		tm_blank_dropped_values(applier->saver, applier->row);
 }
 
 static void
 release(Applier *applier)
 {
+	if (applier->saver != NULL)
+		tm_end_saving(applier->saver);
 	if (applier->lookup != NULL)
 	{
 		Relation	index = applier->lookup->indexRelation;

@@ -50,6 +50,26 @@ extern int	tm_prepare_key(ScanKey key, TmLayout *layout, Relation index, int i);
 /* The fixed settings must be in force. */
 extern void tm_apply_delta(int64 table_id, TmBytes delta, TmApplyMode mode);
 
+/* dropped.c */
+
+/* Before a column is dropped by the schema change at (u, step). */
+extern void tm_note_dropped_column(Relation rel, int32 column_id, int64 u, int32 step);
+
+/* Has a scan's images show the hidden values of the columns that were dropped after batch u. */
+extern void tm_show_dropped_columns(TmScan *scan, int64 u);
+
+/* For whoever deletes or replaces rows, under the fixed settings.  The first gives NULL if the table hides no values. */
+typedef struct TmSaver TmSaver;
+extern TmSaver *tm_begin_saving(Relation rel);
+extern void tm_save_dropped_values(TmSaver *saver, TupleTableSlot *old);
+extern void tm_blank_dropped_values(TmSaver *saver, TmRow new);
+extern void tm_end_saving(TmSaver *saver);
+extern void tm_lose_dropped_values(Relation rel, TmSaver *saver);
+
+/* If this is false, all values must be saved before a row is stored. */
+extern bool tm_can_blank_dropped_values(Relation rel);
+extern void tm_save_all_dropped_values(Relation rel, TmForm *form);
+
 /* files.c: for a delta that replaces every row.  The table must be locked against all others, and the fixed settings in force. */
 
 /* Empties the table and its indexes if it holds exactly the delta's old rows.  If false, nothing has changed. */

@@ -122,6 +122,7 @@ tm_discard_old_rows(Relation rel, TmBytes delta)
 		return false;
 	if (RelationGetNumberOfBlocks(rel) > 0)
 	{
+		tm_save_all_dropped_values(rel, NULL);
 		renew_files(rel);
 		pgstat_count_truncate(rel);
 	}

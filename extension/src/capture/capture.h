@@ -42,6 +42,11 @@ extern List *tm_half_detached_tables(void);
 extern void tm_note_half_detached(TmStatement *statement, Oid class, Oid object, int column, bool drops);
 extern void tm_check_half_detached(TmStatement *statement);
 
+/* drops.c */
+extern bool tm_drop_unlogged(TmChange *change, Oid relid, AttrNumber attnum);
+extern struct TmForm *tm_form_before_drops(TmChange *change, Oid relid);
+extern void tm_put_unlogged_drops(StringInfo json, TmChange *change);
+
 /* elsewhere.c */
 extern bool tm_changes_shared_objects(Node *tree);
 extern void tm_begin_change_elsewhere(Node *tree);

@@ -77,17 +77,12 @@ put_updates(RowLogger *logger, TmBytes delta)
 
 	while (tm_next_pair(&delta, &old, &absent))
 	{
-		TmImageReader reader = {.rest = old};
-		const char *column = old.data;
+		TmBytes		new = tm_image_without(old, logger->dropped_column, &logger->image);
 
-		resetStringInfo(&logger->image);
-		for (; tm_next_column(&reader); column = reader.rest.data)
-			if (reader.id != logger->dropped_column)
-				appendBinaryStringInfo(&logger->image, column, reader.rest.data - column);
-		if (logger->image.len == old.length)
+		if (new.length == old.length)
 			continue;
 		tm_put_optional(&logger->message, old);
-		tm_put_optional(&logger->message, (TmBytes) {logger->image.data, logger->image.len});
+		tm_put_optional(&logger->message, new);
 	}
 }
 
@@ -127,7 +122,7 @@ warn_of_slow_path(Relation rel, bool remove)
 
 /* The transaction's own snapshot may be older than the lock, and miss rows. */
 static void
-log_table(Oid relid, bool remove, AttrNumber dropped)
+log_table(Oid relid, TmForm *form, bool remove, AttrNumber dropped)
 {
 	Relation	rel = table_open(relid, ExclusiveLock);
 	TmLayout   *layout = tm_require_layout(rel);
@@ -139,7 +134,7 @@ log_table(Oid relid, bool remove, AttrNumber dropped)
 	warn_of_slow_path(rel, remove);
 	initStringInfo(&logger.message);
 	initStringInfo(&logger.image);
-	tm_scan_deltas(rel, GetLatestSnapshot(), remove, log_delta, &logger);
+	tm_scan_deltas(rel, GetLatestSnapshot(), form, remove, log_delta, &logger);
 	pfree(logger.message.data);
 	pfree(logger.image.data);
 	table_close(rel, NoLock);
@@ -148,7 +143,7 @@ log_table(Oid relid, bool remove, AttrNumber dropped)
 void
 tm_log_rows(Oid relid, bool remove)
 {
-	log_table(relid, remove, InvalidAttrNumber);
+	log_table(relid, NULL, remove, InvalidAttrNumber);
 }
 
 static void
@@ -196,7 +191,7 @@ take_rows_away(TmChange *change, Oid relid, bool text_stays)
 	if (text_stays && !creating_extension && tm_can_end_generation(relid))
 		tm_end_generation(change, relid);
 	else
-		tm_log_rows(relid, true);
+		log_table(relid, tm_form_before_drops(change, relid), true, InvalidAttrNumber);
 	if (creating_extension)
 		tm_keep_rows_for_script(change, relid);
 }
@@ -623,12 +618,15 @@ before_column_drop(TmChange *change, Oid relid, AttrNumber attnum)
 	Form_pg_attribute column = (Form_pg_attribute) GETSTRUCT(SearchSysCacheCopyAttNum(relid, attnum));
 
 	empty_users(change, get_rel_type_id(relid));
-	if (column->attnotnull || column->attgenerated || list_member_oid(change->constrained, relid) || has_altered_column(change, relid, attnum))
+	if (has_logged_rows(change, relid) && tm_drop_unlogged(change, relid, attnum))
+		change->newest_subxact = GetCurrentSubTransactionId();
+	else if (column->attnotnull || column->attgenerated || list_member_oid(change->constrained, relid) ||
+			 has_altered_column(change, relid, attnum) || tm_form_before_drops(change, relid) != NULL)
 		empty_table(change, relid);
 	else if (has_logged_rows(change, relid))
 	{
 		change->newest_subxact = GetCurrentSubTransactionId();
-		log_table(relid, true, attnum);
+		log_table(relid, NULL, true, attnum);
 	}
 }
 

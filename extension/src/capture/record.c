@@ -850,6 +850,7 @@ log_records(TmChange *change, List *records, List **filled)
 	locks += tm_put_discarded(&json, change);
 	appendStringInfo(&json, ",\"locks\":%d", locks);
 	put_emptied(&json, change);
+	tm_put_unlogged_drops(&json, change);
 	tm_put_script_rows(&json, change);
 	put_identities(&json, change, filled);
 

@@ -13,6 +13,7 @@
 #include "fmgr.h"
 #include "utils/snapmgr.h"
 
+#include "apply/apply.h"
 #include "copy/copy.h"
 #include "gate/gate.h"
 #include "image/image.h"
@@ -35,6 +36,8 @@ static void
 open_pages(FunctionCallInfo fcinfo, TmImageStream *stream)
 {
 	stream->scan = tm_scan_pages(stream->rel, RegisterSnapshot(GetActiveSnapshot()), PG_GETARG_INT64(1), PG_GETARG_INT64(2));
+	if (PG_NARGS() > 3)
+		tm_show_dropped_columns(stream->scan, PG_GETARG_INT64(3));
 	stream->next = next_image;
 	stream->arg = stream->scan;
 }

@@ -72,6 +72,7 @@ typedef struct TmChange
 	List	   *statements;		/* in the order in which they took effect */
 	List	   *touched;		/* relations whose definition may have changed */
 	List	   *emptied;		/* tables whose rows were logged as deleted */
+	List	   *unlogged_drops; /* columns whose values were not logged; see drops.c */
 	List	   *retired;		/* ids, as JSON, of emptied tables that get new ones */
 	List	   *generations;	/* of emptied tables whose rows were not logged; see generation.c */
 	List	   *births;			/* of the columns that it added; see births.c */

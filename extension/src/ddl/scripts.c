@@ -163,7 +163,7 @@ tm_keep_rows_for_script(TmChange *change, Oid relid)
 	rows->relid = relid;
 	rows->id = tm_table_id(relid);
 	initStringInfo(&rows->delta);
-	tm_scan_deltas(rel, GetLatestSnapshot(), false, gather_delta, &rows->delta);
+	tm_scan_deltas(rel, GetLatestSnapshot(), NULL, false, gather_delta, &rows->delta);
 	if (rows->delta.len <= MAX_SCRIPT_ROWS_BYTES)
 		change->script_rows = lappend(change->script_rows, rows);
 	table_close(rel, NoLock);

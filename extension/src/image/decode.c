@@ -120,6 +120,19 @@ tm_image_omits(TmBytes image)
 	return false;
 }
 
+/* The result is in the buffer. */
+TmBytes
+tm_image_without(TmBytes image, int32 column_id, StringInfo buffer)
+{
+	TmImageReader reader = {.rest = image};
+
+	resetStringInfo(buffer);
+	while (tm_next_column(&reader))
+		if (reader.id != column_id)
+			tm_put_entry(buffer, reader.id, reader.text);
+	return (TmBytes) {buffer->data, buffer->len};
+}
+
 /*
  * Finds the text of each of the layout's columns; a null has no data.  False
  * if the image also has columns that the layout does not.

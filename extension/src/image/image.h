@@ -47,6 +47,8 @@ typedef struct TmColumn
 	bool		not_null;
 	bool		in_binding;
 	TmBytes		birth;			/* no data if it has no birth value */
+	bool		has_missing;	/* it is dropped, and rows that are older than it had "missing" */
+	Datum		missing;
 	bool		lists_parts;	/* see parts.c */
 	bool		doubtful;		/* some values may not read back from their text */
 	TmExtremes	extremes;		/* those that it may hold */
@@ -65,11 +67,20 @@ typedef struct TmLayout
 	TmColumn   *columns;		/* in order of id */
 	List	   *strays;			/* indexes of live columns that have no id */
 	bool		has_binding;
+	bool		has_missing;	/* some column has */
+	bool		hides_nothing;	/* set by dropped.c once it knows */
 	bool		needs_settings; /* does any column's text depend on them? */
 	double		most_growth;	/* of the columns whose text can have any length */
 	struct TmCode *code;		/* filled in by code.c when first needed */
 	struct TmAccess *access;	/* filled in by access.c when first needed */
 } TmLayout;
+
+/* How a table's rows were read at some moment of this transaction.  A statement changes the catalog before it changes the rows. */
+typedef struct TmForm
+{
+	TupleDesc	desc;
+	TmLayout   *layout;
+} TmForm;
 
 /* A row by attnum - 1. */
 typedef struct TmRow
@@ -172,6 +183,7 @@ extern void tm_check_rights_to_code(Relation rel);
 extern bool tm_next_pair(TmBytes *delta, TmBytes *old, TmBytes *new);
 extern bool tm_next_column(TmImageReader *reader);
 extern bool tm_image_omits(TmBytes image);
+extern TmBytes tm_image_without(TmBytes image, int32 column_id, StringInfo buffer);
 extern bool tm_split_image(TmLayout *layout, TmBytes image, TmBytes *texts);
 extern char *tm_server_string(TmBytes text);
 extern bool tm_parse_integer(TmBytes text, int64 *result);
@@ -236,6 +248,8 @@ extern bool tm_is_seg(Oid type);
 extern void tm_describe_column(TmColumn *column, Form_pg_attribute attribute, MemoryContext memory);
 extern TmLayout *tm_layout(Relation rel);	/* NULL if not a tracked table */
 extern TmLayout *tm_require_layout(Relation rel);
+extern TmForm *tm_form_of(Relation rel);
+extern Datum tm_needs_of(TmLayout *layout);
 extern Relation tm_try_open_table(int64 id, LOCKMODE lockmode);
 extern Relation tm_open_table(int64 id, LOCKMODE lockmode);
 
@@ -250,9 +264,11 @@ extern char *tm_take_parts(char **text);
 extern Datum tm_restore_parts(Oid type, Datum value, char *list);
 
 /* scan.c */
-extern void tm_scan_deltas(Relation rel, Snapshot snapshot, bool remove,
+extern void tm_scan_deltas(Relation rel, Snapshot snapshot, TmForm *form, bool remove,
 						   TmDeltaSink sink, void *arg);
 extern TmScan *tm_scan_begin(Relation rel, Snapshot snapshot);
+extern TmScan *tm_scan_as(Relation rel, Snapshot snapshot, TmForm *form);	/* which may be NULL */
+extern void tm_fill_missing(TmLayout *layout, TupleTableSlot *slot);
 extern TmScan *tm_scan_pages(Relation rel, Snapshot snapshot, int64 first, int64 count);
 extern bool tm_scan_next(TmScan *scan);
 extern void tm_scan_end(TmScan *scan);

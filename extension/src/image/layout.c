@@ -13,6 +13,7 @@
 #include "catalog/namespace.h"
 #include "catalog/pg_type.h"
 #include "miscadmin.h"
+#include "utils/array.h"
 #include "utils/hsearch.h"
 #include "utils/inval.h"
 #include "utils/lsyscache.h"
@@ -277,6 +278,35 @@ tm_require_layout(Relation rel)
 				(errcode(ERRCODE_WRONG_OBJECT_TYPE),
 				 errmsg("\"%s\" is not a replicated table", RelationGetRelationName(rel))));
 	return layout;
+}
+
+TmForm *
+tm_form_of(Relation rel)
+{
+	TmForm	   *form = palloc(sizeof(TmForm));
+
+	*form = (TmForm) {CreateTupleDescCopyConstr(RelationGetDescr(rel)), tm_require_layout(rel)};
+	return form;
+}
+
+/* The types in a table's values, and their output functions, which a cascade may drop before the type. */
+Datum
+tm_needs_of(TmLayout *layout)
+{
+	ArrayBuildState *needs = initArrayResult(OIDOID, CurrentMemoryContext, false);
+	ListCell   *cell;
+
+	for (int i = 0; i < layout->ncolumns; i++)
+		foreach(cell, tm_types_within(layout->columns[i].type))
+		{
+			Oid			output;
+			bool		is_varlena;
+
+			getTypeOutputInfo(lfirst_oid(cell), &output, &is_varlena);
+			accumArrayResult(needs, ObjectIdGetDatum(lfirst_oid(cell)), false, OIDOID, CurrentMemoryContext);
+			accumArrayResult(needs, ObjectIdGetDatum(output), false, OIDOID, CurrentMemoryContext);
+		}
+	return makeArrayResult(needs, CurrentMemoryContext);
 }
 
 /* Opens the relation if, once it is locked, it has this identity. */

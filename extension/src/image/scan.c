@@ -28,13 +28,38 @@ PG_FUNCTION_INFO_V1(tidemark_image_json);
 TmScan *
 tm_scan_begin(Relation rel, Snapshot snapshot)
 {
+	return tm_scan_as(rel, snapshot, NULL);
+}
+
+TmScan *
+tm_scan_as(Relation rel, Snapshot snapshot, TmForm *form)
+{
 	TmScan	   *scan = palloc(sizeof(TmScan));
 
 	Assert(IsMVCCSnapshot(snapshot) && CheckRelationLockedByMe(rel, AccessShareLock, true));
-	scan->layout = tm_require_layout(rel);
-	scan->slot = table_slot_create(rel, NULL);
+	scan->layout = form ? form->layout : tm_require_layout(rel);
+	scan->slot = MakeSingleTupleTableSlot(form ? form->desc : RelationGetDescr(rel), table_slot_callbacks(rel));
 	scan->desc = table_beginscan(rel, snapshot, 0, NULL);
 	return scan;
+}
+
+/* Does for the layout's dropped columns what PostgreSQL does for others, in a row that is older than they are. */
+void
+tm_fill_missing(TmLayout *layout, TupleTableSlot *slot)
+{
+	int			stored;
+
+	if (!layout->has_missing)
+		return;
+	slot_getallattrs(slot);
+	stored = HeapTupleHeaderGetNatts(ExecFetchSlotHeapTuple(slot, false, NULL)->t_data);
+	for (TmColumn *column = layout->columns; column < layout->columns + layout->ncolumns; column++)
+	{
+		if (!column->has_missing || column->index < stored)
+			continue;
+		slot->tts_values[column->index] = column->missing;
+		slot->tts_isnull[column->index] = false;
+	}
 }
 
 /* The scan may keep what it allocates, so it leaves the caller's per-row memory. */
@@ -45,6 +70,8 @@ tm_scan_next(TmScan *scan)
 	bool		found = table_scan_getnextslot(scan->desc, ForwardScanDirection, scan->slot);
 
 	MemoryContextSwitchTo(caller);
+	if (found)
+		tm_fill_missing(scan->layout, scan->slot);
 	CHECK_FOR_INTERRUPTS();
 	return found;
 }
@@ -98,10 +125,10 @@ fill_delta(StringInfo delta, TmImageSource next, void *arg, bool remove)
 }
 
 void
-tm_scan_deltas(Relation rel, Snapshot snapshot, bool remove, TmDeltaSink sink, void *arg)
+tm_scan_deltas(Relation rel, Snapshot snapshot, TmForm *form, bool remove, TmDeltaSink sink, void *arg)
 {
 	Snapshot	registered = RegisterSnapshot(snapshot);
-	TmScan	   *scan = tm_scan_begin(rel, registered);
+	TmScan	   *scan = tm_scan_as(rel, registered, form);
 	StringInfoData delta;
 	bool		more;
 

@@ -156,26 +156,6 @@ hand_over_toast(Oid toast, Relation rel, Oid holder)
 	}
 }
 
-/* The types in a table's values, and their output functions, which a cascade may drop before the type. */
-static Datum
-needs_of(TmLayout *layout)
-{
-	ArrayBuildState *needs = initArrayResult(OIDOID, CurrentMemoryContext, false);
-	ListCell   *cell;
-
-	for (int i = 0; i < layout->ncolumns; i++)
-		foreach(cell, tm_types_within(layout->columns[i].type))
-		{
-			Oid			output;
-			bool		is_varlena;
-
-			getTypeOutputInfo(lfirst_oid(cell), &output, &is_varlena);
-			accumArrayResult(needs, ObjectIdGetDatum(lfirst_oid(cell)), false, OIDOID, CurrentMemoryContext);
-			accumArrayResult(needs, ObjectIdGetDatum(output), false, OIDOID, CurrentMemoryContext);
-		}
-	return makeArrayResult(needs, CurrentMemoryContext);
-}
-
 void
 tm_set_aside(Relation rel, int64 u)
 {
@@ -192,7 +172,7 @@ tm_set_aside(Relation rel, int64 u)
 	tm_query("SELECT tidemark.note_discarded($1, $2, $3)", false, 3,
 			 (TmArgument[]) {id, {INT8OID, Int64GetDatum(u)}, {OIDOID, ObjectIdGetDatum(RelationGetRelid(rel))}});
 	tm_query("SELECT tidemark.note_set_aside($1, $2, $3)", false, 3,
-			 (TmArgument[]) {id, {OIDOID, ObjectIdGetDatum(holder)}, {OIDARRAYOID, needs_of(layout)}});
+			 (TmArgument[]) {id, {OIDOID, ObjectIdGetDatum(holder)}, {OIDARRAYOID, tm_needs_of(layout)}});
 	unlock_new_relation(holder);
 	tm_build_indexes(rel);
 	pgstat_count_truncate(rel);
@@ -241,7 +221,7 @@ tidemark_removals(PG_FUNCTION_ARGS)
 	Relation	rel = tm_open_table(PG_GETARG_INT64(0), AccessShareLock);
 
 	InitMaterializedSRF(fcinfo, MAT_SRF_USE_EXPECTED_DESC);
-	tm_scan_deltas(rel, GetActiveSnapshot(), true, return_delta, fcinfo->resultinfo);
+	tm_scan_deltas(rel, GetActiveSnapshot(), NULL, true, return_delta, fcinfo->resultinfo);
 	table_close(rel, NoLock);
 	return (Datum) 0;
 }
@@ -258,6 +238,7 @@ release_object(Oid object)
 
 	if (!OidIsValid(index))
 		return;
+	tm_save_values_needing(object);
 	needs = table_open(tm_own_relid("set_aside_needs"), AccessShareLock);
 	ScanKeyInit(&key, 1, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(object));
 	scan = systable_beginscan(needs, index, true, NULL, 1, &key);

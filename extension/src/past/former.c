@@ -150,6 +150,8 @@ tidemark_former_rows(PG_FUNCTION_ARGS)
 	deconstruct_array(PG_GETARG_ARRAYTYPE_P(3), TEXTOID, -1, false, TYPALIGN_INT, &names, NULL, &nnames);
 	births = texts_of(PG_GETARG_ARRAYTYPE_P(4), nids);
 	InitMaterializedSRF(fcinfo, MAT_SRF_USE_EXPECTED_DESC);
+	if (live != NULL)
+		tm_show_dropped_columns(live, PG_GETARG_INT64(1));
 	past = tm_past_begin(live, exact_net(PG_GETARG_INT64(0), PG_GETARG_INT64(1), snapshot));
 
 	caller = MemoryContextSwitchTo(per_row);

@@ -235,6 +235,7 @@ meet_stored_row(Reader *reader, TmLayout *layout, TupleTableSlot *slot)
 	StringInfoData image;
 
 	initStringInfo(&image);
+	tm_fill_missing(layout, slot);
 	tm_put_image(&image, layout, tm_row_of(slot));
 	end_trail(reader, contents_of(&image));
 	MemoryContextReset(CurrentMemoryContext);
@@ -295,6 +296,7 @@ end_trails_in(Reader *reader, Relation rel, int64 u, Snapshot snapshot)
 	TmScan	   *scan = tm_scan_begin(rel, snapshot);
 	int			level = tm_fix_settings();
 
+	tm_show_dropped_columns(scan, u);
 	if (RelationGetIndexList(rel) != NIL && OidIsValid(rel->rd_pkindex))
 	{
 		Relation	index = index_open(rel->rd_pkindex, AccessShareLock);

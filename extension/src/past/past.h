@@ -101,6 +101,16 @@ extern void tm_planner_init(void);
 extern int64 tm_family_digest(List *relids);
 extern bool tm_is_call_of_at(Node *node);
 
+/* rewrites.c */
+extern void tm_rewrites_init(void);
+
+/* Around the replay of a schema change.  The first is for each table that it defines. */
+extern void tm_before_altering(int64 table_id);
+extern void tm_after_altering(void);
+
+/* For a type or a function that is about to go, or to print its values otherwise. */
+extern void tm_save_values_needing(Oid object);
+
 /* rights.c */
 
 /* Raises an error unless the current role, which may read the table now, also could at batch u. */

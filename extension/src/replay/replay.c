@@ -618,6 +618,24 @@ discard_rows(JsonbContainer *generation, int64 u)
 		tm_renumber(id, pg_strtoint64(next));
 }
 
+/* See apply/dropped.c. */
+static void
+keep_dropped_values(JsonbContainer *change, int64 u, int32 step)
+{
+	ListCell   *cell;
+
+	foreach(cell, elements(change, "unlogged_drops"))
+	{
+		JsonbContainer *drop = container_of(lfirst(cell), "unlogged_drops");
+		Relation	rel = tm_open_table(pg_strtoint64(string_of(member(drop, "id"), "id")), AccessExclusiveLock);
+
+		tm_note_dropped_column(rel, pg_strtoint32(string_of(member(drop, "column"), "column")), u, step);
+		table_close(rel, NoLock);
+	}
+	foreach(cell, elements(change, "defined"))
+		tm_before_altering(pg_strtoint64(string_of(member(container_of(lfirst(cell), "defined"), "id"), "id")));
+}
+
 Datum
 tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 {
@@ -672,6 +690,9 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	foreach(cell, elements(&change->root, "dropped"))
 		tm_forget(pg_strtoint64(string_of(lfirst(cell), "dropped")), u);
 
+	if (u != 0)
+		keep_dropped_values(&change->root, u, PG_GETARG_INT32(2));
+
 	/* What event triggers did on the primary is in the log. */
 	set_locally("session_replication_role", "replica", PGC_SUSET);
 	if (member(&change->root, "local_roles") != NULL)
@@ -685,6 +706,7 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 
 	foreach(cell, elements(&change->root, "defined"))
 		bind_definition(lfirst(cell), u);
+	tm_after_altering();
 	tm_hide_past_of_narrowed_types(u);
 	if (history != 0)
 	{

@@ -223,7 +223,7 @@ func (r *round) readPieces(ctx context.Context, conn *pgx.Conn, pieces []piece, 
 		return err
 	}
 	for _, p := range pieces {
-		rows, _ := conn.Query(ctx, `SELECT tidemark.pieces(tidemark.page_images($1, $2, $3))`, int64(p.table), p.first, p.pages)
+		rows, _ := conn.Query(ctx, `SELECT tidemark.pieces(tidemark.page_images_for($1, $2, $3, $4))`, int64(p.table), p.first, p.pages, int64(r.base.At.U))
 		var torn error // half of a long delta spoils whatever follows it in the part
 		err := database.EachDelta(rows, nil, func(delta change.Flow) error {
 			torn = add(p.table, delta, false)

@@ -149,9 +149,9 @@ func (w *walk) back(ctx context.Context, conn *pgx.Conn, batches []history.Batch
 	var isTurn bool
 	rows, _ := conn.Query(ctx, `
 		SELECT u, table_id, is_turn, tidemark.pieces(delta) FROM (
-			SELECT u, step, table_id, false AS is_turn, delta FROM tidemark.history
+			SELECT u, step, table_id, false AS is_turn, delta FROM tidemark.history WHERE `+history.Applied+`
 			UNION ALL SELECT u, step, table_id, true, undo FROM tidemark.turns) steps
-		WHERE u > $1 AND u <= $2 AND `+history.Applied+` ORDER BY u DESC, step DESC`,
+		WHERE u > $1 AND u <= $2 ORDER BY u DESC, step DESC`,
 		int64(batches[len(batches)-1].U), int64(from))
 	if err := database.EachDelta(rows, []any{&u, (*int64)(&id), &isTurn}, func(delta change.Flow) (err error) {
 		if err := seeFrom(u); err != nil {

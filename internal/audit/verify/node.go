@@ -274,7 +274,7 @@ func (r *reader) countAt(ctx context.Context, tables []int64, u fleet.Timestamp)
 		return err
 	}
 	for _, id := range tables {
-		err := r.countStored(ctx, change.TableID(id))
+		err := r.countStored(ctx, change.TableID(id), u)
 		// A page that cannot be read is a finding about its table, and must not end the scan of the others.
 		if e := database.ServerError(err); e.SeverityUnlocalized == "ERROR" && (strings.HasPrefix(e.Code, "XX") || strings.HasPrefix(e.Code, "58")) {
 			r.tally.unreadable[change.TableID(id)] = e.Message

@@ -75,7 +75,7 @@ func (s *Service) Scan(request *wire.ScanRequest, stream grpc.ServerStreamingSer
 		func() (err error) {
 			defer r.close() // it holds locks
 			for i := 0; err == nil && i < len(request.Tables); i++ {
-				err = r.countStored(ctx, change.TableID(request.Tables[i]))
+				err = r.countStored(ctx, change.TableID(request.Tables[i]), c.u)
 			}
 			if err == nil {
 				reply.Untracked, err = untracked(ctx, r)

@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/supervise"
@@ -170,14 +171,14 @@ func (r *reader) lock(ctx context.Context, tables []int64, queue time.Duration) 
 
 func (r *reader) close() { database.Close(r.Conn) }
 
-// countStored counts the rows that the table holds in the snapshot.
-func (r *reader) countStored(ctx context.Context, id change.TableID) error {
+// countStored counts the rows that the table holds in the snapshot, with the columns that it has lost since u.
+func (r *reader) countStored(ctx context.Context, id change.TableID, u fleet.Timestamp) error {
 	return r.counting(ctx, false, func(count func(string, ...any) error) error {
 		for page := int64(0); page < r.pages[id]; page += pagesPerQuery {
 			if err := r.yield(ctx); err != nil {
 				return err
 			}
-			if err := count(`SELECT $1::bigint, tidemark.pieces(tidemark.page_images($1, $2, $3))`, int64(id), page, pagesPerQuery); err != nil {
+			if err := count(`SELECT $1::bigint, tidemark.pieces(tidemark.page_images_for($1, $2, $3, $4))`, int64(id), page, pagesPerQuery, int64(u)); err != nil {
 				return err
 			}
 			if err := r.countMisplaced(ctx, id, page); err != nil {

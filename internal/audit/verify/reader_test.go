@@ -32,7 +32,7 @@ func TestAScanGivesWayHoweverSlowItIsToldToBe(t *testing.T) {
 	ended := make(chan error, 1)
 	go func() {
 		defer r.close()
-		ended <- r.countStored(ctx, change.TableID(tables[0]))
+		ended <- r.countStored(ctx, change.TableID(tables[0]), 0)
 	}()
 	pgtest.Eventually(t, "it has read something", func() bool { return slow.bytes.Load() > 0 })
 	_, err = admin.Exec(ctx, `BEGIN; LOCK public.t; COMMIT`)

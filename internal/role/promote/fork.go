@@ -104,7 +104,8 @@ func saveAbandoned(ctx context.Context, conn *pgx.Conn, term history.Term, role 
 			int64(role.Reign), int64(through), floor == to, summary, int64(resume))
 		statements.Queue(`
 			INSERT INTO tidemark.abandoned (reign, u, step, table_id, delta)
-			SELECT $1, u, step, table_id, delta FROM tidemark.history WHERE u > $2 AND u <= $3`, int64(role.Reign), int64(floor), int64(through))
+			SELECT $1, u, step, table_id, delta FROM tidemark.history WHERE u > $2 AND u <= $3 AND (table_id = 0 OR `+history.Applied+`)`,
+			int64(role.Reign), int64(floor), int64(through))
 		if err := tx.SendBatch(ctx, statements).Close(); err != nil || !undoable {
 			return err
 		}

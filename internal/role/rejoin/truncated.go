@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"maps"
 	"strconv"
 
 	"github.com/jackc/pgx/v5"
@@ -22,7 +23,15 @@ import (
 // outline is what history keeps of a lost schema change. It has no statement, and so no secret. An undo refuses to pass it.
 func outline(whole []byte) []byte {
 	s, _ := change.ParseSchemaChange(whole) // the report has refused one that is malformed
-	text, _ := json.Marshal(map[string]any{"format": release.Format, "discarded": s.Discarded, "truncates": strconv.FormatBool(s.Truncates)})
+	var drops []change.UnloggedDrop
+	for id, columns := range s.UnloggedDrops {
+		for column := range columns {
+			drops = append(drops, change.UnloggedDrop{ID: id, Column: column})
+		}
+	}
+	text, _ := json.Marshal(map[string]any{
+		"format": release.Format, "discarded": s.Discarded, "truncates": strconv.FormatBool(s.Truncates), "unlogged_drops": drops,
+	})
 	return text // none of those can fail to encode
 }
 
@@ -32,15 +41,21 @@ type lostChanges struct {
 	firstID       map[change.TableID]change.TableID
 	discarded     []change.TableID
 	onlyTruncates bool
+	unloggedDrops map[change.TableID]map[change.ColumnID]bool
 }
 
 func (f *follower) readLostChanges(ctx context.Context, floor fleet.Timestamp) (lostChanges, error) {
 	lost := lostChanges{firstID: map[change.TableID]change.TableID{}, onlyTruncates: true}
+	lost.unloggedDrops = map[change.TableID]map[change.ColumnID]bool{}
 	var text []byte
 	rows, _ := f.conn.Query(ctx, `SELECT delta FROM tidemark.history WHERE u > $1 AND table_id = 0 ORDER BY u, step`, int64(floor))
 	_, err := pgx.ForEachRow(rows, []any{&text}, func() error {
 		s, err := change.ParseSchemaChange(text)
 		lost.onlyTruncates = lost.onlyTruncates && s.Truncates
+		for id, columns := range s.UnloggedDrops {
+			maps.Copy(columns, lost.unloggedDrops[id])
+			lost.unloggedDrops[id] = columns
+		}
 		for _, g := range s.Discarded {
 			lost.discarded = append(lost.discarded, g.ID)
 			lost.firstID[g.ID] = cmp.Or(lost.firstID[g.ID], g.ID)
