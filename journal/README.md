@@ -90,6 +90,7 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [Workloads that are not ours](other-workloads.md)
 - [One coordinator for 500 pairs](many-nodes.md)
 - [A standby node applies without its replica](a-standby-without-its-replica.md)
+- [An idle fleet publishes less often](an-idle-fleet.md)
 - [A coordinator that falls silent](a-coordinator-that-falls-silent.md)
 - [What 60 nodes showed that 4 did not](full-size.md)
 

@@ -25,7 +25,7 @@ const (
 	maxProposals = 6
 )
 
-// Event is an input: Joined, Left, Reported or Published.
+// Event is an input: Joined, Left, Reported, Published or Rested.
 type Event interface{ event() }
 
 // Joined says that a node has begun a new session.
@@ -100,6 +100,7 @@ type Barrier struct {
 	head     fleet.Timestamp
 	limit    fleet.Timestamp // the highest target, or 0
 	gathered bool
+	resting  bool
 	targets  []target          // rising, all above head
 	proposed []fleet.Timestamp // on their way to the ledger, oldest first
 	waiting  []fleet.NodeName
@@ -166,6 +167,8 @@ func (b *Barrier) Step(event Event) (out Effects) {
 		b.leave(e.Node)
 	case Reported:
 		out.Dismiss = !b.record(e)
+	case Rested:
+		b.resting = false
 	case Published:
 		b.head, b.proposed = b.proposed[0], b.proposed[1:]
 		b.targets = slices.DeleteFunc(b.targets, func(t target) bool { return t.u <= b.head })
@@ -233,7 +236,7 @@ func (b *Barrier) nextTarget() (fleet.Timestamp, bool) {
 			inWorks++
 		}
 	}
-	if inWorks >= b.depth || len(b.targets) >= MaxTargets {
+	if b.resting || inWorks >= b.depth || len(b.targets) >= MaxTargets {
 		return 0, false
 	}
 	offer, earliest := b.members[0].Offer, fleet.Timestamp(0)

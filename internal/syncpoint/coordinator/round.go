@@ -70,6 +70,8 @@ type round struct {
 	opening      uint64
 	// renewedAhead is how far the clock in the primary's last renewal was ahead, when that was last read.
 	renewedAhead time.Duration
+	changedAt    time.Time // when a marker last had another checksum than the one before
+	restEnds     <-chan time.Time
 }
 
 // attendee is one session of one node.
@@ -108,6 +110,8 @@ func (r *round) run() error {
 			return context.Cause(r.ctx)
 		case work := <-r.inbox:
 			work()
+		case <-r.restEnds:
+			r.step(barrier.Rested{})
 		case <-r.newsDue:
 			r.broadcast(barrier.Orders{})
 		}
@@ -181,6 +185,7 @@ func (r *round) learnPrimaryClock() {
 
 func (r *round) step(event barrier.Event) {
 	out := r.barrier.Step(event)
+	r.restIfIdle(out)
 	r.trace(event, out.Orders)
 	if out.Dismiss {
 		for _, a := range r.attendees {
