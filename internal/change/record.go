@@ -15,9 +15,13 @@ const (
 	KindRow    Kind = 'R'
 	KindSchema Kind = 'S'
 	KindMark   Kind = 'M'
+	// These two end a transaction that came in pieces, or a part of one. Each has a message to itself.
+	KindCommit Kind = 'C'
+	KindAbort  Kind = 'A'
 )
 
-// Commit identifies a committed transaction.
+// Commit identifies a committed transaction. In a piece of an open one it has no Timestamp, and its LSN is that of the changes that follow.
+// In an abort, the LSN is the first that is taken back.
 type Commit struct {
 	Timestamp fleet.Timestamp
 	LSN       fleet.LSN // where its commit record starts
@@ -44,9 +48,9 @@ func EachRecord(message []byte, visit func(*Record) error) error {
 		r.Kind = Kind(c.take(1)[0])
 		valid := inCommit
 		switch r.Kind {
-		case KindBegin:
+		case KindBegin, KindCommit, KindAbort:
 			r.Commit = Commit{fleet.Timestamp(c.uint64()), fleet.LSN(c.uint64()), c.uint32()}
-			inCommit, valid = true, true
+			inCommit, valid = r.Kind == KindBegin, true
 		case KindRow:
 			r.Table, r.Row = TableID(c.uint64()), c.pair()
 		case KindSchema:
@@ -73,7 +77,7 @@ func (r Record) AppendTo(b []byte) []byte {
 	be := binary.BigEndian
 	b = append(b, byte(r.Kind))
 	switch r.Kind {
-	case KindBegin:
+	case KindBegin, KindCommit, KindAbort:
 		b = be.AppendUint32(be.AppendUint64(be.AppendUint64(b, uint64(r.Commit.Timestamp)), uint64(r.Commit.LSN)), r.Commit.XID)
 	case KindRow:
 		b = Delta(be.AppendUint64(b, uint64(r.Table))).Append(r.Row)
@@ -83,4 +87,11 @@ func (r Record) AppendTo(b []byte) []byte {
 		b = be.AppendUint64(be.AppendUint64(b, uint64(r.Mark.Resolved)), uint64(r.Mark.LSN))
 	}
 	return b
+}
+
+// IsOfOpenTransaction reports whether a message is a piece, a commit or an abort. No message has both such records and others.
+func IsOfOpenTransaction(message []byte) bool {
+	c := cursor{rest: message}
+	kind := Kind(c.take(1)[0])
+	return kind == KindCommit || kind == KindAbort || kind == KindBegin && c.uint64() == 0
 }

@@ -174,10 +174,12 @@ func (x *Twin) GetReign() uint64 {
 }
 
 type ShipOpen struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Twin          *Twin                  `protobuf:"bytes,1,opt,name=twin,proto3" json:"twin,omitempty"`
-	From          *Position              `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
-	Overlap       *Overlap               `protobuf:"bytes,3,opt,name=overlap,proto3" json:"overlap,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Twin    *Twin                  `protobuf:"bytes,1,opt,name=twin,proto3" json:"twin,omitempty"`
+	From    *Position              `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	Overlap *Overlap               `protobuf:"bytes,3,opt,name=overlap,proto3" json:"overlap,omitempty"`
+	// Without it, every transaction is sent after its commit.
+	Pieces        *PieceTerms `protobuf:"bytes,8,opt,name=pieces,proto3" json:"pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,6 +235,68 @@ func (x *ShipOpen) GetOverlap() *Overlap {
 	return nil
 }
 
+func (x *ShipOpen) GetPieces() *PieceTerms {
+	if x != nil {
+		return x.Pieces
+	}
+	return nil
+}
+
+// PieceTerms say how large transactions may be sent while they are open.
+type PieceTerms struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many bytes of frames may follow the first piece of a transaction, before its outcome.
+	Room int64 `protobuf:"varint,1,opt,name=room,proto3" json:"room,omitempty"`
+	// The caller has just had to refuse pieces, so the transactions that are open now must be sent whole.
+	Refused       bool `protobuf:"varint,2,opt,name=refused,proto3" json:"refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PieceTerms) Reset() {
+	*x = PieceTerms{}
+	mi := &file_internal_wire_feed_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PieceTerms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PieceTerms) ProtoMessage() {}
+
+func (x *PieceTerms) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_feed_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PieceTerms.ProtoReflect.Descriptor instead.
+func (*PieceTerms) Descriptor() ([]byte, []int) {
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PieceTerms) GetRoom() int64 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
+}
+
+func (x *PieceTerms) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
+}
+
 // Position is fleet.Position.
 type Position struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -246,7 +310,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_wire_feed_proto_msgTypes[3]
+	mi := &file_internal_wire_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -258,7 +322,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[3]
+	mi := &file_internal_wire_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -271,7 +335,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Position) GetU() int64 {
@@ -315,7 +379,7 @@ type Overlap struct {
 
 func (x *Overlap) Reset() {
 	*x = Overlap{}
-	mi := &file_internal_wire_feed_proto_msgTypes[4]
+	mi := &file_internal_wire_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +391,7 @@ func (x *Overlap) String() string {
 func (*Overlap) ProtoMessage() {}
 
 func (x *Overlap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[4]
+	mi := &file_internal_wire_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +404,7 @@ func (x *Overlap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overlap.ProtoReflect.Descriptor instead.
 func (*Overlap) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Overlap) GetReadyAt() int64 {
@@ -369,7 +433,7 @@ type CopySnapshot struct {
 
 func (x *CopySnapshot) Reset() {
 	*x = CopySnapshot{}
-	mi := &file_internal_wire_feed_proto_msgTypes[5]
+	mi := &file_internal_wire_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +445,7 @@ func (x *CopySnapshot) String() string {
 func (*CopySnapshot) ProtoMessage() {}
 
 func (x *CopySnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[5]
+	mi := &file_internal_wire_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +458,7 @@ func (x *CopySnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopySnapshot.ProtoReflect.Descriptor instead.
 func (*CopySnapshot) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CopySnapshot) GetSnapshot() string {
@@ -411,7 +475,7 @@ func (x *CopySnapshot) GetTables() []int64 {
 	return nil
 }
 
-// Frame carries records, then the cuts that they complete. One with neither is a heartbeat.
+// Frame carries records, then the cuts that they complete. One with neither, and no outcome, is a heartbeat.
 type Frame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Counts the frames of this stream from 1, heartbeats included.
@@ -434,6 +498,10 @@ type Frame struct {
 	EarlierSamples []*SignedSample `protobuf:"bytes,10,rep,name=earlier_samples,json=earlierSamples,proto3" json:"earlier_samples,omitempty"`
 	// On a heartbeat: the primary's max_slot_wal_keep_size in bytes, or 0 if that is not known or has no limit. It is only advice.
 	SlotLimit int64 `protobuf:"varint,11,opt,name=slot_limit,json=slotLimit,proto3" json:"slot_limit,omitempty"`
+	// Set if the records are of a transaction that is still open. Such a frame has no cuts, and no low and high.
+	Piece *Piece `protobuf:"bytes,12,opt,name=piece,proto3" json:"piece,omitempty"`
+	// It has a frame to itself, whose low and high are its timestamp.
+	Outcome *Outcome `protobuf:"bytes,13,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// On every frame but a heartbeat. It is outside the checksum, being its own.
 	Word          *Word `protobuf:"bytes,15,opt,name=word,proto3" json:"word,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -442,7 +510,7 @@ type Frame struct {
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_internal_wire_feed_proto_msgTypes[6]
+	mi := &file_internal_wire_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +522,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[6]
+	mi := &file_internal_wire_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +535,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Frame) GetNumber() uint64 {
@@ -547,9 +615,165 @@ func (x *Frame) GetSlotLimit() int64 {
 	return 0
 }
 
+func (x *Frame) GetPiece() *Piece {
+	if x != nil {
+		return x.Piece
+	}
+	return nil
+}
+
+func (x *Frame) GetOutcome() *Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return nil
+}
+
 func (x *Frame) GetWord() *Word {
 	if x != nil {
 		return x.Word
+	}
+	return nil
+}
+
+// Piece says where a frame belongs in a transaction that is sent while it runs.
+type Piece struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Drawn at random by each stream. A transaction id would not do, since a new leader can give it out again.
+	Transaction uint64 `protobuf:"fixed64,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// From 0.
+	Number        uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Piece) Reset() {
+	*x = Piece{}
+	mi := &file_internal_wire_feed_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Piece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Piece) ProtoMessage() {}
+
+func (x *Piece) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_feed_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Piece.ProtoReflect.Descriptor instead.
+func (*Piece) Descriptor() ([]byte, []int) {
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Piece) GetTransaction() uint64 {
+	if x != nil {
+		return x.Transaction
+	}
+	return 0
+}
+
+func (x *Piece) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+// Outcome ends a transaction that was sent in pieces.
+type Outcome struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Transaction uint64                 `protobuf:"fixed64,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// Of its commit. If it has aborted, this and all that follows is 0.
+	Timestamp int64  `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Lsn       uint64 `protobuf:"varint,3,opt,name=lsn,proto3" json:"lsn,omitempty"`
+	Xid       uint32 `protobuf:"varint,4,opt,name=xid,proto3" json:"xid,omitempty"`
+	Pieces    uint64 `protobuf:"varint,5,opt,name=pieces,proto3" json:"pieces,omitempty"`
+	// What savepoints took back: pairs of a first and a last LSN, in rising order.
+	RolledBack    []uint64 `protobuf:"varint,6,rep,packed,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outcome) Reset() {
+	*x = Outcome{}
+	mi := &file_internal_wire_feed_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outcome) ProtoMessage() {}
+
+func (x *Outcome) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_feed_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
+func (*Outcome) Descriptor() ([]byte, []int) {
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Outcome) GetTransaction() uint64 {
+	if x != nil {
+		return x.Transaction
+	}
+	return 0
+}
+
+func (x *Outcome) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *Outcome) GetLsn() uint64 {
+	if x != nil {
+		return x.Lsn
+	}
+	return 0
+}
+
+func (x *Outcome) GetXid() uint32 {
+	if x != nil {
+		return x.Xid
+	}
+	return 0
+}
+
+func (x *Outcome) GetPieces() uint64 {
+	if x != nil {
+		return x.Pieces
+	}
+	return 0
+}
+
+func (x *Outcome) GetRolledBack() []uint64 {
+	if x != nil {
+		return x.RolledBack
 	}
 	return nil
 }
@@ -566,7 +790,7 @@ type SignedSample struct {
 
 func (x *SignedSample) Reset() {
 	*x = SignedSample{}
-	mi := &file_internal_wire_feed_proto_msgTypes[7]
+	mi := &file_internal_wire_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +802,7 @@ func (x *SignedSample) String() string {
 func (*SignedSample) ProtoMessage() {}
 
 func (x *SignedSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[7]
+	mi := &file_internal_wire_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +815,7 @@ func (x *SignedSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedSample.ProtoReflect.Descriptor instead.
 func (*SignedSample) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SignedSample) GetSample() *Cut {
@@ -627,7 +851,7 @@ type Cut struct {
 
 func (x *Cut) Reset() {
 	*x = Cut{}
-	mi := &file_internal_wire_feed_proto_msgTypes[8]
+	mi := &file_internal_wire_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +863,7 @@ func (x *Cut) String() string {
 func (*Cut) ProtoMessage() {}
 
 func (x *Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[8]
+	mi := &file_internal_wire_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +876,7 @@ func (x *Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cut.ProtoReflect.Descriptor instead.
 func (*Cut) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Cut) GetPosition() *Position {
@@ -701,7 +925,7 @@ type SequencePosition struct {
 
 func (x *SequencePosition) Reset() {
 	*x = SequencePosition{}
-	mi := &file_internal_wire_feed_proto_msgTypes[9]
+	mi := &file_internal_wire_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +937,7 @@ func (x *SequencePosition) String() string {
 func (*SequencePosition) ProtoMessage() {}
 
 func (x *SequencePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[9]
+	mi := &file_internal_wire_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +950,7 @@ func (x *SequencePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencePosition.ProtoReflect.Descriptor instead.
 func (*SequencePosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SequencePosition) GetValue() int64 {
@@ -753,7 +977,7 @@ type FormerPosition struct {
 
 func (x *FormerPosition) Reset() {
 	*x = FormerPosition{}
-	mi := &file_internal_wire_feed_proto_msgTypes[10]
+	mi := &file_internal_wire_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +989,7 @@ func (x *FormerPosition) String() string {
 func (*FormerPosition) ProtoMessage() {}
 
 func (x *FormerPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[10]
+	mi := &file_internal_wire_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +1002,7 @@ func (x *FormerPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerPosition.ProtoReflect.Descriptor instead.
 func (*FormerPosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FormerPosition) GetId() int64 {
@@ -820,7 +1044,7 @@ type Word struct {
 
 func (x *Word) Reset() {
 	*x = Word{}
-	mi := &file_internal_wire_feed_proto_msgTypes[11]
+	mi := &file_internal_wire_feed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +1056,7 @@ func (x *Word) String() string {
 func (*Word) ProtoMessage() {}
 
 func (x *Word) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[11]
+	mi := &file_internal_wire_feed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +1069,7 @@ func (x *Word) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Word.ProtoReflect.Descriptor instead.
 func (*Word) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Word) GetThrough() int64 {
@@ -933,11 +1157,16 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"deployment\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x14\n" +
-	"\x05reign\x18\x04 \x01(\x04R\x05reign\"\x8c\x01\n" +
+	"\x05reign\x18\x04 \x01(\x04R\x05reign\"\xbd\x01\n" +
 	"\bShipOpen\x12%\n" +
 	"\x04twin\x18\x01 \x01(\v2\x11.tidemark.v1.TwinR\x04twin\x12)\n" +
 	"\x04from\x18\x02 \x01(\v2\x15.tidemark.v1.PositionR\x04from\x12.\n" +
-	"\aoverlap\x18\x03 \x01(\v2\x14.tidemark.v1.OverlapR\aoverlap\"_\n" +
+	"\aoverlap\x18\x03 \x01(\v2\x14.tidemark.v1.OverlapR\aoverlap\x12/\n" +
+	"\x06pieces\x18\b \x01(\v2\x17.tidemark.v1.PieceTermsR\x06pieces\":\n" +
+	"\n" +
+	"PieceTerms\x12\x12\n" +
+	"\x04room\x18\x01 \x01(\x03R\x04room\x12\x18\n" +
+	"\arefused\x18\x02 \x01(\bR\arefused\"_\n" +
 	"\bPosition\x12\f\n" +
 	"\x01u\x18\x01 \x01(\x03R\x01u\x12\x16\n" +
 	"\x06resume\x18\x02 \x01(\x04R\x06resume\x12\x12\n" +
@@ -948,7 +1177,7 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"\tsnapshots\x18\x02 \x03(\v2\x19.tidemark.v1.CopySnapshotR\tsnapshots\"B\n" +
 	"\fCopySnapshot\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x16\n" +
-	"\x06tables\x18\x02 \x03(\x03R\x06tables\"\x93\x03\n" +
+	"\x06tables\x18\x02 \x03(\x03R\x06tables\"\xed\x03\n" +
 	"\x05Frame\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12!\n" +
@@ -962,8 +1191,21 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"\x0fearlier_samples\x18\n" +
 	" \x03(\v2\x19.tidemark.v1.SignedSampleR\x0eearlierSamples\x12\x1d\n" +
 	"\n" +
-	"slot_limit\x18\v \x01(\x03R\tslotLimit\x12%\n" +
-	"\x04word\x18\x0f \x01(\v2\x11.tidemark.v1.WordR\x04word\"_\n" +
+	"slot_limit\x18\v \x01(\x03R\tslotLimit\x12(\n" +
+	"\x05piece\x18\f \x01(\v2\x12.tidemark.v1.PieceR\x05piece\x12.\n" +
+	"\aoutcome\x18\r \x01(\v2\x14.tidemark.v1.OutcomeR\aoutcome\x12%\n" +
+	"\x04word\x18\x0f \x01(\v2\x11.tidemark.v1.WordR\x04word\"A\n" +
+	"\x05Piece\x12 \n" +
+	"\vtransaction\x18\x01 \x01(\x06R\vtransaction\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xa6\x01\n" +
+	"\aOutcome\x12 \n" +
+	"\vtransaction\x18\x01 \x01(\x06R\vtransaction\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12\x10\n" +
+	"\x03lsn\x18\x03 \x01(\x04R\x03lsn\x12\x10\n" +
+	"\x03xid\x18\x04 \x01(\rR\x03xid\x12\x16\n" +
+	"\x06pieces\x18\x05 \x01(\x04R\x06pieces\x12\x1f\n" +
+	"\vrolled_back\x18\x06 \x03(\x04R\n" +
+	"rolledBack\"_\n" +
 	"\fSignedSample\x12(\n" +
 	"\x06sample\x18\x01 \x01(\v2\x10.tidemark.v1.CutR\x06sample\x12%\n" +
 	"\x04word\x18\x02 \x01(\v2\x11.tidemark.v1.WordR\x04word\"\xd5\x02\n" +
@@ -1010,45 +1252,51 @@ func file_internal_wire_feed_proto_rawDescGZIP() []byte {
 	return file_internal_wire_feed_proto_rawDescData
 }
 
-var file_internal_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_wire_feed_proto_goTypes = []any{
 	(*ShipRequest)(nil),      // 0: tidemark.v1.ShipRequest
 	(*Twin)(nil),             // 1: tidemark.v1.Twin
 	(*ShipOpen)(nil),         // 2: tidemark.v1.ShipOpen
-	(*Position)(nil),         // 3: tidemark.v1.Position
-	(*Overlap)(nil),          // 4: tidemark.v1.Overlap
-	(*CopySnapshot)(nil),     // 5: tidemark.v1.CopySnapshot
-	(*Frame)(nil),            // 6: tidemark.v1.Frame
-	(*SignedSample)(nil),     // 7: tidemark.v1.SignedSample
-	(*Cut)(nil),              // 8: tidemark.v1.Cut
-	(*SequencePosition)(nil), // 9: tidemark.v1.SequencePosition
-	(*FormerPosition)(nil),   // 10: tidemark.v1.FormerPosition
-	(*Word)(nil),             // 11: tidemark.v1.Word
-	nil,                      // 12: tidemark.v1.Cut.SequencesEntry
+	(*PieceTerms)(nil),       // 3: tidemark.v1.PieceTerms
+	(*Position)(nil),         // 4: tidemark.v1.Position
+	(*Overlap)(nil),          // 5: tidemark.v1.Overlap
+	(*CopySnapshot)(nil),     // 6: tidemark.v1.CopySnapshot
+	(*Frame)(nil),            // 7: tidemark.v1.Frame
+	(*Piece)(nil),            // 8: tidemark.v1.Piece
+	(*Outcome)(nil),          // 9: tidemark.v1.Outcome
+	(*SignedSample)(nil),     // 10: tidemark.v1.SignedSample
+	(*Cut)(nil),              // 11: tidemark.v1.Cut
+	(*SequencePosition)(nil), // 12: tidemark.v1.SequencePosition
+	(*FormerPosition)(nil),   // 13: tidemark.v1.FormerPosition
+	(*Word)(nil),             // 14: tidemark.v1.Word
+	nil,                      // 15: tidemark.v1.Cut.SequencesEntry
 }
 var file_internal_wire_feed_proto_depIdxs = []int32{
 	2,  // 0: tidemark.v1.ShipRequest.open:type_name -> tidemark.v1.ShipOpen
 	1,  // 1: tidemark.v1.ShipOpen.twin:type_name -> tidemark.v1.Twin
-	3,  // 2: tidemark.v1.ShipOpen.from:type_name -> tidemark.v1.Position
-	4,  // 3: tidemark.v1.ShipOpen.overlap:type_name -> tidemark.v1.Overlap
-	5,  // 4: tidemark.v1.Overlap.snapshots:type_name -> tidemark.v1.CopySnapshot
-	8,  // 5: tidemark.v1.Frame.cuts:type_name -> tidemark.v1.Cut
-	7,  // 6: tidemark.v1.Frame.earlier_samples:type_name -> tidemark.v1.SignedSample
-	11, // 7: tidemark.v1.Frame.word:type_name -> tidemark.v1.Word
-	8,  // 8: tidemark.v1.SignedSample.sample:type_name -> tidemark.v1.Cut
-	11, // 9: tidemark.v1.SignedSample.word:type_name -> tidemark.v1.Word
-	3,  // 10: tidemark.v1.Cut.position:type_name -> tidemark.v1.Position
-	12, // 11: tidemark.v1.Cut.sequences:type_name -> tidemark.v1.Cut.SequencesEntry
-	10, // 12: tidemark.v1.Cut.former_positions:type_name -> tidemark.v1.FormerPosition
-	9,  // 13: tidemark.v1.FormerPosition.position:type_name -> tidemark.v1.SequencePosition
-	9,  // 14: tidemark.v1.Cut.SequencesEntry.value:type_name -> tidemark.v1.SequencePosition
-	0,  // 15: tidemark.v1.Feed.Ship:input_type -> tidemark.v1.ShipRequest
-	6,  // 16: tidemark.v1.Feed.Ship:output_type -> tidemark.v1.Frame
-	16, // [16:17] is the sub-list for method output_type
-	15, // [15:16] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	4,  // 2: tidemark.v1.ShipOpen.from:type_name -> tidemark.v1.Position
+	5,  // 3: tidemark.v1.ShipOpen.overlap:type_name -> tidemark.v1.Overlap
+	3,  // 4: tidemark.v1.ShipOpen.pieces:type_name -> tidemark.v1.PieceTerms
+	6,  // 5: tidemark.v1.Overlap.snapshots:type_name -> tidemark.v1.CopySnapshot
+	11, // 6: tidemark.v1.Frame.cuts:type_name -> tidemark.v1.Cut
+	10, // 7: tidemark.v1.Frame.earlier_samples:type_name -> tidemark.v1.SignedSample
+	8,  // 8: tidemark.v1.Frame.piece:type_name -> tidemark.v1.Piece
+	9,  // 9: tidemark.v1.Frame.outcome:type_name -> tidemark.v1.Outcome
+	14, // 10: tidemark.v1.Frame.word:type_name -> tidemark.v1.Word
+	11, // 11: tidemark.v1.SignedSample.sample:type_name -> tidemark.v1.Cut
+	14, // 12: tidemark.v1.SignedSample.word:type_name -> tidemark.v1.Word
+	4,  // 13: tidemark.v1.Cut.position:type_name -> tidemark.v1.Position
+	15, // 14: tidemark.v1.Cut.sequences:type_name -> tidemark.v1.Cut.SequencesEntry
+	13, // 15: tidemark.v1.Cut.former_positions:type_name -> tidemark.v1.FormerPosition
+	12, // 16: tidemark.v1.FormerPosition.position:type_name -> tidemark.v1.SequencePosition
+	12, // 17: tidemark.v1.Cut.SequencesEntry.value:type_name -> tidemark.v1.SequencePosition
+	0,  // 18: tidemark.v1.Feed.Ship:input_type -> tidemark.v1.ShipRequest
+	7,  // 19: tidemark.v1.Feed.Ship:output_type -> tidemark.v1.Frame
+	19, // [19:20] is the sub-list for method output_type
+	18, // [18:19] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_feed_proto_init() }
@@ -1066,7 +1314,7 @@ func file_internal_wire_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_feed_proto_rawDesc), len(file_internal_wire_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

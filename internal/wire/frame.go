@@ -21,13 +21,14 @@ func (f *Frame) LastCut() fleet.Timestamp {
 	return f.Cuts[len(f.Cuts)-1].GetPosition().Value().U
 }
 
-// IsHeartbeat tells whether the frame has neither records nor cuts.
-func (f *Frame) IsHeartbeat() bool { return f.RecordsSize == 0 && len(f.Cuts) == 0 }
+// IsHeartbeat tells whether the frame has no records, cuts or outcome.
+func (f *Frame) IsHeartbeat() bool { return f.RecordsSize == 0 && len(f.Cuts) == 0 && f.Outcome == nil }
 
 // Sum is what the frame's checksum should be.
 func (f *Frame) Sum() uint32 {
 	sum := crc32.New(crc32.MakeTable(crc32.Castagnoli))
 	writeFields(sum, f.Records, f.Number, uint64(f.RecordsSize), f.Remaining, uint64(f.Low), uint64(f.High), uint64(len(f.Cuts)))
+	f.WritePieceFields(sum)
 	for _, cut := range f.Cuts {
 		cut.WriteFields(sum)
 	}

@@ -59,6 +59,7 @@ func Scenarios() []Scenario {
 		laggardScenarios(),
 		ticketScenarios(),
 		bulkScenarios(),
+		largeScenarios(),
 		damageScenarios(),
 		tamperScenarios(),
 		copyScenarios(),

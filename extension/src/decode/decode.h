@@ -12,8 +12,11 @@
 
 #include "tidemark.h"
 
-/* Of the messages that spill.c makes up.  No message from the log reaches the plugin with it. */
+/* Of the messages that steer.c makes up.  No message from the log reaches the plugin with it. */
 #define TM_PADDING_PREFIX "padding"
+
+/* A transaction is sent in pieces once its changes take this much of the decoder's memory. */
+#define TM_FIRST_BLOCK_SIZE (4 * 1024 * 1024)
 
 /* continuity.c */
 extern void tm_distrust_later_snapshots(LogicalDecodingContext *ctx, XLogRecPtr from);
@@ -25,17 +28,21 @@ extern void tm_decoders_init(void);
 /* plugin.c */
 extern bool tm_is_our_decoder(LogicalDecodingContext *ctx);
 
+/* read_ahead.c */
+extern void tm_read_ahead_init(void);
+
 /* savepoints.c */
+extern bool tm_forget_earlier_catalog_rows(ReorderBufferTXN *txn);
 extern void tm_forget_replaced_catalog_rows(ReorderBuffer *buffer, TransactionId xid);
 
 /* shutdown.c */
 extern void tm_watch_for_shutdown(void);
 extern void tm_stop_watching_for_shutdown(void);
 
-/* spill.c */
+/* steer.c */
 
 /* Call this just before a record is decoded. */
-extern void tm_spill_subtransactions(LogicalDecodingContext *ctx);
+extern void tm_steer_decoder(LogicalDecodingContext *ctx);
 
 /* unloaded.c */
 extern void tm_check_unstamped_commit(ReorderBufferTXN *txn);

@@ -27,7 +27,7 @@
 #include "utils/wait_event.h"
 
 #include "commit/commit.h"
-#include "decode/decode.h"
+#include "decode/decoder.h"
 #include "image/image.h"
 #include "node/node.h"
 #include "workers/workers.h"
@@ -40,11 +40,6 @@
 #define MAX_DOZE_POLLS			20
 #define MAX_DOZE_US				100000
 
-#define RECORD_BEGIN	'B'
-#define RECORD_ROW		'R'
-#define RECORD_SCHEMA	'S'
-#define RECORD_MARK		'M'
-
 extern PGDLLEXPORT void _PG_output_plugin_init(OutputPluginCallbacks *callbacks);
 
 /* A table whose rows are held back or omitted, until a schema change has been sent.  See capture/held.c. */
@@ -54,22 +49,6 @@ typedef struct HeldTable
 	bool		omitted;
 	List	   *pairs;			/* a StringInfo for each row */
 } HeldTable;
-
-typedef struct Decoder
-{
-	bool		omit;			/* the large values that an update left alone */
-	bool		eager;			/* send at each commit too */
-	XLogRecPtr	unproven_from;	/* until nothing after it can be skipped */
-	int			settings_level; /* to restore at the end, or 0 */
-	StringInfoData records;		/* not sent yet */
-	bool		began;			/* records has this transaction's B */
-	uint32		changes;
-	MemoryContext per_change;
-	List	   *held;			/* HeldTable */
-	MemoryContext held_memory;
-	Datum		values[2][MaxTupleAttributeNumber];
-	bool		nulls[2][MaxTupleAttributeNumber];
-} Decoder;
 
 /* Gives back the memory that one huge row took. */
 static void
@@ -83,18 +62,20 @@ empty_buffer(StringInfo buffer)
 	resetStringInfo(buffer);
 }
 
-static void
-send_records(LogicalDecodingContext *ctx)
+void
+tm_send_records(LogicalDecodingContext *ctx)
 {
 	Decoder    *decoder = ctx->output_plugin_private;
 
-	Assert(decoder->records.len > 0);
+	decoder->began = false;
+	decoder->pieces.whole_length = 0;
+	if (decoder->records.len == 0)
+		return;
 	OutputPluginPrepareWrite(ctx, true);
 	appendBinaryStringInfo(ctx->out, decoder->records.data, decoder->records.len);
 	empty_buffer(&decoder->records);
 	OutputPluginWrite(ctx, true);
 	empty_buffer(ctx->out);
-	decoder->began = false;
 }
 
 static void
@@ -108,6 +89,15 @@ require_timestamp(ReorderBufferTXN *txn)
 				 errhint("The server may have run without Tidemark loaded. The node must be copied again.")));
 }
 
+void
+tm_put_transaction(StringInfo out, char type, int64 timestamp, XLogRecPtr lsn, TransactionId xid)
+{
+	pq_sendbyte(out, type);
+	pq_sendint64(out, timestamp);
+	pq_sendint64(out, lsn);
+	pq_sendint32(out, xid);
+}
+
 /* Starts a record of a transaction, in a new message if this one is full. */
 static StringInfo
 start_record(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, char type)
@@ -116,18 +106,17 @@ start_record(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, char type)
 	StringInfo	out = &decoder->records;
 
 	Assert(type == RECORD_ROW || type == RECORD_SCHEMA);
-	Assert(txn->final_lsn != InvalidXLogRecPtr);	/* only what has committed is sent */
 	if (out->len >= MESSAGE_TARGET)
-		send_records(ctx);
-	if (!decoder->began)
+		tm_send_records(ctx);
+	if (!decoder->began && decoder->pieces.change_at != InvalidXLogRecPtr)
+		tm_put_transaction(out, RECORD_BEGIN, 0, decoder->pieces.change_at, txn->xid);
+	else if (!decoder->began)
 	{
+		Assert(txn->final_lsn != InvalidXLogRecPtr);
 		require_timestamp(txn);
-		pq_sendbyte(out, RECORD_BEGIN);
-		pq_sendint64(out, txn->xact_time.commit_time + TM_EPOCH_OFFSET);
-		pq_sendint64(out, txn->final_lsn);
-		pq_sendint32(out, txn->xid);
-		decoder->began = true;
+		tm_put_transaction(out, RECORD_BEGIN, txn->xact_time.commit_time + TM_EPOCH_OFFSET, txn->final_lsn, txn->xid);
 	}
+	decoder->began = true;
 	pq_sendbyte(out, type);
 	return out;
 }
@@ -164,6 +153,8 @@ read_options(LogicalDecodingContext *ctx, Decoder *decoder)
 		}
 		else if (strcmp(option->defname, "omit") == 0)
 			decoder->omit = defGetBoolean(option);
+		else if (strcmp(option->defname, "pieces_after") == 0)
+			decoder->pieces.after = pg_strtoint64(defGetString(option));
 		else if (strcmp(option->defname, "eager") == 0)
 			decoder->eager = defGetBoolean(option);
 		else
@@ -196,6 +187,8 @@ on_startup(LogicalDecodingContext *ctx, OutputPluginOptions *options, bool creat
 	initStringInfo(&decoder->records);
 	decoder->per_change = AllocSetContextCreate(ctx->context, "tidemark change", ALLOCSET_DEFAULT_SIZES);
 	decoder->held_memory = AllocSetContextCreate(ctx->context, "tidemark held rows", ALLOCSET_SMALL_SIZES);
+	decoder->pieces.after = -1;
+	ctx->streaming = false;
 	if (creating_slot)
 		return;
 
@@ -204,6 +197,7 @@ on_startup(LogicalDecodingContext *ctx, OutputPluginOptions *options, bool creat
 	if (!SnapBuildXactNeedsSkip(ctx->snapshot_builder, ctx->slot->data.confirmed_flush))
 		decoder->unproven_from = ctx->slot->data.confirmed_flush;
 	read_options(ctx, decoder);
+	ctx->streaming = decoder->pieces.after == 0;
 	tm_distrust_later_snapshots(ctx, decoder->unproven_from);
 
 	if (from_sql)
@@ -245,7 +239,7 @@ static bool
 on_record(LogicalDecodingContext *ctx, RepOriginId origin)
 {
 	prove_start(ctx);
-	tm_spill_subtransactions(ctx);
+	tm_steer_decoder(ctx);
 	return false;
 }
 
@@ -334,7 +328,7 @@ on_commit(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, XLogRecPtr lsn)
 	/* A concurrent build commits before its change ends. */
 	release_held(ctx, txn);
 	if (decoder->records.len >= (decoder->eager ? 1 : MESSAGE_TARGET))
-		send_records(ctx);
+		tm_send_records(ctx);
 }
 
 static TmRow *
@@ -440,8 +434,8 @@ on_change(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, Relation rel, Reor
  * Decoding runs ahead of the synchronous replica, and a promotion would take
  * back what the replica lacks.
  */
-static void
-wait_until_durable(LogicalDecodingContext *ctx, XLogRecPtr lsn)
+void
+tm_wait_until_durable(LogicalDecodingContext *ctx, XLogRecPtr lsn)
 {
 	while (!tm_is_durable(lsn))
 	{
@@ -466,15 +460,10 @@ wait_until_durable(LogicalDecodingContext *ctx, XLogRecPtr lsn)
  * flight make the mark a little late, and we sleep through that too.
  */
 static void
-doze_until_next_mark(TmBytes resolved)
+doze_until_next_mark(int64 mark)
 {
-	uint64		big_endian;
-	int64		mark;
-	int64		sleep_us;
+	int64		sleep_us = tm_until_next_mark(mark);
 
-	memcpy(&big_endian, resolved.data, sizeof(big_endian));
-	mark = pg_ntoh64(big_endian);
-	sleep_us = tm_until_next_mark(mark);
 	pgstat_report_wait_start(PG_WAIT_EXTENSION);
 	if (sleep_us > 0)
 		pg_usleep(Min(sleep_us, MAX_DOZE_US));
@@ -488,14 +477,17 @@ put_mark(LogicalDecodingContext *ctx, TmBytes resolved, XLogRecPtr end)
 {
 	Decoder    *decoder = ctx->output_plugin_private;
 	StringInfo	out = &decoder->records;
+	uint64		big_endian;
 
-	wait_until_durable(ctx, end);
+	memcpy(&big_endian, resolved.data, sizeof(big_endian));
+	tm_wait_until_durable(ctx, end);
 	pq_sendbyte(out, RECORD_MARK);
 	pq_sendbytes(out, resolved.data, resolved.length);
 	pq_sendint64(out, ctx->reader->ReadRecPtr);
-	send_records(ctx);
+	tm_send_records(ctx);
+	tm_start_pieces_at_mark(ctx, pg_ntoh64(big_endian));
 	if (!decoder->eager)
-		doze_until_next_mark(resolved);
+		doze_until_next_mark(pg_ntoh64(big_endian));
 }
 
 static void
@@ -576,4 +568,5 @@ _PG_output_plugin_init(OutputPluginCallbacks *callbacks)
 	callbacks->truncate_cb = on_truncate;
 	callbacks->message_cb = on_message;
 	callbacks->commit_cb = on_commit;
+	tm_add_piece_callbacks(callbacks);
 }

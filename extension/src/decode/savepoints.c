@@ -42,14 +42,15 @@ place_of(HTAB *places, ReorderBufferChange *record)
 	return hash_search(places, &place, HASH_ENTER, NULL);
 }
 
-static void
-forget_earlier_rows(ReorderBufferTXN *txn)
+/* Gives false if there were none. */
+bool
+tm_forget_earlier_catalog_rows(ReorderBufferTXN *txn)
 {
 	HASHCTL		by_place = {.keysize = sizeof(Place),.entrysize = sizeof(DatedPlace),.hcxt = CurrentMemoryContext};
-	HTAB	   *places = hash_create("tidemark catalog places", txn->ntuplecids, &by_place, HASH_ELEM | HASH_BLOBS | HASH_CONTEXT);
+	HTAB	   *places = hash_create("tidemark catalog places", txn->ntuplecids + 1, &by_place, HASH_ELEM | HASH_BLOBS | HASH_CONTEXT);
+	uint64		before = txn->ntuplecids;
 	dlist_mutable_iter each;
 
-	Assert(txn->tuplecid_hash == NULL);
 	dlist_foreach_modify(each, &txn->tuplecids)
 	{
 		ReorderBufferChange *record = dlist_container(ReorderBufferChange, node, each.cur);
@@ -68,6 +69,7 @@ forget_earlier_rows(ReorderBufferTXN *txn)
 		}
 	}
 	hash_destroy(places);
+	return txn->ntuplecids < before;
 }
 
 /* Call this just before a transaction's commit record is decoded.  One that commits is mostly among the oldest. */
@@ -82,8 +84,9 @@ tm_forget_replaced_catalog_rows(ReorderBuffer *buffer, TransactionId xid)
 
 		if (txn->xid == xid)
 		{
+			Assert(txn->tuplecid_hash == NULL);
 			if (txn->ntuplecids > 1)
-				forget_earlier_rows(txn);
+				tm_forget_earlier_catalog_rows(txn);
 			return;
 		}
 	}

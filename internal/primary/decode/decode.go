@@ -36,12 +36,21 @@ type Stream struct {
 }
 
 // Open starts decoding with the commits at or after from. The stream is closed when ctx ends.
-func Open(ctx context.Context, server config.Server, from fleet.LSN) (*Stream, error) {
+func Open(ctx context.Context, server config.Server, from fleet.LSN, options ...Option) (*Stream, error) {
 	conn, err := connect(ctx, server)
 	if err != nil {
 		return nil, err
 	}
-	return start(ctx, server, conn, database.SlotName, from)
+	return start(ctx, server, conn, database.SlotName, from, options...)
+}
+
+// Option is one of the output plugin's, with its value.
+type Option string
+
+// PiecesAfter asks for large transactions while they are open: from the start if mark is 0, and else once the log has passed that
+// mark, and the large transactions that were open there have ended.
+func PiecesAfter(mark fleet.Timestamp) Option {
+	return Option(fmt.Sprintf(`"pieces_after" '%d'`, int64(mark)))
 }
 
 // OpenCopy starts decoding from where the slot now is, and gives that position. It reads a temporary copy of the slot,
@@ -89,7 +98,7 @@ func connect(ctx context.Context, server config.Server) (*pgconn.PgConn, error) 
 	return conn, nil
 }
 
-func start(ctx context.Context, server config.Server, conn *pgconn.PgConn, slot string, from fleet.LSN) (*Stream, error) {
+func start(ctx context.Context, server config.Server, conn *pgconn.PgConn, slot string, from fleet.LSN, options ...Option) (*Stream, error) {
 	// A PgConn cannot be read and written at once.
 	raw, err := conn.Hijack()
 	if err != nil {
@@ -99,8 +108,11 @@ func start(ctx context.Context, server config.Server, conn *pgconn.PgConn, slot 
 	s := &Stream{server: server, conn: raw.Conn, in: bufio.NewReaderSize(raw.Conn, 64<<10)}
 	s.detach = context.AfterFunc(ctx, func() { s.conn.Close() })
 	omit := slot == database.SlotName // a verification reads a copy of the slot, and needs whole rows
-	command := fmt.Sprintf(`START_REPLICATION SLOT %s LOGICAL %v ("format" '1', "from" '%v', "omit" '%t')`, slot, from, from, omit)
-	if err := s.send(&pgproto3.Query{String: command}); err != nil {
+	command := fmt.Sprintf(`START_REPLICATION SLOT %s LOGICAL %v ("format" '1', "from" '%v', "omit" '%t'`, slot, from, from, omit)
+	for _, option := range options {
+		command += ", " + string(option)
+	}
+	if err := s.send(&pgproto3.Query{String: command + ")"}); err != nil {
 		s.Close()
 		return nil, err
 	}

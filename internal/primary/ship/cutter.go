@@ -17,6 +17,10 @@ const Forked problem.Code = "forked"
 // until it is published. So a backlog of large ones needs about 1,000 at a time, of the 6,400 that a server has by default.
 const locksPerSchemaChange = 8
 
+func weighSchemaChange(text []byte) uint32 {
+	return 1 + change.SchemaChangeLocks(text)/locksPerSchemaChange
+}
+
 // cutter files commits into intervals by timestamp, and closes intervals into cuts as marks arrive.
 //
 // Nothing is sorted and no row is held: a row is hashed into its interval and passed on. Log order is already right for
@@ -34,12 +38,14 @@ type cutter struct {
 	resident int             // how many Sums the open intervals hold in memory
 
 	schemaOrder change.SchemaOrder
+	running     map[uint32]*openTransaction // by transaction id
 }
 
 type interval struct {
 	line     fleet.Timestamp
 	firstLSN fleet.LSN // of its earliest commit in the log
 	sums     checksum.Sums
+	tags     tags // of long rows, and of the transactions that were sent in pieces
 	spilled  []extent
 }
 
@@ -50,17 +56,23 @@ type parcel struct {
 	cuts      []*wire.Cut
 
 	schemaChanges uint32 // among the records; one with many locks counts as several
+
+	of      *openTransaction // if the records are a piece
+	outcome *wire.Outcome
 }
 
 func newCutter(grid fleet.Grid, from fleet.Position, o *overlap, s *spill) *cutter {
 	return &cutter{
 		grid: grid, from: from, overlap: o, spill: s,
-		anchored: from.Anchor == fleet.Mark{}, closed: from.U,
+		anchored: from.Anchor == fleet.Mark{}, closed: from.U, running: map[uint32]*openTransaction{},
 	}
 }
 
 // feed takes the next message. It drops what the twin already has by moving the rest down within the message.
 func (c *cutter) feed(message []byte) (parcel, error) {
+	if change.IsOfOpenTransaction(message) {
+		return c.feedOpen(message)
+	}
 	p := parcel{records: message[:0]}
 	var current *interval // nil while a commit is being dropped
 	err := change.EachRecord(message, func(r *change.Record) (err error) {
@@ -81,7 +93,7 @@ func (c *cutter) feed(message []byte) (parcel, error) {
 				keep, err = c.overlap.lacksSchemaChange(r.Commit, r.Schema)
 			}
 			if keep {
-				p.schemaChanges += 1 + change.SchemaChangeLocks(r.Schema)/locksPerSchemaChange
+				p.schemaChanges += weighSchemaChange(r.Schema)
 				c.count(current, change.SchemaChanges, c.schemaOrder.AsRow(r))
 			}
 		case change.KindRow:
@@ -124,7 +136,7 @@ func (c *cutter) begin(commit change.Commit) (*interval, error) {
 		i--
 	}
 	if i == len(c.open) || c.open[i].line != line {
-		c.open = slices.Insert(c.open, i, &interval{line: line, firstLSN: commit.LSN, sums: checksum.Sums{}})
+		c.open = slices.Insert(c.open, i, &interval{line: line, firstLSN: commit.LSN, sums: checksum.Sums{}, tags: tags{}})
 	}
 	return c.open[i], nil
 }

@@ -11,32 +11,36 @@ import (
 
 // passLong hashes a long row while it goes from the server to the twin, as a message of its own.
 func passLong(row *change.LongRow, intervals *cutter, out *sender) error {
+	if row.Commit.Timestamp == 0 {
+		t := intervals.runningAs(row.Commit.XID)
+		tag, err := sendLong(row, t, out)
+		t.note(row.Commit.LSN, row.Table, tag)
+		return err
+	}
 	in, err := intervals.begin(row.Commit)
 	if err != nil || in == nil || !intervals.overlap.lacksRow(row.Commit, row.Table) {
 		return err
 	}
+	tag, err := sendLong(row, nil, out)
+	in.tags.add(row.Table, tag)
+	return err
+}
+
+func sendLong(row *change.LongRow, of *openTransaction, out *sender) (checksum.Tag, error) {
 	start := row.AppendStart(nil)
-	frames := bufio.NewWriterSize(&longMessage{out, int64(row.Commit.Timestamp), int64(len(start)) + row.Size}, wire.MaxFrameRecords)
+	frames := bufio.NewWriterSize(&longMessage{out, of, int64(row.Commit.Timestamp), int64(len(start)) + row.Size}, wire.MaxFrameRecords)
 	frames.Write(start)
 	var sum checksum.Sum
 	if err := sum.ApplyFrom(io.TeeReader(row.Delta.Reader(), frames)); err != nil {
-		return err
+		return checksum.Tag{}, err
 	}
-	intervals.add(in, row.Table, &sum)
-	return frames.Flush()
-}
-
-// add counts changes that were hashed elsewhere into an open interval.
-func (c *cutter) add(in *interval, table change.TableID, sum *checksum.Sum) {
-	if in.sums[table] == nil {
-		c.resident++
-	}
-	in.sums.Of(table).Add(sum)
+	return sum.Tag(), frames.Flush()
 }
 
 // longMessage sends what is written to it as the frames of one message.
 type longMessage struct {
 	out       *sender
+	of        *openTransaction
 	timestamp int64
 	remaining int64
 }
@@ -46,7 +50,7 @@ func (m *longMessage) Write(b []byte) (int, error) {
 		size := min(len(rest), wire.MaxFrameRecords)
 		m.remaining -= int64(size)
 		frame := &wire.Frame{Remaining: uint64(m.remaining), Low: m.timestamp, High: m.timestamp}
-		m.out.pack(frame, rest[:size])
+		m.out.pack(frame, rest[:size], m.of)
 		if err := m.out.sendFrame(frame); err != nil {
 			return 0, err
 		}

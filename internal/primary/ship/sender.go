@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark-db/tidemark/internal/syncpoint/word"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -26,6 +27,9 @@ type sender struct {
 	counters   *counters
 	signer     *word.Signer
 
+	// spooled is the room that the frames so far take in the twin's spool. Heartbeats take none, so it needs no lock.
+	spooled int64
+
 	mu     sync.Mutex
 	number uint64
 }
@@ -36,10 +40,13 @@ func newSender(stream wire.Feed_ShipServer, c *counters, signer *word.Signer) (*
 }
 
 func (s *sender) send(p parcel) error {
+	if p.outcome != nil {
+		return s.sendFrame(&wire.Frame{Outcome: p.outcome, Low: p.outcome.Timestamp, High: p.outcome.Timestamp})
+	}
 	for len(p.records) > 0 || len(p.cuts) > 0 {
 		frame := &wire.Frame{}
 		if size := min(len(p.records), wire.MaxFrameRecords); size > 0 {
-			s.pack(frame, p.records[:size])
+			s.pack(frame, p.records[:size], p.of)
 			p.records = p.records[size:]
 			frame.Remaining, frame.Low, frame.High = uint64(len(p.records)), int64(p.low), int64(p.high)
 			frame.SchemaChanges, p.schemaChanges = p.schemaChanges, 0
@@ -61,7 +68,10 @@ func (s *sender) send(p parcel) error {
 	return nil
 }
 
-func (s *sender) pack(frame *wire.Frame, records []byte) {
+func (s *sender) pack(frame *wire.Frame, records []byte, of *openTransaction) {
+	if of != nil {
+		frame.Piece = of.nextPiece(s.spooled)
+	}
 	frame.Records, frame.RecordsSize = s.compressor.EncodeAll(records, make([]byte, 0, len(records)/3)), uint32(len(records))
 	s.counters.decodedBytes.Add(int64(len(records)))
 	s.counters.sentBytes.Add(int64(len(frame.Records)))
@@ -76,6 +86,9 @@ func (s *sender) sendFrame(frame *wire.Frame) error {
 	s.number++
 	frame.Number = s.number
 	frame.Checksum = frame.Sum()
+	if !frame.IsHeartbeat() {
+		s.spooled += int64(proto.Size(frame))
+	}
 	return s.stream.Send(frame)
 }
 

@@ -35,9 +35,10 @@ type Service struct {
 	keys     *identity.Keyring // nil in plain text
 	counters counters
 	// hangs counts the WAL senders that were given up on since anything was last shipped.
-	hangs atomic.Int32
-	head  atomic.Pointer[fleet.Marker] // the ledger's, as last heard; nil until then
-	life  atomic.Pointer[string]       // the incarnation that was last admitted; nil until then
+	hangs    atomic.Int32
+	head     atomic.Pointer[fleet.Marker] // the ledger's, as last heard; nil until then
+	life     atomic.Pointer[string]       // the incarnation that was last admitted; nil until then
+	fallback fallback
 
 	mu      sync.Mutex
 	duty    context.Context // nil unless serving
@@ -192,7 +193,11 @@ func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream
 	if err != nil {
 		return err
 	}
-	log, err := decode.Open(ctx, s.server, from.Resume)
+	piecesAfter, err := s.fallback.piecesAfter(ctx, conn, open)
+	if err != nil {
+		return err
+	}
+	log, err := decode.Open(ctx, s.server, from.Resume, decode.PiecesAfter(piecesAfter))
 	if err != nil {
 		return err
 	}
@@ -227,6 +232,9 @@ func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream
 				return fmt.Errorf("could not drop a slot that skips commits: %w", err)
 			}
 		}
+		if err != nil && intervals.resolved >= piecesAfter {
+			return s.fallback.suspect(err)
+		}
 		if problem.Has(err, problem.Diverged) && cutThrough < copied.readyAt {
 			log.Close()
 			return s.dropBrokenSlot(ctx, conn, err)
@@ -235,6 +243,12 @@ func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream
 			return err
 		}
 		p, err := intervals.feed(message)
+		if err == nil {
+			err = intervals.requireRoom(out.spooled, open.GetPieces().GetRoom())
+		}
+		if errors.Is(err, errWhole) {
+			return s.fallback.suspect(err)
+		}
 		if err != nil {
 			return err
 		}

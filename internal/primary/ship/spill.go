@@ -65,9 +65,9 @@ func (s *spill) evict(open []*interval) (err error) {
 
 // tags gives those of an interval that is being closed, from memory and from the file.
 func (s *spill) tags(in *interval) (map[change.TableID]checksum.Tag, error) {
-	tags := make(map[change.TableID]checksum.Tag, len(in.sums))
+	tags := in.tags
 	for table, sum := range in.sums {
-		tags[table] = sum.Tag()
+		tags.add(table, sum.Tag())
 	}
 	for _, e := range in.spilled {
 		b := make([]byte, e.size)
@@ -78,8 +78,7 @@ func (s *spill) tags(in *interval) (map[change.TableID]checksum.Tag, error) {
 			return nil, s.explain(os.ErrInvalid)
 		}
 		for ; len(b) > 0; b = b[spilledTagSize:] {
-			table := change.TableID(binary.BigEndian.Uint64(b))
-			tags[table] = tags[table].Plus(checksum.Tag(b[8:]))
+			tags.add(change.TableID(binary.BigEndian.Uint64(b)), checksum.Tag(b[8:]))
 		}
 		s.live--
 		if s.live == 0 {

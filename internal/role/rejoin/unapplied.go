@@ -143,7 +143,7 @@ func (w *unappliedWriter) writeAll(ctx context.Context, frames *spool.Spool, aft
 	var message []byte
 	skipping := false // the rest of a long row
 	err = frames.Remains(after, func(f *wire.Frame) (err error) {
-		if skipping {
+		if skipping || f.RecordsSize == 0 {
 			skipping = f.Remaining > 0
 			return nil
 		}
@@ -154,13 +154,15 @@ func (w *unappliedWriter) writeAll(ctx context.Context, frames *spool.Spool, aft
 		if size := int64(len(message)) + int64(f.Remaining); first && size > change.Long {
 			if _, row := change.SplitLong(message, size); row != nil {
 				d := w.contents.Definitions[row.Table]
-				w.add(row.Commit, map[string]any{"op": "unlisted", "schema": d.Schema, "table": d.Name, "bytes": row.Size})
+				if commit := f.CommitOf(row.Commit); commit.Timestamp != 0 {
+					w.add(commit, map[string]any{"op": "unlisted", "schema": d.Schema, "table": d.Name, "bytes": row.Size})
+				}
 				message, skipping = nil, f.Remaining > 0
 				return nil
 			}
 		}
 		if f.Remaining == 0 {
-			err = w.addMessage(message, fleet.Timestamp(f.Low), fleet.Timestamp(f.High))
+			err = w.addMessage(message, f)
 			message = message[:0]
 		}
 		return errors.Join(err, ctx.Err())
@@ -169,8 +171,10 @@ func (w *unappliedWriter) writeAll(ctx context.Context, frames *spool.Spool, aft
 	return err
 }
 
-func (w *unappliedWriter) addMessage(message []byte, low, high fleet.Timestamp) error {
+func (w *unappliedWriter) addMessage(message []byte, f *wire.Frame) error {
+	low, high := fleet.Timestamp(f.Low), fleet.Timestamp(f.High)
 	return change.EachRecord(message, func(r *change.Record) error {
+		r.Commit = f.CommitOf(r.Commit)
 		switch at := r.Commit.Timestamp; {
 		case at < low || at > high:
 		case r.Kind == change.KindRow:

@@ -29,7 +29,7 @@ type batch struct {
 	word      *wire.Word // the primary's newest among the frames; the last of them has a cut at or above end
 
 	message []byte         // being put together from frames
-	long    *io.PipeWriter // takes the rest of the message instead, if it is a long row
+	long    io.WriteCloser // takes the rest of the message instead, if it is a long row
 	chunk   chunk
 	step    int32
 	flight  *flight          // the chunk before, while its lanes work
@@ -50,7 +50,7 @@ type flight struct {
 }
 
 func (b *batch) addFrame(ctx context.Context, f *wire.Frame) error {
-	if fleet.Timestamp(f.High) > b.state.U && fleet.Timestamp(f.Low) <= b.end.U {
+	if f.RecordsSize > 0 && fleet.Timestamp(f.High) > b.state.U && fleet.Timestamp(f.Low) <= b.end.U {
 		if err := b.addRecords(ctx, f); err != nil {
 			return err
 		}
@@ -93,6 +93,10 @@ func (b *batch) addRecords(ctx context.Context, f *wire.Frame) error {
 			if err := b.addMessage(ctx, f); err != nil {
 				return err
 			}
+			if f.CommitOf(row.Commit).Timestamp == 0 {
+				b.long = nowhere{}
+				return nil
+			}
 			return b.startLong(ctx, row)
 		}
 	}
@@ -122,6 +126,7 @@ func (b *batch) addMessage(ctx context.Context, f *wire.Frame) error {
 	message := b.message
 	b.message = nil
 	err := change.EachRecord(message, func(r *change.Record) error {
+		r.Commit = f.CommitOf(r.Commit)
 		switch at := r.Commit.Timestamp; {
 		case at < low || at > high:
 		case r.Kind == change.KindRow:

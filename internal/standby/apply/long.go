@@ -45,3 +45,9 @@ func (b *batch) startLong(ctx context.Context, row *change.LongRow) (err error) 
 	})
 	return nil
 }
+
+// nowhere takes a long row that a savepoint has rolled back.
+type nowhere struct{}
+
+func (nowhere) Write(b []byte) (int, error) { return len(b), nil }
+func (nowhere) Close() error                { return nil }

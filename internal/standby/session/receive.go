@@ -65,7 +65,7 @@ func (r *Receiver) receiveFromTwin(ctx context.Context, cfg *config.Config, role
 	}
 	// A failed send shows its reason at the next receive.
 	_ = stream.Send(&wire.ShipRequest{Request: &wire.ShipRequest_Open{
-		Open: &wire.ShipOpen{Twin: twinID(cfg, r.server, role), From: wire.NewPosition(into.From), Overlap: overlap},
+		Open: &wire.ShipOpen{Twin: twinID(cfg, r.server, role), From: wire.NewPosition(into.From), Overlap: overlap, Pieces: into.Pieces},
 	}})
 	var confirmed fleet.LSN
 	go supervise.Every(ctx, confirmEvery, func(context.Context) error {

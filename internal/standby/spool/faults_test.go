@@ -18,14 +18,20 @@ import (
 type logged struct {
 	id uint64
 	at fleet.Timestamp
+	// large says that the transaction is sent in two pieces, the first of them a while before its place in the log. Only such a one aborts.
+	large, aborts bool
 }
+
+// lookAhead is how far before its commit a large transaction may start.
+const lookAhead = 20
 
 // server is one spool under test, with what a loss of power would leave of it.
 type server struct {
 	*Spool
 	stream *Stream
-	next   int              // the stream's place in the log
-	synced map[string]int64 // the size of each file at the last Sync
+	next   int               // the stream's place in the log
+	opened map[uint64]uint64 // the ids that the stream has given to large transactions
+	synced map[string]int64  // the size of each file at the last Sync
 }
 
 // world is a primary's log, and the two servers of its twin.
@@ -36,6 +42,7 @@ type world struct {
 	maxEntries      int // small, at times, so that entries are joined
 	log             []logged
 	leader, replica *server
+	transactions    uint64
 	reader          *Reader
 	applied, head   fleet.Timestamp
 }
@@ -52,10 +59,19 @@ func (w *world) must(err error) {
 func (w *world) receive() {
 	s := w.leader
 	if s.stream == nil {
-		s.stream, s.next = s.Begin(), 0
+		s.stream, s.next, s.opened = s.Begin(), 0, map[uint64]uint64{}
+	}
+	for s.next < len(w.log) && w.log[s.next].at <= s.stream.From.U && s.opened[w.log[s.next].id] == 0 {
+		s.next++
+	}
+	if frames := w.pieces(); frames != nil {
+		if slices.ContainsFunc(frames, func(f *wire.Frame) bool { return s.stream.Append(w.now, f) != nil }) {
+			s.stream = nil
+		}
+		return
 	}
 	f := &wire.Frame{}
-	for n := rapid.IntRange(1, 4).Draw(w.t, "records"); n > 0 && s.next < len(w.log); s.next++ {
+	for n := rapid.IntRange(1, 4).Draw(w.t, "records"); n > 0 && s.next < len(w.log) && !w.log[s.next].large; s.next++ {
 		switch l := w.log[s.next]; {
 		case l.at <= s.stream.From.U:
 		case l.id == 0:
@@ -73,6 +89,30 @@ func (w *world) receive() {
 	}
 }
 
+// pieces gives the start of a large transaction that ends soon, or the rest of one that ends now, or else nil. Each piece has its id.
+func (w *world) pieces() []*wire.Frame {
+	s := w.leader
+	piece := func(l logged, number uint64) *wire.Frame {
+		return &wire.Frame{Records: binary.BigEndian.AppendUint64(nil, l.id), RecordsSize: 8, Piece: &wire.Piece{Transaction: s.opened[l.id], Number: number}}
+	}
+	for _, l := range w.log[s.next:min(s.next+lookAhead, len(w.log))] {
+		if l.large && s.opened[l.id] == 0 {
+			w.transactions++
+			s.opened[l.id] = w.transactions
+			return []*wire.Frame{piece(l, 0)}
+		}
+	}
+	if s.next == len(w.log) || !w.log[s.next].large {
+		return nil
+	}
+	l := w.log[s.next]
+	s.next++
+	if l.aborts {
+		return []*wire.Frame{{Outcome: &wire.Outcome{Transaction: s.opened[l.id]}}}
+	}
+	return []*wire.Frame{piece(l, 1), {Low: int64(l.at), High: int64(l.at), Outcome: &wire.Outcome{Transaction: s.opened[l.id], Timestamp: int64(l.at), Pieces: 2}}}
+}
+
 // apply reads a batch, which must hold each of its commits exactly once.
 func (w *world) apply(through fleet.Timestamp) error {
 	var got, want []uint64
@@ -88,8 +128,11 @@ func (w *world) apply(through fleet.Timestamp) error {
 		return err
 	}
 	for _, l := range w.log {
-		if l.id != 0 && l.at > w.applied && l.at <= through {
+		if l.id != 0 && !l.aborts && l.at > w.applied && l.at <= through {
 			want = append(want, l.id)
+			if l.large {
+				want = append(want, l.id)
+			}
 		}
 	}
 	if slices.Sort(got); !slices.Equal(got, want) {
@@ -166,8 +209,11 @@ func TestNoFaultRepeatsOrLosesACommit(t *testing.T) {
 		w := &world{t: t, now: now, limit: rapid.SampledFrom([]int64{150, 400, 1 << 20}).Draw(t, "limit")}
 		w.maxEntries = rapid.SampledFrom([]int{maxEntries, 8}).Draw(t, "entries")
 		var resolved fleet.Timestamp
+		withPieces := rapid.Bool().Draw(t, "pieces")
 		for i := range 200 {
-			l := logged{uint64(i + 1), resolved + fleet.Timestamp(rapid.IntRange(1, 35).Draw(t, "ahead"))}
+			l := logged{id: uint64(i + 1), at: resolved + fleet.Timestamp(rapid.IntRange(1, 35).Draw(t, "ahead"))}
+			l.large = withPieces && rapid.IntRange(0, 9).Draw(t, "size") == 9
+			l.aborts = l.large && rapid.IntRange(0, 3).Draw(t, "outcome") == 3
 			if rapid.IntRange(0, 5).Draw(t, "kind") == 5 {
 				resolved = grid.Ceil(l.at)
 				l = logged{at: resolved}

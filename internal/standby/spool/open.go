@@ -16,7 +16,10 @@ import (
 // take. Open reads every file. Whatever is torn, damaged or missing becomes a hole or, at the end, is left out.
 // If a later release has written one of the files, Open fails and changes none.
 func Open(dir string, limit int64) (*Spool, error) {
-	s := &Spool{dir: dir, allowed: limit, limit: limit, freeRoom: freeRoom, maxEntries: maxEntries, changed: make(chan struct{}), cursors: map[*cursor]bool{}}
+	s := &Spool{
+		dir: dir, allowed: limit, limit: limit, freeRoom: freeRoom, maxEntries: maxEntries, changed: make(chan struct{}), cursors: map[*cursor]bool{},
+		open: map[uint64]*Transaction{},
+	}
 	names, err := os.ReadDir(dir) // sorted
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, diskTrouble(dir, err)
@@ -50,6 +53,7 @@ func Open(dir string, limit int64) (*Spool, error) {
 		s.removeSegment(len(headers) - 1)
 	}
 	s.load(headers)
+	s.discardOpen()
 	if s.last.U < s.final.U {
 		// The cut that let the earlier files go has been lost, or the stream that replaced their commits has.
 		s.restart(s.lineage, fleet.Position{U: fleet.Timestamp(headers[0].From.GetU())})

@@ -55,7 +55,7 @@ func (s *Spool) hand(c *cursor, e entry, through fleet.Timestamp, visit func(ent
 	case i < 0 || s.index[i].missing:
 		return ErrRewound // its file was freed meanwhile
 	default:
-		s.cutBack(i)
+		s.cutBack(s.firstToNeed(i))
 		c.err = err
 	}
 	return err
@@ -131,7 +131,9 @@ func (r *Reader) hear(frame *wire.Frame) {
 		return
 	}
 	r.starved = false
-	r.uncut += int64(frame.RecordsSize)
+	if frame.Piece == nil {
+		r.uncut += int64(frame.RecordsSize)
+	}
 	if len(frame.Cuts) > 0 {
 		r.uncut = 0
 		r.offered()
@@ -153,11 +155,12 @@ func (r *Reader) offerAhead() {
 
 // Read visits, in order, the frames that hold commits or cuts between the last Read and through. It waits for those
 // that have not arrived. A commit counts only if it lies between its frame's Low and High, and a cut may come twice.
+// The pieces of a transaction come after its outcome: see Transaction.expand.
 func (r *Reader) Read(ctx context.Context, through fleet.Timestamp, visit func(*wire.Frame) error) error {
 	s, c := r.spool, &r.cursor
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	r.through, c.next, c.cut = through, s.dropped, r.read
+	r.through, c.next, c.cut = through, s.dropped+s.passed, r.read
 	concerns := func(e entry) bool { return e.holds(r.read, through) || e.cut.U > r.read }
 	for done := false; !done; {
 		e, err := s.step(ctx, c, func() {
@@ -170,8 +173,11 @@ func (r *Reader) Read(ctx context.Context, through fleet.Timestamp, visit func(*
 					return nil
 				}
 				done = own.cut.U >= through
+				if e.of != nil {
+					own.weight = e.weight
+				}
 				r.weight += own.weight
-				return visit(frame)
+				return e.of.expand(frame, visit)
 			})
 		}
 		if err != nil {

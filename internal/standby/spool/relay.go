@@ -30,6 +30,12 @@ func (s *Spool) Relay(ctx context.Context, lineage Lineage, after fleet.Timestam
 		if err != nil {
 			return err
 		}
+		if e.of != nil {
+			if err := s.relayOfTransaction(c, e, after, visit); err != nil {
+				return err
+			}
+			continue
+		}
 		if !wanted(e) && (!e.samples || earlier == nil) {
 			continue
 		}
@@ -104,7 +110,7 @@ func (s *Spool) Remains(u fleet.Timestamp, visit func(*wire.Frame) error) error 
 				return nil
 			}
 			setWindow(frame, max(own.low, u+1), own.high)
-			return visit(frame)
+			return e.of.expand(frame, visit)
 		}); err != nil {
 			return err
 		}

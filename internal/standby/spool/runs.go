@@ -39,12 +39,13 @@ func (s *Spool) joinRuns() {
 	for _, c := range cursorsAt[len(s.index)] {
 		c.next = s.dropped + len(joined)
 	}
-	s.index = joined
+	s.index, s.passed = joined, 0
+	s.passSpent()
 }
 
 // join makes an entry stand for the next one too, unless that cannot be read with it, or they would be larger than a size.
 func (e *entry) join(next entry, largest int64) bool {
-	if e.missing != next.missing || e.shed != next.shed || e.segment != next.segment || int64(e.size)+int64(next.size) > largest {
+	if e.of != nil || next.of != nil || e.missing != next.missing || e.shed != next.shed || e.segment != next.segment || int64(e.size)+int64(next.size) > largest {
 		return false
 	}
 	switch {

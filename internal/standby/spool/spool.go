@@ -78,6 +78,7 @@ type Spool struct {
 
 	index         []entry
 	dropped       int // how many entries have left the front of index
+	passed        int // how many at its front are of no more use, unless they are pieces; see passSpent
 	holes         int // how many entries are missing
 	shed          int // how many of those had commits that the reader has not had
 	bytes, weight int64
@@ -91,9 +92,11 @@ type Spool struct {
 	diskFull      bool   // a stream is waiting for room on the disk
 	buffer        []byte
 
-	stream  *Stream // the only one that may append
-	reader  *Reader
-	cursors map[*cursor]bool
+	stream        *Stream // the only one that may append
+	reader        *Reader
+	cursors       map[*cursor]bool
+	open          map[uint64]*Transaction // by id
+	refusedPieces bool                    // and no stream has brought a frame since
 }
 
 type entry struct {
@@ -104,10 +107,14 @@ type entry struct {
 	samples   bool            // its cuts have samples of sequences
 	missing   bool            // it is a hole: the frame is not on disk
 	shed      bool            // it was dropped although a later batch needs it
+	of        *Transaction    // if it is a piece or an outcome
+	isPiece   bool
 }
 
 // spent reports whether the frame has nothing for any batch above u.
-func (e entry) spent(u fleet.Timestamp) bool { return e.high <= u && e.cut.U <= u }
+func (e entry) spent(u fleet.Timestamp) bool {
+	return e.high <= u && e.cut.U <= u && (e.of == nil || e.of.keptThrough <= u)
+}
 
 // holds reports whether the frame may have commits that count, above after and at or below through.
 func (e entry) holds(after, through fleet.Timestamp) bool {
@@ -155,7 +162,9 @@ func (s *Spool) freeSpent() {
 	for len(s.index) > 0 && s.index[0].spent(s.final.U) {
 		s.forget(s.index[0])
 		s.index, s.dropped = s.index[1:], s.dropped+1
+		s.passed = max(0, s.passed-1)
 	}
+	s.passSpent()
 	for len(s.segments) > 0 && s.segments[0].live == 0 && s.segments[0].full {
 		s.removeSegment(0)
 	}
@@ -192,7 +201,12 @@ func (s *Spool) cutBack(i int) {
 	i = min(i, s.firstHole())
 	for _, e := range s.index[i:] {
 		s.forget(e)
+		if e.of != nil {
+			s.discard(e.of, 0)
+		}
 	}
+	s.discardOpen()
+	s.passed = min(s.passed, i)
 	removed := false
 	for n := len(s.segments); n > 0 && s.segments[n-1].live == 0; n-- {
 		s.removeSegment(n - 1)

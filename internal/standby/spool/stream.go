@@ -22,6 +22,8 @@ type Stream struct {
 	Lineage Lineage
 	// From is the cut after which the frames must start. Its Resume is 0 if only its U is known, which is not enough for the twin.
 	From fleet.Position
+	// Pieces is for the twin too.
+	Pieces *wire.PieceTerms
 
 	spool  *Spool
 	opened bool // it has a file
@@ -33,7 +35,7 @@ type Stream struct {
 func (s *Spool) Begin() *Stream {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.stream = &Stream{Lineage: s.lineage, From: s.last, spool: s}
+	s.stream = &Stream{Lineage: s.lineage, From: s.last, Pieces: s.pieceTerms(), spool: s}
 	s.announce()
 	return s.stream
 }
@@ -48,18 +50,25 @@ func (t *Stream) Append(ctx context.Context, frame *wire.Frame) error {
 	defer s.mu.Unlock()
 	if s.stream == t && !t.begun {
 		t.begun = true
+		s.refusedPieces = false
 		s.narrow(t.From.U)
 		s.freeSpent()
 	}
 	setWindow(frame, max(fleet.Timestamp(frame.Low), t.From.U+1), fleet.Timestamp(frame.High))
+	if err := s.requireEarlierPieces(frame); s.stream == t && err != nil {
+		return err
+	}
 	if s.full() {
 		s.fitDisk()
 	}
 	if s.full() {
 		s.reader.offerAhead()
 	}
-	if err := s.waitUntil(ctx, func() bool { return s.stream != t || !s.full() || s.reader.isStarved() }); err != nil {
+	if err := s.waitUntil(ctx, func() bool { return s.stream != t || !s.full() || s.reader.isStarved() || s.isClogged() }); err != nil {
 		return err
+	}
+	if s.stream == t && s.full() && (len(s.open) > 0 || frame.Piece != nil) {
+		return s.refusePieces()
 	}
 	if s.stream == t && s.full() {
 		if !s.overflowing {
@@ -82,8 +91,13 @@ func (t *Stream) Append(ctx context.Context, frame *wire.Frame) error {
 		s.diskFull = true
 		s.freeSpent()
 		s.reader.offerAhead()
-		if err := s.waitUntil(ctx, func() bool { return s.stream != t || s.freed > before || len(s.index) == 0 || s.reader.isStarved() }); err != nil {
+		if err := s.waitUntil(ctx, func() bool {
+			return s.stream != t || s.freed > before || len(s.index) == 0 || s.reader.isStarved() || s.isClogged()
+		}); err != nil {
 			return err
+		}
+		if s.stream == t && s.freed == before && len(s.open) > 0 {
+			return s.refusePieces()
 		}
 		s.dropFrames(false)
 		if s.freed == before {
@@ -96,8 +110,12 @@ func (t *Stream) Append(ctx context.Context, frame *wire.Frame) error {
 	return ErrRewound
 }
 
-// setWindow says which of a frame's commits count. If none does, the frame loses its records.
+// setWindow says which of a frame's commits count. If none does, the frame loses its records. A piece has no window of its own.
 func setWindow(frame *wire.Frame, low, high fleet.Timestamp) {
+	if frame.Piece != nil {
+		frame.Low, frame.High = 0, 0
+		return
+	}
 	frame.Low, frame.High = int64(low), int64(high)
 	if low > high {
 		frame.Low, frame.High = 0, 0
@@ -110,6 +128,9 @@ func setWindow(frame *wire.Frame, low, high fleet.Timestamp) {
 func (s *Spool) narrow(cut fleet.Timestamp) {
 	for i := range s.index {
 		s.index[i].high = min(s.index[i].high, cut)
+		if t := s.index[i].of; t != nil && t.keptThrough > cut {
+			s.discard(t, cut)
+		}
 	}
 	s.highest = min(s.highest, cut)
 	for c := range s.cursors {
@@ -184,7 +205,7 @@ func (t *Stream) startSegment(frame *wire.Frame) (location, error) {
 }
 
 func (s *Spool) add(at location, frame *wire.Frame) {
-	s.addEntry(entryOf(at, frame))
+	s.addEntry(s.file(entryOf(at, frame), frame))
 	if len(s.index) >= s.maxEntries {
 		s.joinRuns()
 	}

@@ -49,7 +49,7 @@ func (r *Relayed) judge(f *wire.Frame) error {
 		return err
 	}
 	// A spool drops the records of a frame when none of its commits counts any more.
-	dropped := len(f.Records) == 0 && f.RecordsSize == 0 && f.Remaining == 0
+	dropped := len(f.Records) == 0 && f.RecordsSize == 0 && f.Remaining == 0 && f.Piece == nil && f.Outcome == nil
 	if !dropped && !bytes.Equal(hashRecords(f), w.Records) {
 		return errors.New("its records are not those that were signed")
 	}
@@ -97,6 +97,11 @@ func hashRecords(f *wire.Frame) []byte {
 	hash := sha256.New()
 	hash.Write(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, f.RecordsSize), f.Remaining))
 	hash.Write(f.Records)
+	if f.Piece != nil || f.Outcome != nil { // this is longer, so no other frame can have the same
+		plain := hash.Sum(nil)
+		f.WritePieceFields(hash)
+		return hash.Sum(plain)
+	}
 	return hash.Sum(nil)
 }
 

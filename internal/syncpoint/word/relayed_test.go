@@ -1,6 +1,7 @@
 package word
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -77,6 +78,31 @@ func TestARelayedFrameMustBeAsThePrimarySentIt(t *testing.T) {
 			if c.admitted && err != nil || !c.admitted && !problem.Has(err, problem.Forbidden) {
 				t.Errorf("a frame %s (in a failover: %t): %v", name, inFailover, err)
 			}
+		}
+	}
+}
+
+func TestTheWordCoversPiecesAndOutcomes(t *testing.T) {
+	t.Parallel()
+	issue := deployment(t)
+	for name, alter := range map[string]func(piece, outcome *wire.Frame){
+		"untouched":           func(_, _ *wire.Frame) {},
+		"a piece is moved":    func(piece, _ *wire.Frame) { piece.Piece.Number++ },
+		"a piece is emptied":  func(piece, _ *wire.Frame) { piece.Records, piece.RecordsSize = nil, 0 },
+		"it passes as commit": func(piece, _ *wire.Frame) { piece.Piece = nil },
+		"an abort commits":    func(_, outcome *wire.Frame) { outcome.Outcome.Timestamp = 20 },
+		"rows are taken back": func(_, outcome *wire.Frame) { outcome.Outcome.RolledBack = []uint64{1, 2} },
+	} {
+		signer := &Signer{Keys: issue("east", "n0"), Reign: 1}
+		piece := &wire.Frame{Records: []byte("rows"), RecordsSize: 4, Piece: &wire.Piece{Transaction: 7}}
+		outcome := &wire.Frame{Outcome: &wire.Outcome{Transaction: 7}}
+		if err := errors.Join(signer.Sign(piece), signer.Sign(outcome)); err != nil {
+			t.Fatal(err)
+		}
+		alter(piece, outcome)
+		relayed := Relayed{Checker: Checker{Keys: issue("west", "n0"), Role: fleet.Role{Primary: "east", Reign: 1}, Node: "n0"}}
+		if err := errors.Join(relayed.Admit(piece), relayed.Admit(outcome)); (err == nil) != (name == "untouched") {
+			t.Errorf("%s: %v", name, err)
 		}
 	}
 }
