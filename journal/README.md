@@ -39,6 +39,7 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [The first copy](first-copy.md)
 - [Copying everything that the stream carries](copying-every-object.md)
 - [A slot that skips commits](copied-slots.md)
+- [Shipping and applying a large transaction while it runs](large-transactions-while-they-run.md)
 - [A checksum that can lose a column](a-checksum-that-can-lose-a-column.md)
 
 ## The path of a handoff

@@ -102,3 +102,16 @@ func TestRowsPluginSendsNoPiecesOfWhatWasOpenAtTheGivenMark(t *testing.T) {
 		t.Fatalf("there are %d rows, and %d of them came early", len(got), early)
 	}
 }
+
+// Each block costs a pass over all subtransactions, and so does each one that is written to disk.
+func TestManySubtransactionsAreSentInFewBlocks(t *testing.T) {
+	t.Parallel()
+	s := rowsStartDecoding(t)
+	s.run(`ALTER TABLE t ALTER v SET STORAGE EXTERNAL`)
+	s.as("postgres").run(`DO $$BEGIN FOR i IN 1..5000 LOOP
+		BEGIN INSERT INTO t VALUES (i, repeat('x', 2100)) ON CONFLICT DO NOTHING; EXCEPTION WHEN others THEN RAISE; END; END LOOP; END$$`)
+	if _, early := rowsDecodeAll(s, "0"); early != 5000 {
+		t.Fatalf("%d rows came early", early)
+	}
+	s.expect("true", `SELECT (stream_count < 15 AND spill_txns = 0)::text FROM pg_stat_replication_slots WHERE slot_name = 'slot'`)
+}

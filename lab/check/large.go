@@ -18,6 +18,8 @@ import (
 const (
 	largeSchema   = migrationPrefix + "large"
 	largeSessions = 2
+	largeRest     = 500 * time.Millisecond
+	smallRest     = 20 * time.Millisecond
 )
 
 func largeScenarios() []Scenario {
@@ -66,9 +68,9 @@ func (r *Run) amidLargeTransactions(ctx context.Context, work func() error) erro
 	for _, server := range r.Lab.Leaders(r.Primary()) {
 		for session := range largeSessions + 1 {
 			random := rand.New(rand.NewPCG(r.Random.Uint64(), 0))
-			step, name := migrate.LargeTransactions(largeSchema, session, random), "large_transactions"
+			step, name, rest := migrate.LargeTransactions(largeSchema, session, random), "large_transactions", largeRest
 			if session == largeSessions {
-				step, name = migrate.SmallTransactions(largeSchema, largeSessions, random), "small_transactions"
+				step, name, rest = migrate.SmallTransactions(largeSchema, largeSessions, random), "small_transactions", smallRest
 			}
 			sessions.Go(func() error {
 				return migrate.Persist(ctx, server.Conninfo, func(ctx context.Context, conn *pgx.Conn) error {
@@ -76,7 +78,7 @@ func (r *Run) amidLargeTransactions(ctx context.Context, work func() error) erro
 					if err == nil {
 						r.count(name, 1)
 					}
-					return err
+					return errors.Join(err, trial.Sleep(ctx, rest))
 				}, func() bool { return !done.Load() })
 			})
 		}

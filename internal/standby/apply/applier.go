@@ -38,7 +38,7 @@ type Limits struct {
 	ReaderPatience time.Duration
 }
 
-// Applier belongs to one goroutine and one session.
+// Applier belongs to one session and, apart from ApplyEarly, to one goroutine.
 type Applier struct {
 	server       config.Server
 	limits       Limits
@@ -59,6 +59,7 @@ type Applier struct {
 	fullSummary int                     // the size of that one
 
 	xidEpoch atomic.Int32 // state's, for other goroutines
+	early    earlyBoard
 }
 
 // UnusedXidEpoch is that of the newest sample. Any goroutine may call it.
@@ -67,11 +68,12 @@ func (a *Applier) UnusedXidEpoch() history.XidEpoch { return history.XidEpoch(a.
 // New gives an Applier for a node that is settled at state.
 func New(server config.Server, conn *pgx.Conn, term history.Term, state history.State, limits Limits,
 	nodeKeys func() (sealing.Ring, error)) (*Applier, error) {
-	decompressor, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true))
+	decompressor, err := newDecompressor()
 	a := &Applier{
 		server: server, limits: limits, conn: conn, lanes: make([]*pgx.Conn, limits.Lanes), term: term, decompressor: decompressor,
 		nodeKeys: nodeKeys, state: state, unsaved: map[change.TableID]bool{},
 	}
+	a.early.moved, a.early.guesses = make(chan struct{}), map[uint64]*guess{}
 	a.xidEpoch.Store(int32(state.UnusedXidEpoch()))
 	for id := range state.Sums { // we do not know how old the stored checkpoint is
 		a.unsaved[id] = true
@@ -124,6 +126,9 @@ func (a *Applier) Through(ctx context.Context, source Source, u fleet.Timestamp)
 		return Sealed{}, b.explain(err)
 	}
 	sealed, err := b.seal(ctx)
+	if err == nil && !sealed.Held {
+		a.showApplied(false)
+	}
 	return sealed, b.explain(err)
 }
 
@@ -149,6 +154,7 @@ func (a *Applier) Release(ctx context.Context) error {
 	if _, err := a.conn.Exec(ctx, "COMMIT PREPARED '"+history.HeldName(a.state.U)+"'"); err != nil {
 		return fmt.Errorf("could not commit the schema change at %v: %w", a.state.U, err)
 	}
+	a.showApplied(true)
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark-db/tidemark/internal/change"
@@ -50,7 +51,10 @@ type flight struct {
 }
 
 func (b *batch) addFrame(ctx context.Context, f *wire.Frame) error {
-	if f.RecordsSize > 0 && fleet.Timestamp(f.High) > b.state.U && fleet.Timestamp(f.Low) <= b.end.U {
+	if fleet.Timestamp(f.High) > b.state.U && fleet.Timestamp(f.Low) <= b.end.U {
+		if f.Outcome != nil && f.Piece == nil {
+			return b.adopt(ctx, f.Outcome)
+		}
 		if err := b.addRecords(ctx, f); err != nil {
 			return err
 		}
@@ -74,9 +78,9 @@ func (b *batch) addFrame(ctx context.Context, f *wire.Frame) error {
 	return nil
 }
 
-func (b *batch) addRecords(ctx context.Context, f *wire.Frame) error {
+func (b *batch) addRecords(ctx context.Context, f *wire.Frame) (err error) {
 	first := len(b.message) == 0 && b.long == nil
-	if err := b.decompress(f); err != nil {
+	if b.message, err = decompress(b.decompressor, b.message, f); err != nil {
 		return err
 	}
 	if b.long != nil {
@@ -107,16 +111,21 @@ func (b *batch) addRecords(ctx context.Context, f *wire.Frame) error {
 	return b.addMessage(ctx, f)
 }
 
-func (b *batch) decompress(f *wire.Frame) error {
+func newDecompressor() (*zstd.Decoder, error) {
+	return zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true))
+}
+
+// decompress appends a frame's records to a message.
+func decompress(decompressor *zstd.Decoder, message []byte, f *wire.Frame) ([]byte, error) {
 	var err error
 	if f.RecordsSize <= wire.MaxFrameRecords && f.Remaining <= maxMessage {
-		b.message = slices.Grow(b.message, int(f.RecordsSize))
-		want := len(b.message) + int(f.RecordsSize)
-		if b.message, err = b.decompressor.DecodeAll(f.Records, b.message); err == nil && len(b.message) == want {
-			return nil
+		message = slices.Grow(message, int(f.RecordsSize))
+		want := len(message) + int(f.RecordsSize)
+		if message, err = decompressor.DecodeAll(f.Records, message); err == nil && len(message) == want {
+			return message, nil
 		}
 	}
-	return problem.New(problem.Corrupt, "could not read frame %d from the twin: it is damaged", f.Number).
+	return nil, problem.New(problem.Corrupt, "could not read frame %d from the twin: it is damaged", f.Number).
 		WithDetail("%v", err).WithHint("Nothing is lost: the primary sends it again. If this repeats, check the link and both machines' memory.")
 }
 

@@ -59,18 +59,18 @@ func (b *batch) findLookups(ctx context.Context) (err error) {
 	if err := b.join(); err != nil { // a chunk in flight may be using the connection
 		return err
 	}
-	if b.readers, err = b.findTables(ctx, readerTables); err != nil {
+	if b.readers, err = findTables(ctx, b.conn, readerTables); err != nil {
 		return err
 	}
-	b.lookups, err = b.findTables(ctx, lookupTables)
+	b.lookups, err = findTables(ctx, b.conn, lookupTables)
 	return err
 }
 
-func (b *batch) findTables(ctx context.Context, sql string) (map[change.TableID]bool, error) {
+func findTables(ctx context.Context, conn *pgx.Conn, sql string) (map[change.TableID]bool, error) {
 	found := map[change.TableID]bool{}
 	var id int64
 	var value bool
-	rows, _ := b.conn.Query(ctx, sql)
+	rows, _ := conn.Query(ctx, sql)
 	_, err := pgx.ForEachRow(rows, []any{&id, &value}, func() error {
 		found[change.TableID(id)] = value
 		return nil

@@ -181,6 +181,9 @@ func (b *books) storeProposals(ctx context.Context) error {
 	}
 }
 
+// skipRest is the inverse of the share of its time that tidy may spend on the slot.
+const skipRest = 10
+
 // tidy saves checkpoints, prunes history, and keeps the standby's own slot from holding WAL.
 func (b *books) tidy(ctx context.Context) error {
 	conn, err := database.ConnectUnsynced(ctx, b.Server, "tidy")
@@ -188,6 +191,7 @@ func (b *books) tidy(ctx context.Context) error {
 		return err
 	}
 	defer database.Close(conn)
+	var nextSkip time.Time
 	return supervise.Every(ctx, tidyEvery, func(ctx context.Context) error {
 		b.mu.Lock()
 		checkpoint, finalU := b.checkpoint, b.finalU
@@ -208,6 +212,12 @@ func (b *books) tidy(ctx context.Context) error {
 			return err
 		}
 		b.Receiver.withHoldback(func(h *holdback) { h.holdRules = rules })
+		// Each advance reads the log from the oldest open transaction on, which is far while a large one is applied early.
+		began := time.Now()
+		if began.Before(nextSkip) {
+			return nil
+		}
+		defer func() { nextSkip = began.Add(skipRest * time.Since(began)) }()
 		if _, err := database.SkipSlot(ctx, conn); err != nil && ctx.Err() == nil {
 			b.Log.Debug("could not advance the standby's slot", "error", err) // it can be busy; WAL waits a second longer
 		}

@@ -361,6 +361,7 @@ func (s *session) follow(ctx context.Context) error {
 	group.Go(func() error { return seat.listen(ctx) })
 	group.Go(func() error { return seat.speak(ctx) })
 	group.Go(func() error { return s.applyAll(ctx, applier, frames.Reader, seat, books, missed) })
+	group.Go(func() error { return s.applyEarly(ctx, applier, frames.Reader) })
 	group.Go(func() error { return books.storeMarkers(ctx) })
 	group.Go(func() error { return books.storeProposals(ctx) })
 	group.Go(func() error { return books.tidy(ctx) })
