@@ -2,7 +2,8 @@
 -- A second machine hears of every commit: see src/node/hearing.c. Positions in the log are counted in bytes.
 
 CREATE FUNCTION tidemark.listen(
-    token bigint, partner text, secret bigint, clock bigint, patience_ms integer, OUT serial bigint, OUT through bigint, OUT partners text[])
+    token bigint, partner text, secret bigint, clock bigint, patience_ms integer,
+    line_host text DEFAULT '', line_port integer DEFAULT 0, line_key bytea DEFAULT '', OUT serial bigint, OUT through bigint, OUT partners text[])
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_listen';
 CREATE FUNCTION tidemark.note_is_signed(reign bigint, life bigint, through bigint, signature bigint) RETURNS boolean
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_note_is_signed';
@@ -15,10 +16,11 @@ CREATE FUNCTION tidemark.peer_hear(secret bigint, question bigint, clock bigint)
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_peer_hear';
 
 CREATE FUNCTION tidemark.lease_listen(
-    token bigint, partner text, secret bigint, clock bigint, patience_ms integer, OUT serial bigint, OUT through bigint, OUT partners text[])
+    token bigint, partner text, secret bigint, clock bigint, patience_ms integer,
+    line_host text DEFAULT '', line_port integer DEFAULT 0, line_key bytea DEFAULT '', OUT serial bigint, OUT through bigint, OUT partners text[])
 LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT tidemark.require_login('tidemark_lease');
-    SELECT * FROM tidemark.listen($1, $2, $3, $4, $5);
+    SELECT * FROM tidemark.listen($1, $2, $3, $4, $5, $6, $7, $8);
 $$;
 
 CREATE FUNCTION tidemark.lease_signed(reign bigint, life bigint, through bigint, signature bigint) RETURNS boolean

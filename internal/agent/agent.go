@@ -115,6 +115,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	partners := partner.NewService(a.config, string(a.server.Name), database.PeerLogin, a.log)
 	defer partners.Close()
 	partners.Register(server)
+	partners.Listen(a.server.Listen)
 	promote.NewService(a.config, a.server).Register(server)
 	pages := http.NewServeMux()
 	primaryPage := &health{server: a.server}

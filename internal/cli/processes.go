@@ -145,6 +145,7 @@ func coordinatorCommand(o *options) *cobra.Command {
 		partners := partner.NewService(cfg, name, database.LeaseLogin, o.log)
 		defer partners.Close()
 		partners.Register(server)
+		partners.Listen(self.Listen)
 		c.Register(server)
 		if err := d.store.KeepReceipt(ctx, server, filepath.Join(cfg.StateDir, name), o.log); err != nil {
 			return err

@@ -4,8 +4,14 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"net"
+	"net/netip"
 	"slices"
+	"sync"
 	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/transport"
@@ -29,6 +35,9 @@ type Found struct {
 	// Clock is the partner's own, in microseconds.
 	Clock    int64
 	Patience time.Duration
+	// Line is where commits send their datagrams, if there is a LineKey. A far partner has none.
+	Line    netip.AddrPort
+	LineKey []byte
 }
 
 // Finder chooses one server's partner, anew for each lease. The zero Finder is ready, and belongs to one goroutine.
@@ -69,13 +78,21 @@ func (f *Finder) inOrder(candidates []Candidate) []Candidate {
 // Find gives the first candidate that agrees to attend the server for a span of time. It gives none if all fail, or ctx ends.
 func (f *Finder) Find(ctx context.Context, t *transport.Transport, candidates []Candidate, server config.Server, span time.Duration) Found {
 	request := &wire.AttendRequest{Server: string(server.Name), ForMs: span.Milliseconds()}
-	return f.first(ctx, candidates, func(ctx context.Context, c Candidate) (*wire.Attendance, error) {
+	var reached sync.Map // the address of each candidate that has answered
+	found := f.first(ctx, candidates, func(ctx context.Context, c Candidate) (*wire.Attendance, error) {
 		conn, err := t.Shared(c.Address)
 		if err != nil {
 			return nil, err
 		}
-		return wire.NewPartnerClient(conn).Attend(ctx, request)
+		var at peer.Peer
+		defer func() { reached.Store(c.Name, at.Addr) }()
+		return wire.NewPartnerClient(conn).Attend(ctx, request, grpc.Peer(&at))
 	})
+	at, _ := reached.Load(found.Name)
+	if address, known := at.(*net.TCPAddr); known {
+		found.Line = address.AddrPort()
+	}
+	return found
 }
 
 // first asks the candidates in turn, and does not wait for one that hangs.
@@ -124,6 +141,8 @@ func (f *Finder) first(ctx context.Context, candidates []Candidate, ask func(con
 			found := Found{Name: candidates[a.place].Name, Secret: a.attendance.Secret, Clock: a.attendance.Clock, Patience: nearPatience}
 			if candidates[a.place].Far {
 				found.Patience = farPatience
+			} else {
+				found.LineKey = a.attendance.LineKey
 			}
 			if f.editions == nil {
 				f.editions = map[string]int64{}

@@ -79,9 +79,32 @@ func newNotebook(path string) *notebook {
 	return &notebook{path: path, changed: make(chan struct{}, 1), opened: make(chan struct{})}
 }
 
-// take never blocks.
+// take keeps a note that has come by the server's connection, and so is of its present life. It never blocks.
 func (b *notebook) take(n Note) {
-	b.last.Store(&n)
+	if !b.extend(n) {
+		b.last.Store(&n)
+		b.touch()
+	}
+}
+
+// extend keeps a note only of the life that was last heard, and never goes back: datagrams can be late, and overtake each other.
+func (b *notebook) extend(n Note) bool {
+	for {
+		last := b.last.Load()
+		if last == nil || last.Life != n.Life || last.Reign != n.Reign {
+			return false
+		}
+		if last.Through > n.Through {
+			n = *last
+		}
+		if b.last.CompareAndSwap(last, &n) {
+			b.touch()
+			return true
+		}
+	}
+}
+
+func (b *notebook) touch() {
 	select {
 	case b.changed <- struct{}{}:
 	default:

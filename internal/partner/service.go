@@ -42,6 +42,7 @@ type Service struct {
 	life    context.Context
 	end     context.CancelFunc
 	running sync.WaitGroup
+	board   switchboard
 
 	mu    sync.Mutex
 	wards map[fleet.ServerName]*ward
@@ -56,7 +57,7 @@ type ward struct {
 // attendance lasts as long as one connection to a server.
 type attendance struct {
 	secret int64
-	notes  *notebook
+	*line
 	// expiry ends it, unless another request comes first.
 	expiry  *time.Timer
 	askedAt atomic.Pointer[time.Time]
@@ -112,7 +113,7 @@ func (s *Service) Attend(ctx context.Context, request *wire.AttendRequest) (*wir
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	case <-a.settled:
-		return &wire.Attendance{Secret: a.secret, Clock: clock(), Edition: a.notes.synced.Load()}, a.err
+		return &wire.Attendance{Secret: a.secret, Clock: clock(), Edition: a.notes.synced.Load(), LineKey: a.key}, a.err
 	}
 }
 
@@ -135,11 +136,12 @@ func (s *Service) prolong(server config.Server, span time.Duration) (*attendance
 		return w.attendance, nil
 	}
 	ctx, cancel := context.WithCancel(s.life)
-	a := &attendance{secret: newSecret(), notes: w.notes, expiry: time.AfterFunc(span, cancel), settled: make(chan struct{})}
+	a := &attendance{secret: newSecret(), line: s.board.connect(w.notes), expiry: time.AfterFunc(span, cancel), settled: make(chan struct{})}
 	a.askedAt.Store(&now)
 	w.attendance = a
 	s.running.Go(func() {
 		defer cancel()
+		defer s.board.disconnect(a.line)
 		if err := a.run(ctx, server.As(s.login)); err != nil && ctx.Err() == nil && a.err == nil {
 			s.log.Info("no longer hearing commits", "of", server.Name, "error", err)
 		}

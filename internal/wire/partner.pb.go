@@ -80,7 +80,9 @@ type Attendance struct {
 	// The partner's monotonic clock, in microseconds.
 	Clock int64 `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
 	// The edition of its file of notes that it has synced.
-	Edition       int64 `protobuf:"varint,3,opt,name=edition,proto3" json:"edition,omitempty"`
+	Edition int64 `protobuf:"varint,3,opt,name=edition,proto3" json:"edition,omitempty"`
+	// For the datagrams that commits send to the same address.
+	LineKey       []byte `protobuf:"bytes,4,opt,name=line_key,json=lineKey,proto3" json:"line_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,6 +136,13 @@ func (x *Attendance) GetEdition() int64 {
 		return x.Edition
 	}
 	return 0
+}
+
+func (x *Attendance) GetLineKey() []byte {
+	if x != nil {
+		return x.LineKey
+	}
+	return nil
 }
 
 type RecallRequest struct {
@@ -325,12 +334,13 @@ const file_internal_wire_partner_proto_rawDesc = "" +
 	"\x1binternal/wire/partner.proto\x12\vtidemark.v1\">\n" +
 	"\rAttendRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x15\n" +
-	"\x06for_ms\x18\x02 \x01(\x03R\x05forMs\"T\n" +
+	"\x06for_ms\x18\x02 \x01(\x03R\x05forMs\"o\n" +
 	"\n" +
 	"Attendance\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\x10R\x06secret\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x18\n" +
-	"\aedition\x18\x03 \x01(\x03R\aedition\"U\n" +
+	"\aedition\x18\x03 \x01(\x03R\aedition\x12\x19\n" +
+	"\bline_key\x18\x04 \x01(\fR\alineKey\"U\n" +
 	"\rRecallRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +

@@ -43,6 +43,7 @@ static struct
 	int64		since;			/* on the monotonic clock */
 	int64		patience;		/* after which a renewal is wanted */
 	bool		by_setting;
+	bool		on_line;		/* the partner has been sent a datagram */
 }			held;
 
 static void
@@ -51,6 +52,14 @@ want_renewal(void)
 	if (!held.by_setting)
 		tm_note_unheard(held.since);
 	tm_want_renewal(held.serial);
+}
+
+static void
+ask_by_connection(void)
+{
+	held.question = held.by_setting ? 0 : tm_ask_partner(&held.patience);
+	if (held.question == 0)
+		want_renewal();
 }
 
 /*
@@ -71,10 +80,11 @@ tm_reply_hold(int64 reign, bool needs_listener, XLogRecPtr record)
 	held.reign = reign;
 	held.since = tm_monotonic();
 	held.by_setting = tm_commit_awaits_renewal;
-	held.question = held.by_setting ? 0 : tm_ask_partner(&held.patience);
+	held.on_line = !held.by_setting && tm_line_ask();
+	held.question = 0;
 	tm_flights[MyProcNumber].holds_reply = true;
-	if (held.question == 0)
-		want_renewal();
+	if (!held.on_line || !tm_shared->hearing.line_is_up)
+		ask_by_connection();
 }
 
 /* A server that Tidemark was removed from while it held its lease needs no listener. */
@@ -86,7 +96,7 @@ is_heard(void)
 }
 
 static bool
-await_listener(void)
+await_connection(void)
 {
 	for (;;)
 	{
@@ -103,6 +113,22 @@ await_listener(void)
 			want_renewal();
 		ConditionVariableTimedSleep(&tm_shared->renewed, LEASE_END_POLL_MS, PG_WAIT_EXTENSION);
 	}
+}
+
+static bool
+await_listener(void)
+{
+	if (held.on_line && held.question == 0)
+	{
+		if (tm_line_is_answered(true))
+			return !tm_reign_was_lost(held.reign);
+		ask_by_connection();
+	}
+	if (!await_connection())
+		return false;
+	if (held.on_line)
+		(void) tm_line_is_answered(false);
+	return true;
 }
 
 /* The wait cannot be cancelled, because an error would tell the client that it has not committed. */

@@ -265,7 +265,7 @@ possible_partners(void)
 }
 
 /*
- * listen(token, partner, secret, clock, patience_ms) gives a token its listeners,
+ * listen(token, partner, secret, clock, patience_ms, ...) gives a token its listeners,
  * just before etcd is asked.  A secret of 0 stands for no partner.  It returns what
  * etcd must record with the renewal, or NULL if the token is void: how far commits
  * reach, and which partners may hear of later ones.
@@ -293,6 +293,7 @@ tm_listen(PG_FUNCTION_ARGS)
 		elog(ERROR, "return type must be a row type");
 	tm_node_require();
 	text_to_cstring_buffer(PG_GETARG_TEXT_PP(1), listeners.partner, sizeof(listeners.partner));
+	tm_line_set(&listeners.line, text_to_cstring(PG_GETARG_TEXT_PP(5)), PG_GETARG_INT32(6), PG_GETARG_BYTEA_PP(7));
 	note_replicas(&listeners);
 
 	LWLockAcquire(tm_shared->lock, LW_EXCLUSIVE);

@@ -12,6 +12,8 @@
 #include "access/tupdesc.h"
 #include "access/xact.h"
 #include "nodes/parsenodes.h"
+#include "common/sha2.h"
+#include "libpq/pqcomm.h"
 #include "port/atomics.h"
 #include "storage/condition_variable.h"
 #include "storage/latch.h"
@@ -65,6 +67,17 @@ typedef struct TmReplicaClock
 	TimestampTz clock;
 } TmReplicaClock;
 
+#define TM_MAC_SIZE			PG_SHA256_DIGEST_LENGTH
+#define TM_LINE_ID_SIZE		8
+
+/* Where commits send their datagrams to the partner: see line.c. */
+typedef struct TmLine
+{
+	SockAddr	address;		/* of length 0 if there is none */
+	uint8		key[TM_LINE_ID_SIZE + TM_MAC_SIZE]; /* it begins with the line's id */
+	Oid			lives;			/* to sign with; a commit can no longer look it up */
+} TmLine;
+
 /* The machines that can hear of commits under a lease, and their clocks at its start.  Times are in microseconds. */
 typedef struct TmListeners
 {
@@ -74,6 +87,7 @@ typedef struct TmListeners
 	int64		partner_secret; /* 0 if there is no partner */
 	int64		partner_clock;
 	int64		patience;		/* for the partner's answer */
+	TmLine		line;
 	int			replica_count;
 	TmReplicaClock replicas[TM_MAX_REPLICAS];
 } TmListeners;
@@ -87,6 +101,7 @@ typedef struct TmHearing
 	pg_atomic_uint64 asked;		/* the number of the last question to the partner */
 	pg_atomic_uint64 answered;
 	pg_atomic_uint64 unheard_since; /* on the monotonic clock, or 0 */
+	volatile bool line_is_up;
 	ConditionVariable question;
 } TmHearing;
 
@@ -300,7 +315,14 @@ extern void tm_want_renewal(int64 serial);
 extern XLogRecPtr tm_log_for_replica(void);
 extern bool tm_lease_is_confirmed(int timeout_ms);
 
+/* line.c */
+extern void tm_line_set(TmLine *line, const char *host, int port, const bytea *key);
+extern bool tm_line_ask(void);
+extern bool tm_line_is_answered(bool wait);
+
 /* partner.c */
+extern bool tm_mac(const void *key, size_t key_size, const void *text, size_t size, uint8 mac[TM_MAC_SIZE]);
+extern bool tm_sign_note(int64 reign, int64 life, int64 through, Oid lives, int64 *signature);
 extern int64 tm_ask_partner(int64 *patience);
 
 /* lease.c */

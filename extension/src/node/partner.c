@@ -2,7 +2,8 @@
  * partner.c
  *		The exchange with the node's partner.
  *
- * A server cannot call out, so its partner keeps one call of peer_hear() open.
+ * Most commits send it a datagram (line.c).  For those that get no answer, and to
+ * learn which life of the server runs, the partner keeps one call of peer_hear() open.
  * That returns as soon as a commit waits, with a note of how far this life's
  * commits reach, and the number of the last question.  The partner keeps the note,
  * reads its clock, and calls again with that number and the clock.  So one exchange
@@ -17,13 +18,15 @@
 
 #include "access/xlog.h"
 #include "catalog/pg_control.h"
-#include "common/hmac.h"
+#include "common/cryptohash.h"
 #include "common/sha2.h"
 #include "fmgr.h"
 #include "libpq/pqformat.h"
 #include "miscadmin.h"
 #include "utils/backend_status.h"
 #include "utils/guc.h"
+#include "utils/memutils.h"
+#include "utils/resowner.h"
 #include "utils/wait_event.h"
 
 #include "gate/gate.h"
@@ -33,25 +36,58 @@
 #define LONGEST_CALL_MS	200
 
 /*
+ * The SHA-256 of a key and a text.  That is a sound MAC only because all texts of a
+ * key have one length; OpenSSL's HMAC would cost each commit 20 microseconds.  Making
+ * a context costs more than using it, so ours belongs to no transaction.
+ */
+bool
+tm_mac(const void *key, size_t key_size, const void *text, size_t size, uint8 mac[TM_MAC_SIZE])
+{
+	static pg_cryptohash_ctx *hash;
+
+	if (hash == NULL)
+	{
+		ResourceOwner owner = CurrentResourceOwner;
+		MemoryContext context = MemoryContextSwitchTo(TopMemoryContext);
+
+		CurrentResourceOwner = ResourceOwnerCreate(NULL, "tidemark MAC");
+		hash = pg_cryptohash_create(PG_SHA256);
+		CurrentResourceOwner = owner;
+		MemoryContextSwitchTo(context);
+	}
+	return pg_cryptohash_init(hash) == 0 && pg_cryptohash_update(hash, key, key_size) == 0 &&
+		pg_cryptohash_update(hash, text, size) == 0 && pg_cryptohash_final(hash, mac, TM_MAC_SIZE) == 0;
+}
+
+/*
  * The key is the random number that initdb puts into the control file.  SQL cannot
  * read it, and every disk of the node has it, however old.  The table's OID keeps
  * a note from counting once the extension has been dropped and made again.
  */
+bool
+tm_sign_note(int64 reign, int64 life, int64 through, Oid lives, int64 *signature)
+{
+	struct
+	{
+		char		purpose[24];
+		int64		note[4];
+	}			text = {"tidemark partner's note", {reign, life, through, lives}};
+	uint8		mac[TM_MAC_SIZE];
+
+	if (!tm_mac(GetMockAuthenticationNonce(), MOCK_AUTH_NONCE_LEN, &text, sizeof(text), mac))
+		return false;
+	memcpy(signature, mac, sizeof(*signature));
+	return true;
+}
+
 static int64
 signature(int64 reign, int64 life, int64 through)
 {
-	static const char purpose[] = "tidemark partner's note";
-	int64		note[] = {reign, life, through, tm_own_table("lives")};
-	int64		digest[PG_SHA256_DIGEST_LENGTH / sizeof(int64)];
-	pg_hmac_ctx *hmac = pg_hmac_create(PG_SHA256);
+	int64		result;
 
-	if (pg_hmac_init(hmac, (uint8 *) GetMockAuthenticationNonce(), MOCK_AUTH_NONCE_LEN) < 0 ||
-		pg_hmac_update(hmac, (uint8 *) purpose, sizeof(purpose)) < 0 ||
-		pg_hmac_update(hmac, (uint8 *) note, sizeof(note)) < 0 ||
-		pg_hmac_final(hmac, (uint8 *) digest, sizeof(digest)) < 0)
-		elog(ERROR, "could not sign a note: %s", pg_hmac_error(hmac));
-	pg_hmac_free(hmac);
-	return digest[0];
+	if (!tm_sign_note(reign, life, through, tm_own_table("lives"), &result))
+		elog(ERROR, "could not sign a note");
+	return result;
 }
 
 PG_FUNCTION_INFO_V1(tm_note_is_signed);

@@ -1,0 +1,153 @@
+/*
+ * line.c
+ *		A committing backend tells the partner itself, by a datagram.
+ *
+ * The exchange in partner.c wakes four processes in a row, and one of them runs a
+ * transaction.  This one wakes only the partner and ourselves.  But datagrams can be
+ * lost, and a firewall may drop them all.  So a commit that has no answer soon takes
+ * the other way, and the line counts as down.  Commits then go both ways at once,
+ * until one of them finds its datagram answered.
+ *
+ * A question holds the signed note, and the end of the lease by the partner's clock.
+ * Its MAC is made with a key that came with the lease.  We send one half of that,
+ * and the partner answers with the other, if it has kept the note in time.
+ * internal/partner/line.go is the other end.
+ *
+ * All this happens after a commit, so a failure only leaves a question unanswered.
+ */
+#include "postgres.h"
+
+#include <poll.h>
+#include <unistd.h>
+
+#include "common/ip.h"
+#include "port/pg_bswap.h"
+#include "storage/fd.h"
+#include "utils/wait_event.h"
+
+#include "node/node.h"
+
+#define LINE_FORMAT		1
+#define PATIENCE_US		10000
+#define HALF_MAC		(TM_MAC_SIZE / 2)
+
+/* The numbers are big-endian. */
+typedef struct Question
+{
+	uint64		format;
+	uint8		line[TM_LINE_ID_SIZE];
+	uint64		nonce;			/* an earlier answer must not do for a later commit */
+	uint64		lease_end;
+	uint64		reign;
+	uint64		life;
+	uint64		through;
+	uint64		signature;
+	uint8		mac[HALF_MAC];
+} Question;
+
+static pgsocket sock = PGINVALID_SOCKET;
+static int	family;
+static uint64 nonce;
+static uint8 awaited[HALF_MAC];
+
+/* A line that cannot be understood is left out.  The host is a numeric address. */
+void
+tm_line_set(TmLine *line, const char *host, int port, const bytea *key)
+{
+	struct addrinfo hint = {.ai_flags = AI_NUMERICHOST,.ai_socktype = SOCK_DGRAM};
+	struct addrinfo *found = NULL;
+
+	if (VARSIZE_ANY_EXHDR(key) != sizeof(line->key) || pg_getaddrinfo_all(host, psprintf("%d", port), &hint, &found) != 0)
+		return;
+	memcpy(line->key, VARDATA_ANY(key), sizeof(line->key));
+	memcpy(&line->address.addr, found->ai_addr, found->ai_addrlen);
+	line->address.salen = found->ai_addrlen;
+	pg_freeaddrinfo_all(hint.ai_family, found);
+	line->lives = tm_own_table("lives");
+}
+
+static bool
+open_socket(int wanted)
+{
+	static bool reserved;
+
+	if (sock != PGINVALID_SOCKET && family == wanted)
+		return true;
+	if (!reserved && !(pg_strong_random(&nonce, sizeof(nonce)) && AcquireExternalFD()))
+		return false;
+	reserved = true;
+	if (sock != PGINVALID_SOCKET)
+		close(sock);
+	family = wanted;
+	sock = socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+	return sock != PGINVALID_SOCKET;
+}
+
+/* Tells the partner of all that has been committed, and says whether a datagram has left. */
+bool
+tm_line_ask(void)
+{
+	const TmListeners *listeners = &tm_shared->hearing.listeners;
+	int64		reign = tm_get(&tm_shared->reign);
+	int64		through = tm_get(&tm_shared->hearing.through);
+	int64		lease_end;
+	int64		signature;
+	uint8		mac[TM_MAC_SIZE];
+	TmLine		line;
+	Question	question;
+
+	LWLockAcquire(tm_shared->lock, LW_SHARED);
+	line = listeners->line;
+	lease_end = listeners->partner_clock + listeners->duration;
+	LWLockRelease(tm_shared->lock);
+	if (line.address.salen == 0 || !open_socket(line.address.addr.ss_family) ||
+		!tm_sign_note(reign, tm_shared->incarnation, through, line.lives, &signature))
+		return false;
+
+	question.format = pg_hton64(LINE_FORMAT);
+	memcpy(question.line, line.key, sizeof(question.line));
+	question.nonce = ++nonce;
+	question.lease_end = pg_hton64(lease_end);
+	question.reign = pg_hton64(reign);
+	question.life = pg_hton64(tm_shared->incarnation);
+	question.through = pg_hton64(through);
+	question.signature = pg_hton64(signature);
+	if (!tm_mac(line.key, sizeof(line.key), &question, offsetof(Question, mac), mac))
+		return false;
+	memcpy(question.mac, mac, HALF_MAC);
+	memcpy(awaited, mac + HALF_MAC, HALF_MAC);
+	return sendto(sock, &question, sizeof(question), 0, (struct sockaddr *) &line.address.addr, line.address.salen) == sizeof(question);
+}
+
+static bool
+is_answered_by(int64 deadline)
+{
+	struct pollfd readable = {.fd = sock,.events = POLLIN};
+	uint8		answer[HALF_MAC + 1];
+
+	/* Answers that came too late for their commits may be in the way. */
+	for (int strays = 0; strays < 64; strays++)
+	{
+		int64		left = Min(Max(deadline - tm_monotonic(), 0), PATIENCE_US);
+
+		if (poll(&readable, 1, (left + 999) / 1000) == 0)
+			break;
+		if (recv(sock, answer, sizeof(answer), 0) == HALF_MAC && memcmp(answer, awaited, HALF_MAC) == 0)
+			return true;
+	}
+	return false;
+}
+
+/* Has our last question been answered, or is it within a moment? */
+bool
+tm_line_is_answered(bool wait)
+{
+	bool		answered;
+
+	pgstat_report_wait_start(PG_WAIT_EXTENSION);
+	answered = is_answered_by(wait ? tm_monotonic() + PATIENCE_US : 0);
+	pgstat_report_wait_end();
+	if (tm_shared->hearing.line_is_up != answered)
+		tm_shared->hearing.line_is_up = answered;
+	return answered;
+}

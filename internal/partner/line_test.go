@@ -1,0 +1,99 @@
+package partner
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+func TestCommitsAreHeardByDatagramsOrElseByTheConnectionAndOnlyDuringTheLease(t *testing.T) {
+	ctx, server := t.Context(), pgtest.Start(t, "tidemark.stall_timeout = 2min")
+	server.Exec(`CREATE TABLE t (a int)`)
+	server.Exec(`SELECT tidemark.enrol('d', 'east', 'n0', 'primary', 1, 'shard_*', '{}')`)
+	s := NewService(&config.Config{StateDir: t.TempDir()}, "partner", "", slog.Default())
+	defer s.Close()
+	port := pgtest.FreePort(t)
+	s.Listen(fmt.Sprint("127.0.0.1:", port))
+	a, err := s.prolong(config.Server{Name: "n0", Conninfo: server.Conninfo("postgres")}, time.Hour)
+	pgtest.Must(t, err)
+	admin, app := server.Connect("postgres"), server.Connect("postgres")
+	grant := func(port int, began int64) {
+		var token int64
+		pgtest.Must(t, admin.QueryRow(ctx, `SELECT token FROM tidemark.begin_lease() token, tidemark.listen(token, 'partner', $1, $2, 600000, '127.0.0.1', $3, $4)`,
+			a.secret, began, port, a.key).Scan(&token))
+		server.Exec(`SELECT tidemark.grant_lease($1, 1, 600000, 20000)`, token)
+	}
+	questions := func() string {
+		var note []byte
+		pgtest.Must(t, admin.QueryRow(ctx, `SELECT tidemark.peer_hear($1, 0, 0) FROM set_config('tidemark.internal', 'on', true)`, a.secret).Scan(&note))
+		return string(note[:8])
+	}
+	commitsByDatagram := func() bool {
+		before := questions()
+		var position int64
+		pgtest.Must(t, app.QueryRow(ctx, `INSERT INTO t VALUES (1) RETURNING pg_current_wal_insert_lsn() - '0/0'`).Scan(&position))
+		n, signed := a.notes.last.Load(), false
+		pgtest.Must(t, admin.QueryRow(ctx, `SELECT tidemark.note_is_signed($1, $2, $3, $4)`, n.Reign, n.Life, n.Through, n.Signature).Scan(&signed))
+		if !signed || n.Through <= position {
+			t.Fatalf("a commit after %d was acknowledged, and the partner has %+v", position, n)
+		}
+		return questions() == before
+	}
+	grant(port, clock())
+	pgtest.Eventually(t, "a datagram is enough", commitsByDatagram)
+	grant(pgtest.FreePort(t), clock())
+	if commitsByDatagram() {
+		t.Fatal("a datagram that nobody received was enough")
+	}
+	grant(port, clock())
+	pgtest.Eventually(t, "the line is up again", commitsByDatagram)
+
+	grant(port, clock()-time.Hour.Microseconds())
+	replied := make(chan error, 1)
+	go func() { replied <- app.PgConn().Exec(context.Background(), `INSERT INTO t VALUES (2)`).Close() }()
+	pgtest.Eventually(t, "the partner says that the lease has ended", func() (unheard bool) {
+		pgtest.Must(t, admin.QueryRow(ctx, `SELECT unheard FROM tidemark.hearing()`).Scan(&unheard))
+		return unheard
+	})
+	server.Exec(`SELECT tidemark.void_lease(false)`)
+	if <-replied == nil {
+		t.Error("a commit was acknowledged after the lease had ended by the partner's clock")
+	}
+}
+
+func FuzzOnlyASignedNoteOfThePresentLifeIsKept(f *testing.F) {
+	f.Add(int64(2), int64(9), uint8(0), uint8(0))
+	f.Add(int64(2), int64(3), uint8(0), uint8(0))
+	f.Add(int64(7), int64(9), uint8(0), uint8(0))
+	for at := range uint8(signedSize + halfMAC) {
+		f.Add(int64(2), int64(9), at, uint8(1))
+	}
+	f.Fuzz(func(t *testing.T, life, through int64, at, damage uint8) {
+		var board switchboard
+		want := Note{Reign: 1, Life: 2, Through: 5}
+		l := board.connect(newNotebook(""))
+		l.notes.take(want)
+		question, _ := binary.Append(nil, binary.BigEndian, []int64{lineFormat, 0, 0, math.MaxInt64, 1, life, through, 0})
+		copy(question[atLine:], l.key[:lineIDSize])
+		mac := sha256.Sum256(slices.Concat(l.key, question))
+		question = append(question, mac[:halfMAC]...)
+		place := int(at) % len(question)
+		question[place] ^= damage
+		sound := damage == 0 && life == want.Life
+		if sound {
+			want.Through = max(want.Through, through)
+		}
+		if answered := board.answer(question) != nil; answered != sound || *l.notes.last.Load() != want || board.answer(question[:place]) != nil {
+			t.Errorf("answered: %v, and the note is %+v", answered, l.notes.last.Load())
+		}
+	})
+}
