@@ -13,6 +13,8 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [Three holes in what a reply promises](what-a-reply-promises.md)
 - [Misuse of the protocol across nodes](misusing-the-protocol.md)
 - [A decision names its parts](tickets.md)
+- [No client holds the watermark](no-client-holds-the-watermark.md)
+- [Telling the partner by a datagram](telling-the-partner-by-a-datagram.md)
 - [Commits wait only at grid lines](commits-wait-at-grid-lines.md)
 - [The output plugin](output-plugin.md)
 - [Messages that nobody else can write or read](messages-without-a-database.md)
@@ -88,6 +90,7 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [The first benchmark measured its own observer](following-the-ledger.md)
 - [The baseline](baseline.md)
 - [The tail of age, and the cost of being idle](tail-of-age.md)
+- [Tracing the slowest sync points](tracing-the-slowest-sync-points.md)
 - [Workloads that are not ours](other-workloads.md)
 - [One coordinator for 500 pairs](many-nodes.md)
 - [A standby node applies without its replica](a-standby-without-its-replica.md)

@@ -90,7 +90,7 @@ moved from 2.74 to 2.88 ms, inside the spread. So most of the 0.66 ms without on
 We had expected one exchange to serve many commits. At 2,000 a second on a node it serves about one, and each costs four wake-ups of a sleeping process: about 200 µs of the primary's CPU and 80 of the agent's.
 At 5,000 a second it was 120 and 17. That was enough to tip `local`, which already filled the machine, into queueing in all three runs.
 
-Not tried yet: waking only the commits that an answer covers, letting the committing backend write to the partner's socket itself, and a least gap between exchanges under load.
+Since then, commits [tell the partner by a datagram](telling-the-partner-by-a-datagram.md).
 
 ## What the check from outside found
 
