@@ -91,3 +91,42 @@ func TestRowsSequenceNewsFollowsASequenceToItsNewFile(t *testing.T) {
 		sampler.expect(step[1], news)
 	}
 }
+
+func TestRowsASampleOfIdleSequencesReadsFewPagesAndMissesNoMove(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "primary")
+	s.define(`DO $$ BEGIN FOR i IN 1..600 LOOP EXECUTE 'CREATE SEQUENCE q' || i; END LOOP; END $$`)
+	s.run(`CHECKPOINT`)
+	s.Crash() // so that their pages are only on disk
+	s.Boot()
+	s.rowsConn = s.internal()
+	sampler := s.internal()
+	const news = `SELECT 'news:' || coalesce(string_agg(' ' || value, '' ORDER BY value), '') FROM tidemark.sequence_values(true)`
+	settle := func() {
+		for range 4 {
+			sampler.expect("news:", news)
+		}
+	}
+	sampler.run(news)
+	settle()
+	sampler.run(`CREATE FUNCTION pg_temp.pages() RETURNS int LANGUAGE plpgsql AS $$ DECLARE plan json; BEGIN
+		EXPLAIN (ANALYZE, BUFFERS, FORMAT JSON) SELECT FROM tidemark.sequence_values(true) INTO plan; RETURN plan->0->'Plan'->>'Shared Hit Blocks'; END $$`)
+	settle()
+	sampler.expect("true", `SELECT pg_temp.pages() < 100`)
+
+	// Each change is made long before its commit, which then touches no page.
+	for _, step := range [][2]string{
+		{`ALTER SEQUENCE q1 RESTART 50`, "news: 50"},
+		{`CREATE SEQUENCE late START 7; SELECT tidemark.track('late')`, "news: 7"},
+	} {
+		s.run(`BEGIN; ` + step[0])
+		settle()
+		s.run(`COMMIT`)
+		sampler.expect(step[1], news)
+	}
+	for _, want := range []string{"news: 1", "news: 2"} {
+		settle()
+		s.run(`SELECT nextval('q300')`)
+		sampler.expect(want, news)
+	}
+}

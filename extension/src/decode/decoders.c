@@ -16,9 +16,13 @@
 #include "replication/decode.h"
 #include "replication/message.h"
 #include "replication/origin.h"
+#include "utils/inval.h"
 
 #include "decode/decode.h"
 #include "node/node.h"
+
+/* About what 500 new tables send. */
+#define INVALIDATIONS_PER_RESET 50000
 
 static void (*next_decode_message) (LogicalDecodingContext *, XLogRecordBuffer *);
 static void (*next_decode_transaction) (LogicalDecodingContext *, XLogRecordBuffer *);
@@ -47,6 +51,22 @@ decode_message(LogicalDecodingContext *ctx, XLogRecordBuffer *record)
 	next_decode_message(ctx, record);
 }
 
+/*
+ * PostgreSQL keeps a map from files to relations for decoding, and goes through all of
+ * it for each invalidation.  A migration that visits thousands of tables would take
+ * quadratic time.  The map can be emptied only together with all other caches.
+ */
+static void
+keep_caches_small(int invalidations)
+{
+	static int64 since_reset;
+
+	if ((since_reset += invalidations) < INVALIDATIONS_PER_RESET)
+		return;
+	since_reset = 0;
+	InvalidateSystemCaches();
+}
+
 static void
 prepare_commit(LogicalDecodingContext *ctx, XLogReaderState *record)
 {
@@ -58,6 +78,7 @@ prepare_commit(LogicalDecodingContext *ctx, XLogReaderState *record)
 		return;
 	ParseCommitRecord(XLogRecGetInfo(record), (xl_xact_commit *) XLogRecGetData(record), &commit);
 	xid = operation == XLOG_XACT_COMMIT ? XLogRecGetXid(record) : commit.twophase_xid;
+	keep_caches_small(commit.nmsgs);
 	tm_check_commit_record(ctx, xid, &commit);
 	tm_forget_replaced_catalog_rows(ctx->reorder, xid);
 }

@@ -9,6 +9,7 @@
  *
  * So the decoder reads the table itself.  To spare it a scan for each relation,
  * a scan notes where it saw every row.  A note is only a guess, and is checked.
+ * A new row mostly lies near the one that was searched for last, so a scan starts there.
  */
 #include "postgres.h"
 
@@ -28,6 +29,7 @@ typedef struct Guess
 } Guess;
 
 static HTAB *guesses;
+static int64 last_page;
 
 static Oid
 relid_in(HeapTuple row, Relation tables, AttrNumber column)
@@ -56,34 +58,50 @@ fetch_guessed(Relation tables, AttrNumber column, Oid relid)
 	return found;
 }
 
-/* A copy of the row that has this OID in a unique column, or NULL. */
-HeapTuple
-tm_historic_row(Relation tables, AttrNumber column, Oid relid)
+static HeapTuple
+search_page(Relation tables, AttrNumber column, Oid relid, BlockNumber page)
 {
-	HASHCTL		by_relid = {.keysize = sizeof(Oid),.entrysize = sizeof(Guess)};
-	HeapTuple	found = fetch_guessed(tables, column, relid);
-	SysScanDesc scan;
+	SysScanDesc scan = systable_beginscan(tables, InvalidOid, false, NULL, 0, NULL);
+	HeapTuple	found = NULL;
 	HeapTuple	row;
 
-	Assert(HistoricSnapshotActive());
-	if (found != NULL)
-		return found;
-
-	hash_destroy(guesses);
-	guesses = NULL;				/* in case the next line fails */
-	guesses = hash_create("tidemark places of identities", 256, &by_relid, HASH_ELEM | HASH_BLOBS);
-	scan = systable_beginscan(tables, InvalidOid, false, NULL, 0, NULL);
+	heap_setscanlimits(scan->scan, page, 1);
 	while ((row = systable_getnext(scan)) != NULL)
 	{
 		Oid			described = relid_in(row, tables, column);
 
 		((Guess *) hash_search(guesses, &described, HASH_ENTER, NULL))->tid = row->t_self;
 		if (described == relid)
-		{
-			Assert(found == NULL);
 			found = heap_copytuple(row);
-		}
 	}
 	systable_endscan(scan);
+	return found;
+}
+
+/* A copy of the row that has this OID in a unique column, or NULL. */
+HeapTuple
+tm_historic_row(Relation tables, AttrNumber column, Oid relid)
+{
+	HASHCTL		by_relid = {.keysize = sizeof(Oid),.entrysize = sizeof(Guess)};
+	HeapTuple	found = fetch_guessed(tables, column, relid);
+	int64		pages = RelationGetNumberOfBlocks(tables);
+
+	Assert(HistoricSnapshotActive());
+
+	/* Those of dropped tables must not pile up. */
+	if (guesses != NULL && hash_get_num_entries(guesses) > pages * MaxHeapTuplesPerPage)
+	{
+		hash_destroy(guesses);
+		guesses = NULL;
+	}
+	if (guesses == NULL)
+		guesses = hash_create("tidemark places of identities", 256, &by_relid, HASH_ELEM | HASH_BLOBS);
+	for (int64 step = 0; found == NULL && step < pages; step++)
+	{
+		int64		page = (last_page + pages + (step % 2 == 1 ? step + 1 : -step) / 2) % pages;
+
+		if ((found = search_page(tables, column, relid, page)) != NULL)
+			last_page = page;
+	}
 	return found;
 }

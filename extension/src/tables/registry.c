@@ -351,6 +351,12 @@ tm_identities(bool only_sequences)
 	return search("tables", NULL, &key);
 }
 
+Relation
+tm_open_registry(void)
+{
+	return open_own_table("tables", AccessShareLock);
+}
+
 int64
 tm_table_id(Oid relid)
 {

@@ -7,6 +7,9 @@
  * vanish at any moment, and the buffer manager must not be asked to load it.
  * So a page comes from shared buffers if it is there, and otherwise straight
  * from the file, which is then up to date.
+ *
+ * The agent asks fifty times a second, and most sequences stand still.  For such a
+ * one it costs a glance at the buffer in which it was last seen: see unchanged.c.
  */
 #include "postgres.h"
 
@@ -17,31 +20,51 @@
 #include "access/heapam.h"
 #include "access/htup_details.h"
 #include "access/table.h"
+#include "access/xlog.h"
 #include "catalog/pg_class.h"
 #include "commands/sequence.h"
 #include "funcapi.h"
 #include "miscadmin.h"
 #include "storage/buf_internals.h"
+#include "storage/checksum.h"
 #include "storage/fd.h"
+#include "storage/lmgr.h"
 #include "utils/fmgroids.h"
 #include "utils/hsearch.h"
+#include "utils/lsyscache.h"
+#include "utils/memutils.h"
 #include "utils/snapmgr.h"
 
 #include "tables/tables.h"
 
 PG_FUNCTION_INFO_V1(tidemark_sequence_values);
 
-/* What this backend remembers of a sequence.  It may be asked fifty times a second about thousands. */
+/* What this backend remembers of a sequence. */
 typedef struct Sighting
 {
 	int64		id;				/* the key */
+	Oid			relid;
 	ItemPointerData class_row;	/* where its row in pg_class was: only a hint */
 	bool		told;
-	int64		told_value;
 	bool		told_called;
+	int64		told_value;
+
+	/* If the buffer is valid: the sequence has this file for as long as the page of its row keeps this LSN. */
+	Buffer		buffer;
+	uint16		offset;			/* of its position in there */
+	RelFileLocator file;
+	XLogRecPtr	class_lsn;
 } Sighting;
 
 static HTAB *sightings;
+
+/* The sightings of all tracked sequences, and how the registry's pages stood just before they were listed. */
+static List *listed;
+static TmPageMarks listed_at;
+static bool list_is_final;		/* for as long as those pages stay so */
+
+/* Where on its page the sequence that was last read from a buffer had its position. */
+static uint16 position_offset;
 
 static RelFileLocator
 file_of(Form_pg_class class)
@@ -85,9 +108,9 @@ locate(Relation classes, Oid relid, RelFileLocator *file, ItemPointer class_row)
 	return found;
 }
 
-/* The same without the index, if the snapshot still sees the sequence's row where it was. */
+/* The same without the index, if the snapshot still sees the sequence's row where it was.  It is final unless somebody is changing it. */
 static bool
-locate_by_hint(Relation classes, BlockNumber pages, Snapshot snapshot, Oid relid, RelFileLocator *file, ItemPointer class_row)
+locate_by_hint(Relation classes, BlockNumber pages, Snapshot snapshot, Oid relid, RelFileLocator *file, ItemPointer class_row, bool *is_final)
 {
 	HeapTupleData tuple = {.t_self = *class_row};
 	Buffer		buffer;
@@ -100,19 +123,22 @@ locate_by_hint(Relation classes, BlockNumber pages, Snapshot snapshot, Oid relid
 	class = (Form_pg_class) GETSTRUCT(&tuple);
 	found = class->oid == relid && class->relkind == RELKIND_SEQUENCE;
 	*file = file_of(class);
-	ReleaseBuffer(buffer);
+	LockBuffer(buffer, BUFFER_LOCK_SHARE);
+	*is_final = (tuple.t_data->t_infomask & HEAP_XMAX_INVALID) != 0;
+	UnlockReleaseBuffer(buffer);
 	return found;
 }
 
-static FormData_pg_sequence_data
+static Form_pg_sequence_data
 position_on(Page page)
 {
 	HeapTupleHeader tuple = (HeapTupleHeader) PageGetItem(page, PageGetItemId(page, FirstOffsetNumber));
 
-	return *(Form_pg_sequence_data) ((char *) tuple + tuple->t_hoff);
+	return (Form_pg_sequence_data) ((char *) tuple + tuple->t_hoff);
 }
 
-static bool
+/* Gives the buffer, or InvalidBuffer if none has the page. */
+static Buffer
 read_from_buffers(RelFileLocator file, FormData_pg_sequence_data *position)
 {
 	BufferTag	tag;
@@ -125,27 +151,36 @@ read_from_buffers(RelFileLocator file, FormData_pg_sequence_data *position)
 	buffer = BufTableLookup(&tag, hash) + 1;
 	LWLockRelease(BufMappingPartitionLock(hash));
 	if (buffer == InvalidBuffer || !ReadRecentBuffer(file, MAIN_FORKNUM, 0, buffer))
-		return false;
+		return InvalidBuffer;
 	LockBuffer(buffer, BUFFER_LOCK_SHARE);
-	*position = position_on(BufferGetPage(buffer));
+	*position = *position_on(BufferGetPage(buffer));
+	position_offset = (char *) position_on(BufferGetPage(buffer)) - BufferGetPage(buffer);
 	UnlockReleaseBuffer(buffer);
-	return true;
+	return buffer;
+}
+
+static bool
+read_page(RelFileLocator file, PGAlignedBlock *page)
+{
+	int			fd = OpenTransientFile(tm_relation_path(file), O_RDONLY | PG_BINARY);
+	bool		whole;
+
+	if (fd < 0)
+		return false;
+	whole = read(fd, page->data, BLCKSZ) == BLCKSZ && PageGetMaxOffsetNumber(page->data) == 1;
+	CloseTransientFile(fd);
+	return whole;
 }
 
 static bool
 read_from_file(RelFileLocator file, FormData_pg_sequence_data *position)
 {
-	int			fd = OpenTransientFile(tm_relation_path(file), O_RDONLY | PG_BINARY);
 	PGAlignedBlock page;
-	bool		whole;
 
-	if (fd < 0)
+	if (!read_page(file, &page))
 		return false;
-	whole = read(fd, page.data, BLCKSZ) == BLCKSZ && PageGetMaxOffsetNumber(page.data) == 1;
-	CloseTransientFile(fd);
-	if (whole)
-		*position = position_on(page.data);
-	return whole;
+	*position = *position_on(page.data);
+	return true;
 }
 
 /* False if the sequence was dropped. */
@@ -229,17 +264,26 @@ sighting_of(int64 id)
 	return sighting;
 }
 
-/* With "only_news", it leaves out the positions that such a call in this session has already given. */
-Datum
-tidemark_sequence_values(PG_FUNCTION_ARGS)
+static void
+list_sequences(void)
 {
-	bool		only_news = PG_GETARG_BOOL(0);
-	ReturnSetInfo *result = (ReturnSetInfo *) fcinfo->resultinfo;
-	Relation	classes = table_open(RelationRelationId, AccessShareLock);
-	BlockNumber pages = RelationGetNumberOfBlocks(classes);
-	List	   *sequences = tm_identities(true);
-	Snapshot	snapshot = RegisterSnapshot(GetLatestSnapshot());
+	Relation	registry = tm_open_registry();
+	TmPageMarks marks = tm_page_marks(registry);
+	bool		is_still = marks.file == listed_at.file && marks.pages == listed_at.pages && marks.sum == listed_at.sum;
+	bool		is_listed = is_still && list_is_final;
+	bool		is_final = is_listed || (is_still && !tm_has_open_changes(registry) && !TransactionIdIsValid(GetTopTransactionIdIfAny()));
+	MemoryContext caller;
+	List	   *sequences;
 	ListCell   *cell;
+
+	table_close(registry, AccessShareLock);
+	if (is_listed)
+		return;
+	list_is_final = false;
+	InvalidateCatalogSnapshot();
+	sequences = tm_identities(true);
+	list_free(listed);
+	listed = NIL;
 
 	/* Those of dropped sequences must not pile up. */
 	if (sightings != NULL && hash_get_num_entries(sightings) > 2 * list_length(sequences) + 256)
@@ -247,24 +291,102 @@ tidemark_sequence_values(PG_FUNCTION_ARGS)
 		hash_destroy(sightings);
 		sightings = NULL;
 	}
-	InitMaterializedSRF(fcinfo, 0);
+	caller = MemoryContextSwitchTo(TopMemoryContext);
 	foreach(cell, sequences)
 	{
-		TmIdentity *sequence = lfirst(cell);
-		Sighting   *sighting = sighting_of(sequence->id);
+		listed = lappend(listed, sighting_of(((TmIdentity *) lfirst(cell))->id));
+		((Sighting *) llast(listed))->relid = ((TmIdentity *) lfirst(cell))->relid;
+	}
+	MemoryContextSwitchTo(caller);
+	listed_at = marks;
+	list_is_final = is_final;
+}
+
+static bool
+stands_where_told(Sighting *sighting, TmPageMarks *classes)
+{
+	BlockNumber page = ItemPointerGetBlockNumberNoCheck(&sighting->class_row);
+	volatile FormData_pg_sequence_data *position;
+
+	if (!sighting->told || sighting->buffer == InvalidBuffer || page >= classes->pages || classes->lsns[page] != sighting->class_lsn)
+		return false;
+	position = (Form_pg_sequence_data) (BufferGetPage(sighting->buffer) + sighting->offset);
+	return tm_buffer_holds(sighting->buffer, sighting->file) &&
+		position->last_value == sighting->told_value && position->is_called == sighting->told_called &&
+		tm_buffer_holds(sighting->buffer, sighting->file);
+}
+
+/* A file costs a hundred times as much to read as a buffer.  So this loads the page, if it is sound and the lock is free. */
+static void
+load_page(Relation classes, Sighting *sighting)
+{
+	PGAlignedBlock page;
+	RelFileLocator file;
+
+	/* This is nextval()'s lock.  A reader's would not keep a restart from dropping the file. */
+	if (!ConditionalLockRelationOid(sighting->relid, RowExclusiveLock))
+		return;
+	if (locate(classes, sighting->relid, &file, &sighting->class_row) && read_page(file, &page) &&
+		(!DataChecksumsEnabled() || pg_checksum_page(page.data, 0) == ((PageHeader) page.data)->pd_checksum))
+		ReleaseBuffer(ReadBufferWithoutRelcache(file, MAIN_FORKNUM, 0, RBM_NORMAL, NULL,
+												get_rel_persistence(sighting->relid) == RELPERSISTENCE_PERMANENT));
+	UnlockRelationOid(sighting->relid, RowExclusiveLock);
+}
+
+/* False if the sequence was dropped.  The marks must be older than the snapshot. */
+static bool
+look_again(Sighting *sighting, Relation classes, TmPageMarks *marks, Snapshot snapshot, FormData_pg_sequence_data *position)
+{
+	bool		is_final;
+	Buffer		buffer;
+
+	sighting->buffer = InvalidBuffer;
+	if (!locate_by_hint(classes, marks->pages, snapshot, sighting->relid, &sighting->file, &sighting->class_row, &is_final))
+		return read_position(classes, sighting->relid, position, &sighting->class_row);
+	if ((buffer = read_from_buffers(sighting->file, position)) == InvalidBuffer)
+	{
+		if (sighting->told && list_length(listed) <= NBuffers / 2 && !RecoveryInProgress())
+			load_page(classes, sighting);
+		return read_position(classes, sighting->relid, position, &sighting->class_row);
+	}
+	if (is_final)
+	{
+		sighting->buffer = buffer;
+		sighting->offset = position_offset;
+		sighting->class_lsn = marks->lsns[ItemPointerGetBlockNumber(&sighting->class_row)];
+	}
+	return true;
+}
+
+/* With "only_news", it leaves out the positions that such a call in this session has already given. */
+Datum
+tidemark_sequence_values(PG_FUNCTION_ARGS)
+{
+	bool		only_news = PG_GETARG_BOOL(0);
+	ReturnSetInfo *result = (ReturnSetInfo *) fcinfo->resultinfo;
+	Relation	classes = table_open(RelationRelationId, AccessShareLock);
+	TmPageMarks marks = tm_no_page_marks(classes);
+	Snapshot	snapshot;
+	ListCell   *cell;
+
+	list_sequences();
+	foreach(cell, listed)
+		tm_mark_page(&marks, classes, ItemPointerGetBlockNumberNoCheck(&((Sighting *) lfirst(cell))->class_row));
+	snapshot = RegisterSnapshot(GetLatestSnapshot());
+	InitMaterializedSRF(fcinfo, 0);
+	foreach(cell, listed)
+	{
+		Sighting   *sighting = lfirst(cell);
 		FormData_pg_sequence_data position;
-		RelFileLocator file;
 		Datum		values[3];
 		bool		nulls[3] = {0};
 
-		if (!(locate_by_hint(classes, pages, snapshot, sequence->relid, &file, &sighting->class_row) &&
-			  read_from_buffers(file, &position)) &&
-			!read_position(classes, sequence->relid, &position, &sighting->class_row))
+		if ((only_news && stands_where_told(sighting, &marks)) || !look_again(sighting, classes, &marks, snapshot, &position))
 			continue;
 		if (only_news && sighting->told &&
 			sighting->told_value == position.last_value && sighting->told_called == position.is_called)
 			continue;
-		values[0] = Int64GetDatum(sequence->id);
+		values[0] = Int64GetDatum(sighting->id);
 		values[1] = Int64GetDatum(position.last_value);
 		values[2] = BoolGetDatum(position.is_called);
 		tuplestore_putvalues(result->setResult, result->setDesc, values, nulls);

@@ -12,6 +12,7 @@
 #include "nodes/pg_list.h"
 #include "storage/itemptr.h"
 #include "storage/lockdefs.h"
+#include "storage/bufmgr.h"
 #include "utils/jsonb.h"
 #include "utils/relcache.h"
 #include "utils/snapshot.h"
@@ -104,6 +105,7 @@ extern bool tm_only_row_column_in(Snapshot snapshot, const char *table, const ch
 /* These read the latest rows, or the historic ones while decoding. */
 extern TmIdentity *tm_identity_of(Oid relid);
 extern TmIdentity *tm_identity_by_id(int64 id);
+extern Relation tm_open_registry(void);	/* with AccessShareLock */
 extern List *tm_identities(bool only_sequences);
 
 extern void tm_identity_store(TmIdentity *identity);
@@ -127,5 +129,20 @@ extern void tm_setval_init(void);
 /* size.c */
 extern void tm_size_init(void);
 extern bool tm_is_small_table(Oid relid);
+
+/* unchanged.c */
+typedef struct TmPageMarks
+{
+	Oid			file;
+	BlockNumber pages;
+	XLogRecPtr *lsns;
+	uint64		sum;
+} TmPageMarks;
+
+extern TmPageMarks tm_no_page_marks(Relation rel);
+extern void tm_mark_page(TmPageMarks *marks, Relation rel, BlockNumber page);
+extern TmPageMarks tm_page_marks(Relation rel);
+extern bool tm_has_open_changes(Relation rel);
+extern bool tm_buffer_holds(Buffer buffer, RelFileLocator file);
 
 #endif							/* TIDEMARK_TABLES_H */
