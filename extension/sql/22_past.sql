@@ -15,14 +15,14 @@ CREATE INDEX former_names_relid ON tidemark.former_names (relid);
 CREATE FUNCTION tidemark.at(some_table anyelement, d bigint) RETURNS SETOF anyelement
     LANGUAGE c STABLE AS 'MODULE_PATHNAME', 'tidemark_at';
 
--- The two halves that the planner puts in the place of at(). The cost puts other conditions first. With a key, they are
--- right only for the rows in which that column has that value. "family" is a digest of the partitions and children that
+-- The two halves that the planner puts in the place of at(). The cost puts other conditions first. With a condition, they are
+-- right only for the rows that meet it. "family" is a digest of the partitions and children that
 -- the scan was planned for.
 CREATE FUNCTION tidemark.at_keeps(some_table anyelement, d bigint, site int, member oid, version tid,
-                                  key_column name DEFAULT NULL, key bigint DEFAULT NULL, family bigint DEFAULT NULL) RETURNS boolean
+                                  condition pg_node_tree DEFAULT NULL, "values" record DEFAULT NULL, family bigint DEFAULT NULL) RETURNS boolean
     LANGUAGE c STABLE COST 20 AS 'MODULE_PATHNAME', 'tidemark_at_keeps';
 CREATE FUNCTION tidemark.at_restores(some_table anyelement, d bigint, site int,
-                                     key_column name DEFAULT NULL, key bigint DEFAULT NULL, family bigint DEFAULT NULL) RETURNS SETOF anyelement
+                                     condition pg_node_tree DEFAULT NULL, "values" record DEFAULT NULL, family bigint DEFAULT NULL) RETURNS SETOF anyelement
     LANGUAGE c STABLE AS 'MODULE_PATHNAME', 'tidemark_at_restores';
 
 -- For the first half: a value of a live row, or NULL if its column did not exist yet.

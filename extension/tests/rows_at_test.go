@@ -106,6 +106,9 @@ func TestRowsAtByKeyGivesWhatTheWholeTableDoes(t *testing.T) {
 		`SELECT n FROM AT WHERE k = KEY OR n = 3`,
 		`SELECT n FROM AT WHERE NOT k = KEY`,
 		`SELECT (g, n) FROM generate_series(1, 8) g LEFT JOIN AT ON n = g WHERE k = KEY`,
+		`SELECT (g, n) FROM generate_series(1, 8) g LEFT JOIN AT ON n = g WHERE k IS DISTINCT FROM KEY`,
+		`SELECT n FROM AT WHERE k IN (KEY, 2) OR k IS NULL`,
+		`SELECT n FROM AT WHERE k::text = lower((KEY)::text) AND n < extract(year FROM now())`,
 		`SELECT (g, n) FROM generate_series(1, 8) g RIGHT JOIN AT ON n = g AND k = KEY`,
 		`SELECT n FROM generate_series(0, 2) g (k), AT WHERE g.k = KEY`,
 		`SELECT (SELECT count(*) FROM AT WHERE g.k = KEY) FROM generate_series(0, 2) g (k)`,
@@ -121,7 +124,41 @@ func TestRowsAtByKeyGivesWhatTheWholeTableDoes(t *testing.T) {
 			}
 		}
 	}
-	s.expect("3", `SELECT count(*) FROM tidemark.at_restores(NULL::t, 11, 1, 'k', 1)`) // its own, a null and a zero
+	s.expectRestored("1", `tidemark.at(NULL::t, 11) WHERE k = 1`)
+	s.refuses("22023", `SELECT tidemark.at_restores(NULL::t, 11, 1, ev_action, ROW()) FROM pg_rewrite`)
+}
+
+// expectRestored checks how many rows a read at a sync point rebuilds from history, which are those that it has kept in memory.
+func (s *rowsServer) expectRestored(want, from string) {
+	s.t.Helper()
+	plan := rowsColumn[string](s.rowsConn, `EXPLAIN (ANALYZE, FORMAT JSON) SELECT * FROM `+from)[0]
+	s.expect(want, `SELECT (scan->'Actual Rows')::int + (scan->'Rows Removed by Filter')::int
+		FROM jsonb_path_query($1, 'strict $.** ? (@."Function Name" == "at_restores")') scan`, plan)
+}
+
+func TestRowsAtKeepsOnlyTheWantedRowsInMemoryWhateverTheKey(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "standby")
+	s.define(`CREATE TABLE t (reference uuid, name varchar, amount numeric, at timestamptz)`)
+	var come, gone []change.Pair
+	for i := 10; i < 20; i++ {
+		gone = append(gone, rowsDelete(fmt.Sprint("00000000-0000-0000-0000-0000000000", i), fmt.Sprint("N", i), fmt.Sprint(i, ".0"), fmt.Sprint(2000+i, "-01-01 00:00:00+00")))
+	}
+	for _, pair := range gone {
+		come = append(come, change.Pair{New: pair.Old})
+	}
+	s.apply(10, "t", come...)
+	s.publish(10)
+	s.apply(20, "t", gone...)
+	s.publish(20)
+	s.run(`SET TimeZone = 'Asia/Tokyo'`)
+	for _, condition := range []string{
+		`reference = '00000000000000000000000000000012'`, `name = 'N12'`, `lower(name) = 'n12'`, `amount = 12`, `amount BETWEEN 11.5 AND 12.5`,
+		`name = ANY ('{N12,N99}')`, `at = '2012-01-01 09:00'::text::timestamptz`, `(name, amount) = ('N12', 12)`,
+	} {
+		s.expect("N12", `SELECT name FROM tidemark.at(NULL::t, 11) WHERE `+condition)
+		s.expectRestored("1", `tidemark.at(NULL::t, 11) WHERE `+condition)
+	}
 }
 
 func TestRowsAtRefusesWhatItCannotShow(t *testing.T) {

@@ -593,3 +593,11 @@ tm_put_logged_pair(StringInfo out, TmLayout *layout, const TmRow *old, const TmR
 	}
 	close_optional(out, start);
 }
+
+bool
+tm_value_has_text(TmColumn *column, Datum value, TmBytes text)
+{
+	char		small[MAXDATELEN + 1];
+
+	return tm_bytes_equal(text, image_text(column, value, needs_conversion(), small));
+}

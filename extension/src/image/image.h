@@ -126,6 +126,13 @@ tm_bytes_of(bytea *value)
 	return (TmBytes) {VARDATA_ANY(value), VARSIZE_ANY_EXHDR(value)};
 }
 
+/* For two values of variable length, of which either may be a null pointer. */
+static inline bool
+tm_is_same_value(Datum a, Datum b)
+{
+	return a == 0 || b == 0 ? a == b : tm_bytes_equal(tm_bytes_of(DatumGetByteaPP(a)), tm_bytes_of(DatumGetByteaPP(b)));
+}
+
 static inline TmRow
 tm_row_of(TupleTableSlot *slot)
 {
@@ -213,6 +220,7 @@ extern void tm_put_logged_pair(StringInfo out, TmLayout *layout,
 							   const TmRow *old, const TmRow *new, bool may_omit);
 extern TmBytes tm_text_of(TmColumn *column, Datum value);
 extern uint64 tm_image_size(TmLayout *layout, TmRow row);
+extern bool tm_value_has_text(TmColumn *column, Datum value, TmBytes text);
 extern bool tm_value_reads_back(TmColumn *column, Datum value);
 extern bool tm_row_matches(TmLayout *layout, TmRow row, TmBytes image, StringInfo scratch);
 

@@ -23,6 +23,7 @@
 #include "miscadmin.h"
 #include "utils/acl.h"
 #include "utils/builtins.h"
+#include "utils/datum.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/rls.h"
@@ -55,8 +56,8 @@ typedef struct Reading
 	Member	   *last_member;
 	int64		family;			/* digest of the relation and its present descendants */
 	bool		snapshot_serves;
-	NameData	key_column;		/* empty, or the query wants it to equal "key" */
-	int64		key;
+	Datum		condition;		/* 0, or what the query wants of a row: see condition.c */
+	Datum		values;
 	MemoryContext memory;
 
 	/* Who shares it: one call of at() in one execution of a query. */
@@ -192,7 +193,7 @@ unlink_reading(void *reading)
 }
 
 /*
- * The reading for the arguments (table, d, site, ..., key_column, key, family).
+ * The reading for the arguments (table, d, site, ..., condition, values, family).
  * A site has one at a time.
  */
 static Reading *
@@ -201,8 +202,8 @@ shared_reading(FunctionCallInfo fcinfo)
 	int			key_at = PG_NARGS() - 3;
 	Oid			relid = table_argument(fcinfo, key_at);
 	bool		keyed = !PG_ARGISNULL(key_at) && !PG_ARGISNULL(key_at + 1);
-	const char *key_column = keyed ? NameStr(*PG_GETARG_NAME(key_at)) : "";
-	int64		key = keyed ? PG_GETARG_INT64(key_at + 1) : 0;
+	Datum		condition = keyed ? PG_GETARG_DATUM(key_at) : 0;
+	Datum		values = keyed ? PG_GETARG_DATUM(key_at + 1) : 0;
 	Reading    *reading;
 	dlist_iter	each;
 
@@ -212,7 +213,7 @@ shared_reading(FunctionCallInfo fcinfo)
 		if (reading->query != fcinfo->flinfo->fn_mcxt || reading->site != PG_GETARG_INT32(2))
 			continue;
 		if (reading->relid == relid && reading->d == PG_GETARG_INT64(1) && reading->user == GetUserId() &&
-			reading->key == key && namestrcmp(&reading->key_column, key_column) == 0)
+			tm_is_same_value(reading->condition, condition) && tm_is_same_value(reading->values, values))
 			return reading;
 		MemoryContextDelete(reading->memory);
 		break;
@@ -223,8 +224,14 @@ shared_reading(FunctionCallInfo fcinfo)
 	reading->query = fcinfo->flinfo->fn_mcxt;
 	reading->site = PG_GETARG_INT32(2);
 	reading->user = GetUserId();
-	reading->key = key;
-	namestrcpy(&reading->key_column, key_column);
+	if (keyed)
+	{
+		MemoryContext caller = MemoryContextSwitchTo(reading->memory);
+
+		reading->condition = datumCopy(condition, false, -1);
+		reading->values = datumCopy(values, false, -1);
+		MemoryContextSwitchTo(caller);
+	}
 	reading->unlink = (MemoryContextCallback) {unlink_reading, reading};
 	MemoryContextRegisterResetCallback(reading->memory, &reading->unlink);
 	dlist_push_head(&shared_readings, &reading->link);
@@ -238,10 +245,12 @@ shared_net(Reading *reading, Member *member, Relation rel)
 	{
 		MemoryContext caller = MemoryContextSwitchTo(reading->memory);
 		HASHCTL		tids = {.keysize = sizeof(ItemPointerData),.entrysize = sizeof(ItemPointerData),.hcxt = reading->memory};
+		int			level = tm_fix_settings();
 
 		member->hidden = hash_create("tidemark hidden rows", 64, &tids, HASH_ELEM | HASH_BLOBS | HASH_CONTEXT);
-		member->net = tm_net_of_key(tm_require_layout(rel), reading->u, GetActiveSnapshot(),
-									get_attnum(member->relid, NameStr(reading->key_column)), reading->key);
+		member->net = tm_filtered_net(tm_require_layout(rel), reading->u, GetActiveSnapshot(), reading->condition == 0 ? NULL :
+									  tm_begin_filter(TextDatumGetCString(reading->condition), DatumGetHeapTupleHeader(reading->values), reading->relid, rel));
+		tm_restore_settings(level);
 		MemoryContextSwitchTo(caller);
 	}
 	return member->net;
@@ -352,7 +361,7 @@ tidemark_at(PG_FUNCTION_ARGS)
 	return (Datum) 0;
 }
 
-/* at_restores(table, d, site, key_column, key, family) */
+/* at_restores(table, d, site, condition, values, family) */
 Datum
 tidemark_at_restores(PG_FUNCTION_ARGS)
 {
@@ -408,7 +417,7 @@ is_added(Member *member, Relation rel, ItemPointer tid)
 	return true;
 }
 
-/* at_keeps(table, d, site, tableoid, ctid, key_column, key, family): was this live row there at d? */
+/* at_keeps(table, d, site, tableoid, ctid, condition, values, family): was this live row there at d? */
 Datum
 tidemark_at_keeps(PG_FUNCTION_ARGS)
 {

@@ -28,37 +28,13 @@ typedef struct Tally
 	tm_multiset_hash *net;
 	TmBytes    *texts;
 	StringInfoData trimmed;
-	int32		key_id;			/* of the column that must be "key", or 0 */
-	TmBytes		key;
+	TmFilter   *filter;
 } Tally;
 
-/*
- * Only text that is plainly an integer is compared.  The column may have had
- * another type, and what that wrote is for the caller to accept or refuse.
- */
 static bool
-has_other_key(Tally *tally, TmBytes image)
+may_pass(void *tally, TmBytes image)
 {
-	TmImageReader reader = {.rest = image};
-	int			first;
-
-	while (reader.id < tally->key_id && tm_next_column(&reader))
-		;
-	if (reader.id != tally->key_id || reader.text.length == 0)
-		return false;
-	first = reader.text.data[0] == '-';
-	if (first == reader.text.length || reader.text.data[first] == '0')
-		return false;
-	for (int i = first; i < reader.text.length; i++)
-		if (reader.text.data[i] < '0' || reader.text.data[i] > '9')
-			return false;
-	return !tm_bytes_equal(reader.text, tally->key);
-}
-
-static bool
-may_have_key(void *tally, TmBytes image)
-{
-	return ((Tally *) tally)->key_id == 0 || !has_other_key(tally, image);
+	return tm_may_pass_filter(((Tally *) tally)->filter, image);
 }
 
 /* Counts an image, less any columns that have been dropped since. */
@@ -89,22 +65,18 @@ count_image(void *arg, TmBytes image, int64 count)
 tm_multiset_hash *
 tm_net_since(TmLayout *layout, int64 u, Snapshot snapshot)
 {
-	return tm_net_of_key(layout, u, snapshot, InvalidAttrNumber, 0);
+	return tm_filtered_net(layout, u, snapshot, NULL);
 }
 
 tm_multiset_hash *
-tm_net_of_key(TmLayout *layout, int64 u, Snapshot snapshot, AttrNumber attnum, int64 key)
+tm_filtered_net(TmLayout *layout, int64 u, Snapshot snapshot, TmFilter *filter)
 {
-	char		digits[MAXINT8LEN + 1];
-	Tally		tally = {.layout = layout,.key = {digits, pg_lltoa(key, digits)}};
+	Tally		tally = {.layout = layout,.filter = filter};
 
-	for (int i = 0; i < layout->ncolumns; i++)
-		if (layout->columns[i].index == attnum - 1)
-			tally.key_id = layout->columns[i].id;
 	tally.net = tm_multiset_create(CurrentMemoryContext, 256, NULL);
 	tally.texts = palloc(sizeof(TmBytes) * layout->ncolumns);
 	initStringInfo(&tally.trimmed);
-	tm_read_whole_history(layout->id, u, snapshot, &(TmImageSink) {count_image, may_have_key, &tally});
+	tm_read_whole_history(layout->id, u, snapshot, &(TmImageSink) {count_image, filter != NULL ? may_pass : NULL, &tally});
 	return tally.net;
 }
 

@@ -5,7 +5,7 @@
 #ifndef TIDEMARK_PAST_H
 #define TIDEMARK_PAST_H
 
-#include "nodes/nodes.h"
+#include "nodes/parsenodes.h"
 
 #include "image/image.h"
 #include "image/multiset.h"
@@ -45,6 +45,13 @@ extern void tm_check_bound_type(Oid relid);
 
 /* Whether the database uses a collation whose recorded version is not its library's. */
 extern bool tm_collations_outdated(void);
+
+/* condition.c */
+typedef struct TmFilter TmFilter;
+
+extern List *tm_condition_arguments(Query *query, int number);
+extern TmFilter *tm_begin_filter(const char *condition, HeapTupleHeader values, Oid root, Relation member);
+extern bool tm_may_pass_filter(TmFilter *filter, TmBytes image);
 
 /* moment.c */
 
@@ -86,8 +93,8 @@ extern void tm_lacks_added_row(Relation rel);
  */
 extern tm_multiset_hash *tm_net_since(TmLayout *layout, int64 u, Snapshot snapshot);
 
-/* The same, but it may leave out images that have another integer in a column. */
-extern tm_multiset_hash *tm_net_of_key(TmLayout *layout, int64 u, Snapshot snapshot, AttrNumber attnum, int64 key);
+/* The same, but it may leave out the images that fail a filter, if there is one. */
+extern tm_multiset_hash *tm_filtered_net(TmLayout *layout, int64 u, Snapshot snapshot, TmFilter *filter);
 
 extern TmPastScan *tm_past_begin(TmScan *live, tm_multiset_hash *net);
 extern bool tm_past_next(TmPastScan *past);

@@ -12,8 +12,8 @@
  * and conditions reach the scan of t.  A call that is not plainly safe to
  * replace stays as it is, and gives the same rows.
  *
- * If the query wants only rows with one value of an integer column, both
- * halves are told, and skip the history of all other rows.
+ * Both halves are told what the query wants of a row, and skip the history of
+ * all other rows: see condition.c.
  *
  * A lock on t does not keep a partition or child from joining it, so the scan
  * may lack one that the sync point has.  Both halves are therefore told which
@@ -40,13 +40,11 @@
 #include "optimizer/optimizer.h"
 #include "optimizer/planner.h"
 #include "parser/analyze.h"
-#include "parser/parse_coerce.h"
 #include "parser/parser.h"
 #include "parser/parsetree.h"
 #include "rewrite/rewriteManip.h"
 #include "utils/acl.h"
 #include "utils/builtins.h"
-#include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/rel.h"
@@ -125,63 +123,15 @@ columns_still_match(Query *query, int number, TupleDesc desc)
 	return true;
 }
 
-static bool
-is_integer_equality(OpExpr *test)
-{
-	static const Oid functions[] = {
-		F_INT2EQ, F_INT24EQ, F_INT28EQ, F_INT42EQ, F_INT4EQ, F_INT48EQ, F_INT82EQ, F_INT84EQ, F_INT8EQ
-	};
-
-	for (int i = 0; i < lengthof(functions); i++)
-		if (get_opcode(test->opno) == functions[i])
-			return true;
-	return false;
-}
-
-/*
- * Looks for "column = value" among conditions that must all hold, where the
- * value cannot change while the query runs.  Gives it as a bigint.
- */
-static Node *
-find_key(Node *condition, int number, AttrNumber *attnum)
-{
-	OpExpr	   *test = (OpExpr *) condition;
-	Node	   *key = NULL;
-	ListCell   *cell;
-
-	if (is_andclause(condition))
-		foreach(cell, ((BoolExpr *) condition)->args)
-			key = key ? key : find_key(lfirst(cell), number, attnum);
-	if (!is_opclause(condition) || !is_integer_equality(test))
-		return key;
-	for (int side = 0; side < 2; side++)
-	{
-		Var		   *column = list_nth(test->args, side);
-		Node	   *value = list_nth(test->args, 1 - side);
-
-		if (!IsA(column, Var) || column->varno != number || column->varlevelsup != 0 || column->varattno <= 0)
-			continue;
-		if (IsA(value, Const) || (IsA(value, Param) && ((Param *) value)->paramkind == PARAM_EXTERN))
-		{
-			*attnum = column->varattno;
-			return coerce_to_target_type(NULL, copyObject(value), exprType(value), INT8OID, -1,
-										 COERCION_IMPLICIT, COERCE_IMPLICIT_CAST, -1);
-		}
-	}
-	return NULL;
-}
-
 /* The replacement, with 0 for D.  Dropped columns keep their places. */
 static Query *
-parse_union(Relation rel, int site, AttrNumber key_attnum)
+parse_union(Relation rel, int site)
 {
 	char	   *table = quote_qualified_identifier(get_namespace_name(RelationGetNamespace(rel)),
 												   RelationGetRelationName(rel));
 	ParseState *state = make_parsestate(NULL);
-	char	   *key_column = key_attnum == InvalidAttrNumber ? "NULL" :
-		quote_literal_cstr(NameStr(TupleDescAttr(RelationGetDescr(rel), key_attnum - 1)->attname));
 	int64		family = tm_family_digest(find_all_inheritors(RelationGetRelid(rel), AccessShareLock, NULL));
-	char	   *last_arguments = psprintf("%s::pg_catalog.name, NULL::bigint, '" INT64_FORMAT "'::bigint", key_column, family);
+	char	   *last_arguments = psprintf("NULL, NULL, '" INT64_FORMAT "'::bigint", family);
 	List	   *young = tm_young_columns(RelationGetRelid(rel));
 	StringInfoData columns;
 	StringInfoData live_columns;
@@ -205,14 +155,14 @@ parse_union(Relation rel, int site, AttrNumber key_attnum)
 	return transformTopLevelStmt(state, linitial(raw_parser(state->p_sourcetext, RAW_PARSE_DEFAULT)));
 }
 
-/* Puts D and the key into a call in one arm of the union, two levels below where they were. */
+/* Puts D and the condition into a call in one arm of the union, two levels below where they were. */
 static void
-pass_arguments(Query *arm, Node *call, Node *d, Node *key)
+pass_arguments(Query *arm, Node *call, Node *d, List *key)
 {
 	List	   *arguments = castNode(FuncExpr, call)->args;
 
-	if (key != NULL)
-		lfirst(list_nth_cell(arguments, list_length(arguments) - 2)) = copyObject(key);
+	for (int i = 0; i < list_length(key); i++)
+		lfirst(list_nth_cell(arguments, list_length(arguments) - 3 + i)) = copyObject(list_nth(key, i));
 	d = copyObject(d);
 	IncrementVarSublevelsUp(d, 2, 0);
 	lsecond(arguments) = d;
@@ -243,9 +193,8 @@ replace_call(Query *query, int number, FuncExpr *call, int *sites)
 	if (!rel->rd_rel->relrowsecurity && columns_still_match(query, number, RelationGetDescr(rel)))
 	{
 		/* The condition of a MERGE does not drop the rows that fail it. */
-		AttrNumber	attnum = InvalidAttrNumber;
-		Node	   *key = query->commandType == CMD_SELECT ? find_key(query->jointree->quals, number, &attnum) : NULL;
-		Query	   *both = parse_union(rel, ++*sites, attnum);
+		List	   *key = query->commandType == CMD_SELECT ? tm_condition_arguments(query, number) : NIL;
+		Query	   *both = parse_union(rel, ++*sites);
 		Query	   *live = rt_fetch(1, both->rtable)->subquery;
 		Query	   *removed = rt_fetch(2, both->rtable)->subquery;
 		ListCell   *cell;

@@ -19,7 +19,6 @@
 #include "commands/defrem.h"
 #include "commands/tablecmds.h"
 #include "parser/parse_utilcmd.h"
-#include "utils/datum.h"
 #include "utils/lsyscache.h"
 #include "utils/rel.h"
 #include "utils/snapmgr.h"
@@ -29,26 +28,19 @@
 #include "gate/gate.h"
 #include "replay/replay.h"
 
-/* Either may be a null pointer. */
-static bool
-is_same_value(Datum a, Datum b)
-{
-	return a == 0 || b == 0 ? a == b : datum_image_eq(a, b, false, -1);
-}
-
 /* Expressions are compared in their simplified form, since printing and parsing one can move its casts. */
 static bool
 have_same_entries(Relation a, Relation b)
 {
 	bool		same = a->rd_rel->relam == b->rd_rel->relam && a->rd_rel->reltablespace == b->rd_rel->reltablespace &&
 		a->rd_index->indnatts == b->rd_index->indnatts && a->rd_index->indnkeyatts == b->rd_index->indnkeyatts &&
-		is_same_value(PointerGetDatum(a->rd_options), PointerGetDatum(b->rd_options));
+		tm_is_same_value(PointerGetDatum(a->rd_options), PointerGetDatum(b->rd_options));
 	bool		isnull;
 
 	for (AttrNumber column = Anum_pg_index_indkey; same && column <= Anum_pg_index_indoption; column++)
-		same = is_same_value(SysCacheGetAttr(INDEXRELID, a->rd_indextuple, column, &isnull), SysCacheGetAttr(INDEXRELID, b->rd_indextuple, column, &isnull));
+		same = tm_is_same_value(SysCacheGetAttr(INDEXRELID, a->rd_indextuple, column, &isnull), SysCacheGetAttr(INDEXRELID, b->rd_indextuple, column, &isnull));
 	for (AttrNumber column = 1; same && column <= a->rd_index->indnkeyatts; column++)
-		same = is_same_value(get_attoptions(RelationGetRelid(a), column), get_attoptions(RelationGetRelid(b), column));
+		same = tm_is_same_value(get_attoptions(RelationGetRelid(a), column), get_attoptions(RelationGetRelid(b), column));
 	return same && equal(RelationGetIndexExpressions(a), RelationGetIndexExpressions(b)) && equal(RelationGetIndexPredicate(a), RelationGetIndexPredicate(b));
 }
 
