@@ -38,6 +38,7 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [Orders that the two sides do not share](index-order.md)
 - [Changes that leave no rows in the log](changes-that-leave-no-rows.md)
 - [Indexes and validation without a pause](spare-indexes.md)
+- [Costs that grew faster than the job](many-tables.md)
 - [The first copy](first-copy.md)
 - [Copying everything that the stream carries](copying-every-object.md)
 - [A slot that skips commits](copied-slots.md)

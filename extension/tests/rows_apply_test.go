@@ -146,6 +146,33 @@ func TestRowsApplyUsesAnIndexThatIsNotUnique(t *testing.T) {
 	s.refuses("TM002", rowsApplySQL, s.term, 2, s.id("sharp"), rowsDelta(rowsDelete("k0", 1), rowsDelete("k0", 1)))
 }
 
+func TestRowsApplyFindsEachRowByTheIndexThatSuitsIt(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "standby")
+	const blunt = `CREATE INDEX ON # (state, closed)`
+	for name, indexes := range map[string]string{
+		"beside_a_wider": `CREATE INDEX ON # (id); ` + blunt,
+		"with_a_null":    `CREATE INDEX ON # (id, closed)`,
+		"null_in_a_key":  `CREATE UNIQUE INDEX ON # (closed); CREATE INDEX ON # (id)`,
+		"hashed":         `CREATE INDEX ON # USING hash (id); CREATE INDEX ON # USING hash (closed)`,
+		"partial":        `CREATE UNIQUE INDEX ON # (id) WHERE id % 2 = 0; CREATE INDEX ON # (id) WHERE id % 2 = 1; ` + blunt,
+		"computed":       `CREATE UNIQUE INDEX ON # (id DESC, lower(state))`,
+	} {
+		s.define(strings.ReplaceAll(`CREATE TABLE # AS SELECT id, 'open' AS state, NULL::int AS closed FROM generate_series(1, 10000) id; `+indexes, "#", name))
+		var pairs []change.Pair
+		for id := 9950; id < 10000; id++ {
+			pairs = append(pairs, change.Pair{Old: rowsImage(id, "open"), New: rowsImage(id, "shut", id)})
+		}
+		s.run(`SELECT pg_stat_force_next_flush()`)
+		s.run(`BEGIN`)
+		s.apply(1, name, pairs...)
+		s.expect(name+": 0 scans, t", `SELECT format('%s: %s scans, %s', relname, seq_scan, idx_tup_fetch < 500) FROM pg_stat_xact_user_tables WHERE relname = $1`, name)
+		s.run(`COMMIT`)
+		s.expect("10000 50", `SELECT format('%s %s', count(*), count(closed)) FROM `+name)
+		s.refuses("TM002", rowsApplySQL, s.term, 2, s.id(name), rowsDelta(rowsDelete(9950, "open")))
+	}
+}
+
 // A damaged delta is an error, or else stores exactly what it says. It never takes the server down.
 func FuzzRowsApply(f *testing.F) {
 	s := rowsStart(f, "standby")

@@ -46,53 +46,59 @@ position_of(TmLayout *layout, AttrNumber attnum)
 	return -1;
 }
 
-/* How good an index is at finding old rows.  0 if it cannot. */
-static int
-rank_index(TmLayout *layout, Relation index)
+static StrategyNumber
+strategy_of(Relation index)
 {
-	Form_pg_index form = index->rd_index;
-	bool		nullable = false;
+	return index->rd_rel->relam == HASH_AM_OID ? HTEqualStrategyNumber : BTEqualStrategyNumber;
+}
 
-	if (!form->indisvalid || index->rd_rel->relam != BTREE_AM_OID ||
-		!heap_attisnull(index->rd_indextuple, Anum_pg_index_indpred, NULL))
-		return 0;
-	for (int i = 0; i < form->indnkeyatts; i++)
-	{
-		int			position = position_of(layout, form->indkey.values[i]);
-
-		if (position < 0)
-			return 0;
-		nullable |= !layout->columns[position].not_null;
-	}
-	if (!form->indisunique)
-		return form->indnkeyatts;
-	return form->indisprimary ? RANK_PRIMARY : nullable ? RANK_NULLABLE : RANK_NOT_NULL;
+static Oid
+equality_of(Relation index, int i)
+{
+	return get_opfamily_member(index->rd_opfamily[i], index->rd_opcintype[i], index->rd_opcintype[i], strategy_of(index));
 }
 
 int
 tm_prepare_key(ScanKey key, TmLayout *layout, Relation index, int i)
 {
-	Oid			type = index->rd_opcintype[i];
-	Oid			equals = get_opfamily_member(index->rd_opfamily[i], type, type, BTEqualStrategyNumber);
 	int			position = position_of(layout, index->rd_index->indkey.values[i]);
 
 	Assert(position >= 0);
-	ScanKeyEntryInitialize(key, 0, i + 1, BTEqualStrategyNumber, InvalidOid, index->rd_indcollation[i], get_opcode(equals), (Datum) 0);
+	ScanKeyEntryInitialize(key, 0, i + 1, strategy_of(index), InvalidOid, index->rd_indcollation[i], get_opcode(equality_of(index, i)), (Datum) 0);
 	return position;
 }
 
+/* Of an index with expressions, only the plain columns before the first of them are searched. */
 static void
-choose_index(TmAccess *access, TmLayout *layout, Relation index)
+add_way(TmAccess *access, TmLayout *layout, Relation index)
 {
-	MemoryContext caller = MemoryContextSwitchTo(GetMemoryChunkContext(layout));
+	Form_pg_index form = index->rd_index;
+	bool		is_tree = index->rd_rel->relam == BTREE_AM_OID;
+	TmWay		way = {RelationGetRelid(index),.finds_nulls = is_tree,.partial = !heap_attisnull(index->rd_indextuple, Anum_pg_index_indpred, NULL)};
+	bool		nullable = false;
+	MemoryContext caller;
+	int			place;
 
-	access->index = RelationGetRelid(index);
-	access->nkeys = index->rd_index->indnkeyatts;
-	access->key_columns = palloc(sizeof(int) * access->nkeys);
-	access->keys = palloc(sizeof(ScanKeyData) * access->nkeys);
-	for (int i = 0; i < access->nkeys; i++)
-		access->key_columns[i] = tm_prepare_key(&access->keys[i], layout, index, i);
+	while (way.nkeys < form->indnkeyatts && position_of(layout, form->indkey.values[way.nkeys]) >= 0 &&
+		   OidIsValid(equality_of(index, way.nkeys)))
+		way.nkeys++;
+	if (!form->indisvalid || way.nkeys == 0 || !(is_tree || index->rd_rel->relam == HASH_AM_OID))
+		return;
+	caller = MemoryContextSwitchTo(GetMemoryChunkContext(layout));
+	way.key_columns = palloc(sizeof(int) * way.nkeys);
+	way.keys = palloc(sizeof(ScanKeyData) * way.nkeys);
+	for (int i = 0; i < way.nkeys; i++)
+	{
+		way.key_columns[i] = tm_prepare_key(&way.keys[i], layout, index, i);
+		nullable |= !layout->columns[way.key_columns[i]].not_null;
+	}
 	MemoryContextSwitchTo(caller);
+	way.unique = form->indisunique && !way.partial && way.nkeys == form->indnkeyatts;
+	way.immediate = form->indimmediate;
+	way.rank = !way.unique ? way.nkeys : form->indisprimary ? RANK_PRIMARY : nullable ? RANK_NULLABLE : RANK_NOT_NULL;
+	for (place = access->nways++; place > 0 && access->ways[place - 1].rank < way.rank; place--)
+		access->ways[place] = access->ways[place - 1];
+	access->ways[place] = way;
 }
 
 /* As the catalog has it.  The relation cache's copy is simplified, which calls functions, and those may need rows that come later. */
@@ -124,26 +130,25 @@ static TmAccess *
 plan_access(Relation rel, TmLayout *layout)
 {
 	TmAccess   *access = MemoryContextAllocZero(GetMemoryChunkContext(layout), sizeof(TmAccess));
-	int			best = 0;
+	List	   *indexes = RelationGetIndexList(rel);
 	ListCell   *cell;
 
 	Assert(tm_in_gate());
 	access->guarded = MemoryContextAllocZero(GetMemoryChunkContext(layout), sizeof(bool) * layout->ncolumns);
-	foreach(cell, RelationGetIndexList(rel))
+	access->ways = MemoryContextAlloc(GetMemoryChunkContext(layout), sizeof(TmWay) * list_length(indexes));
+	foreach(cell, indexes)
 	{
 		Relation	index = index_open(lfirst_oid(cell), RowExclusiveLock);
-		int			rank = rank_index(layout, index);
 
-		if (rank > best)
-		{
-			choose_index(access, layout, index);
-			best = rank;
-			access->unique = rank >= RANK_NULLABLE;
-			access->exact = rank >= RANK_NOT_NULL && index->rd_index->indimmediate;
-		}
+		add_way(access, layout, index);
 		if (index->rd_index->indisunique || index->rd_index->indisexclusion)
 			guard_columns(access, layout, index);
 		index_close(index, RowExclusiveLock);	/* a batch must not hoard locks */
+	}
+	if (access->nways > 0 && access->ways[0].rank >= RANK_NOT_NULL)
+	{
+		access->nways = 1;
+		access->exact = access->ways[0].immediate;
 	}
 	return access;
 }
@@ -216,9 +221,9 @@ tm_pairs_in_key_order(TmLayout *layout, TmBytes delta, bool inverse, int *count)
 			pairs = repalloc_huge(pairs, sizeof(TmPair) * (capacity *= 2));
 		pairs[*count] = inverse ? (TmPair) {new, old} : (TmPair) {old, new};
 	}
-	if (*count >= MIN_PAIRS_TO_SORT && OidIsValid(layout->access->index))
+	if (*count >= MIN_PAIRS_TO_SORT && layout->access->nways > 0)
 	{
-		int32		key_id = layout->columns[layout->access->key_columns[0]].id;
+		int32		key_id = layout->columns[layout->access->ways[0].key_columns[0]].id;
 
 		for (TmPair *pair = pairs; pair < pairs + *count; pair++)
 			pair->place = place_of(pair->old.data ? pair->old : pair->new, key_id);

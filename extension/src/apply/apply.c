@@ -47,9 +47,6 @@
 #define INSERT_ROWS		256
 #define INSERT_BYTES	(64 * 1024)
 
-/* Once an index that is not unique has led to this many wrong rows for each page, a scan is cheaper. */
-#define MISSES_PER_PAGE	16
-
 typedef struct Applier
 {
 	Relation	rel;
@@ -66,7 +63,6 @@ typedef struct Applier
 	TmBounds   *bounds;			/* NULL unless new rows are tested: see placement.c */
 	bool		misplaced;		/* a new row has failed that test */
 	MemoryContext per_table;
-	MemoryContext per_key;		/* the key that the index scan holds */
 	MemoryContext per_row;
 	StringInfoData scratch;
 	TmBytes    *old_texts;
@@ -76,9 +72,7 @@ typedef struct Applier
 	ItemPointerData deleted;	/* the row that was deleted last */
 
 	/* Each of these is set up when first needed, since most deltas are tiny. */
-	IndexScanDesc lookup;
-	int64		misses_left;
-	TupleTableSlot *found;
+	TmFinder   *finder;
 	EState	   *estate;
 	ResultRelInfo *target;
 	List	   *lenient;		/* the indexes in which entries may conflict */
@@ -349,51 +343,6 @@ update_row(Applier *applier, TupleTableSlot *old, TmBytes image, bool *in_place)
 	return done;
 }
 
-/* Points the index scan at the key in old_texts.  False if it has none. */
-static bool
-seek(Applier *applier)
-{
-	TmAccess   *access = applier->access;
-
-	if (!OidIsValid(access->index) || applier->misses_left < 0)
-		return false;
-	for (int i = 0; i < access->nkeys; i++)
-		if (applier->old_texts[access->key_columns[i]].data == NULL)
-			return false;
-	if (applier->lookup == NULL)
-	{
-		MemoryContextSwitchTo(applier->per_table);
-		applier->found = table_slot_create(applier->rel, NULL);
-		applier->lookup = tm_index_beginscan(applier->rel, index_open(access->index, RowExclusiveLock),
-											 applier->snapshot, access->nkeys);
-		applier->per_key = AllocSetContextCreate(applier->per_table, "tidemark key", ALLOCSET_SMALL_SIZES);
-		applier->misses_left = access->unique ? PG_INT64_MAX : MISSES_PER_PAGE * (int64) RelationGetNumberOfBlocks(applier->rel);
-	}
-	MemoryContextReset(applier->per_key);
-	MemoryContextSwitchTo(applier->per_key);
-	for (int i = 0; i < access->nkeys; i++)
-	{
-		int			position = access->key_columns[i];
-
-		access->keys[i].sk_argument = tm_parse_value(&applier->layout->columns[position], applier->old_texts[position]);
-	}
-	index_rescan(applier->lookup, access->keys, access->nkeys, NULL, 0);
-	MemoryContextSwitchTo(applier->per_row);
-	return true;
-}
-
-/* The index scan keeps what it allocates, so it must not run in per_row. */
-static bool
-next_candidate(Applier *applier)
-{
-	bool		found;
-
-	MemoryContextSwitchTo(applier->per_table);
-	found = index_getnext_slot(applier->lookup, ForwardScanDirection, applier->found);
-	MemoryContextSwitchTo(applier->per_row);
-	return found;
-}
-
 /* The table has had its primary key taken away on this side.  An image that omits values equals no stored one, so it gets a scan of its own. */
 static void
 delete_match(Applier *applier, TmBytes old)
@@ -432,29 +381,32 @@ replace_row(Applier *applier, TmBytes old, TmBytes new)
 {
 	bool		in_place = new.data != NULL;
 	bool		key_exists = false;
+	TupleTableSlot *found;
 
 	Assert(old.data != NULL && !applier->emptied);
 	split(applier, old, applier->old_texts);
-	if (!seek(applier))
-		return leave_for_scan(applier, old);
+	if (applier->finder == NULL)
+	{
+		MemoryContextSwitchTo(applier->per_table);
+		applier->finder = tm_begin_finder(applier->rel, applier->layout, applier->snapshot);
+		MemoryContextSwitchTo(applier->per_row);
+	}
+	tm_seek(applier->finder, applier->old_texts);
 	if (in_place)
 		split(applier, new, applier->new_texts);
 	for (int i = 0; in_place && i < applier->layout->ncolumns; i++)
 		in_place = !applier->access->guarded[i] || is_unchanged(applier, i);
 
-	/* Under a deferred constraint, even a unique key can have several rows. */
-	while (next_candidate(applier))
+	while ((found = tm_next_candidate(applier->finder)) != NULL)
 	{
 		key_exists = true;
-		if (tm_row_matches(applier->layout, tm_row_of(applier->found), old, &applier->scratch) &&
-			(in_place ? update_row(applier, applier->found, new, &in_place) : delete_row(applier, applier->found)))
+		if (tm_row_matches(applier->layout, tm_row_of(found), old, &applier->scratch) &&
+			(in_place ? update_row(applier, found, new, &in_place) : delete_row(applier, found)))
 			return in_place;
-		if (--applier->misses_left < 0)
-			return leave_for_scan(applier, old);
 		CHECK_FOR_INTERRUPTS();
 		MemoryContextReset(applier->per_row);
 	}
-	if (!applier->access->unique)
+	if (!tm_has_searched_a_key(applier->finder))
 		return leave_for_scan(applier, old);
 	diverged(applier, key_exists ? "The row with the key of an old row has other values." : "An old row is missing.");
 	return false;
@@ -605,14 +557,8 @@ release(Applier *applier)
 {
 	if (applier->saver != NULL)
 		tm_end_saving(applier->saver);
-	if (applier->lookup != NULL)
-	{
-		Relation	index = applier->lookup->indexRelation;
-
-		ExecDropSingleTupleTableSlot(applier->found);
-		index_endscan(applier->lookup);
-		index_close(index, RowExclusiveLock);
-	}
+	if (applier->finder != NULL)
+		tm_end_finder(applier->finder);
 	if (applier->target != NULL)
 	{
 		ExecCloseIndices(applier->target);

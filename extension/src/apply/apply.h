@@ -10,15 +10,26 @@
 
 #include "image/image.h"
 
-/* What a table's indexes mean for apply.  It is cached with the layout. */
-typedef struct TmAccess
+/* An index by which old rows can be found. */
+typedef struct TmWay
 {
-	Oid			index;			/* finds old rows, if valid */
-	bool		unique;
-	bool		exact;			/* it finds every row, and never two */
+	Oid			index;
+	int			rank;
+	bool		unique;			/* among all rows, where no key is NULL */
+	bool		immediate;
+	bool		partial;
+	bool		finds_nulls;
 	int			nkeys;
 	int		   *key_columns;	/* positions in the layout */
 	ScanKey		keys;
+} TmWay;
+
+/* What a table's indexes mean for apply.  It is cached with the layout. */
+typedef struct TmAccess
+{
+	TmWay	   *ways;			/* the most promising first */
+	int			nways;
+	bool		exact;			/* the first finds every row, and never two */
 	bool	   *guarded;		/* by position: in a unique or exclusion index */
 } TmAccess;
 
@@ -77,6 +88,14 @@ extern bool tm_discard_old_rows(Relation rel, TmBytes delta);
 
 /* Builds each index anew from the table. */
 extern void tm_build_indexes(Relation rel);
+
+/* finder.c: tm_access must have been called for the layout. */
+typedef struct TmFinder TmFinder;
+extern TmFinder *tm_begin_finder(Relation rel, TmLayout *layout, Snapshot snapshot);
+extern void tm_seek(TmFinder *finder, TmBytes *texts);
+extern TupleTableSlot *tm_next_candidate(TmFinder *finder);
+extern bool tm_has_searched_a_key(TmFinder *finder);
+extern void tm_end_finder(TmFinder *finder);
 
 /* fit.c */
 

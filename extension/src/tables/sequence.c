@@ -39,6 +39,8 @@
 
 PG_FUNCTION_INFO_V1(tidemark_sequence_values);
 
+#define LOOK_AHEAD 8
+
 /* What this backend remembers of a sequence. */
 typedef struct Sighting
 {
@@ -316,6 +318,16 @@ stands_where_told(Sighting *sighting, TmPageMarks *classes)
 		tm_buffer_holds(sighting->buffer, sighting->file);
 }
 
+/* Each sequence has a page of its own, so a glance is mostly a wait for memory. */
+static void
+prefetch(Sighting *sighting)
+{
+	if (sighting->buffer == InvalidBuffer)
+		return;
+	__builtin_prefetch(GetBufferDescriptor(sighting->buffer - 1));
+	__builtin_prefetch(BufferGetPage(sighting->buffer) + sighting->offset);
+}
+
 /* A file costs a hundred times as much to read as a buffer.  So this loads the page, if it is sound and the lock is free. */
 static void
 load_page(Relation classes, Sighting *sighting)
@@ -381,6 +393,8 @@ tidemark_sequence_values(PG_FUNCTION_ARGS)
 		Datum		values[3];
 		bool		nulls[3] = {0};
 
+		if (foreach_current_index(cell) + LOOK_AHEAD < list_length(listed))
+			prefetch(list_nth(listed, foreach_current_index(cell) + LOOK_AHEAD));
 		if ((only_news && stands_where_told(sighting, &marks)) || !look_again(sighting, classes, &marks, snapshot, &position))
 			continue;
 		if (only_news && sighting->told &&
