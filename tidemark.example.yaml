@@ -28,6 +28,7 @@ lease: 6s
 agent:
   memory_mib: 512  # for changes in flight; what does not fit waits in the spool
   spool_mib: 4096  # on disk, on each server; what does not fit waits in the primary's WAL, where a failover loses it
+  second_spool_mib: 32768 # what the archive lacks of a node, on its leader and on its partner; when that is full, sync points wait
   apply_workers: 4 # connections that apply changes on the standby
   copy_workers: 4  # connections that make the first copy
   reader_patience: 2s # then a session on the standby that holds up a schema change or a copy is ended
@@ -49,7 +50,6 @@ archive:
   every: 5s       # optional; each node writes a segment this often
   base_every: 24h # optional; and a snapshot of all its rows this often, from which a restore starts
   rate_mib: 64    # optional; read a second for such a snapshot
-  outbox_mib: 32768 # optional; while the archive is away, an agent keeps this much of its twin's segments in state_dir
 
 # Optional. The scan of both clusters' stored rows that runs in the background.
 verify:

@@ -84,6 +84,7 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [PostgreSQL 16 to 18, and what they showed of 15](newer-versions.md)
 - [Formats, and the first upgrade](upgrade.md)
 - [A second copy of each sync point, until the archive has it](two-copies.md)
+- [A second spool, on a partner](a-second-spool.md)
 
 ## Measuring, and growing
 

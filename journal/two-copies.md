@@ -2,6 +2,8 @@
 
 2027-01-08
 
+The deposits were replaced on the same day by [a second spool](a-second-spool.md), which is option 5.
+
 ## The problem
 
 A published commit was on the standby node's disk, and in the primary's log for at most a minute. If the archive was away for longer and the node then lost its disk, sync points were gone

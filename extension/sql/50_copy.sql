@@ -13,7 +13,7 @@ CREATE TABLE tidemark.copy (
     forked_at   bigint  NOT NULL DEFAULT 0, -- the newest cut that the twin's log was found to lack
     wanted_in   bigint, -- the reign in which an operator has asked for another
     accepts_unarchived boolean NOT NULL DEFAULT false, -- the operator who asked consents to the loss of sync points that are not archived
-    salvaged_in bigint  -- the reign in which the tables were restored from the archive, to be brought to the last sync point before a copy
+    salvaged_in bigint  -- the reign in which the tables were restored from the archive, to be brought to the last sync point
 );
 
 -- The snapshots that the copy has read under. The first is the schema's.

@@ -49,6 +49,7 @@ type Agent struct {
 	log       *slog.Logger
 
 	feed      *ship.Service
+	relief    *ship.Relief
 	seeds     *initcopy.Service
 	audits    *verify.Service
 	archiver  *archiver.Archiver
@@ -80,7 +81,8 @@ func New(cfg *config.Config, server config.Server, s *store.Store, t *transport.
 	lastError := &probe.LastError{}
 	log = lastError.Watch(log)
 	a := &Agent{lastError: lastError, config: cfg, server: server, store: s, transport: t, log: log, feed: ship.NewService(cfg, server, t.Keyring())}
-	a.seeds = initcopy.NewService(cfg, server, a.feed.Admit)
+	a.relief = ship.NewRelief(a.feed)
+	a.seeds = initcopy.NewService(cfg, server, a.relief.AdmitCopy)
 	a.audits = verify.NewService(verify.Env{Server: server, Store: s, Transport: t, Log: log, Admit: a.feed.Admit})
 	a.archiver = archiver.New(cfg, server, s, log)
 	a.archiver.Keys, a.archiver.Transport = t.Keyring(), t
@@ -107,6 +109,8 @@ func (a *Agent) Run(ctx context.Context) error {
 	a.receiver.Register(server)
 	a.feed.Register(server)
 	a.archiver.Register(server)
+	a.relief.Register(server)
+	a.receiver.Keeper().Register(server)
 	a.seeds.Register(server)
 	builds.Register(server, a.server, a.feed.Admit)
 	a.audits.Register(server)
@@ -156,6 +160,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	group.Go(func() error { return supervise.Follow(ctx, a.store.WatchRole(ctx), a.keepFence) })
 	group.Go(func() error { return a.archiver.EmptyOutbox(ctx) })
 	group.Go(func() error { return a.receiver.Sync(ctx) })
+	group.Go(func() error { return a.receiver.Keeper().Run(ctx) })
 	group.Go(func() error { return supervise.Follow(ctx, a.store.WatchDuty(ctx), a.receive) })
 	group.Go(func() error {
 		life := ctx

@@ -165,6 +165,9 @@ func (d duty) takeSide(ctx context.Context, conn *pgx.Conn, side fleet.Side) err
 			if err := d.preserveHistory(ctx); err != nil && !d.role.AcceptUnarchived {
 				return err
 			}
+			if salvaged, err := session.SalvageOrigin(ctx, d.sessionEnv(), conn, d.role); salvaged {
+				return err
+			}
 			return restore.Refill(ctx, d.config, d.server, conn, d.role, d.log)
 		}
 		if err := rejoin.Retract(ctx, d.leaseEnv(), conn, d.role, refill); err != nil {
@@ -206,7 +209,7 @@ func (d duty) finish(ctx context.Context, group *errgroup.Group, what string, wo
 func (d duty) admit(ctx context.Context, conn *pgx.Conn) (store.Leader, error) {
 	err := database.CheckIdentity(ctx, conn, d.config.Deployment, d.server)
 	// A standby that has lost its disk can be filled again. A primary that has must not be given an empty life.
-	if problem.Has(err, database.NotEnrolled) && d.server.Cluster == d.role.Standby && d.role.Phase == fleet.Open {
+	if problem.Has(err, database.NotEnrolled) && d.server.Cluster == d.role.Standby && (d.role.Phase == fleet.Open || d.role.CatchingUp) {
 		err = d.enrolEmpty(ctx, conn, d.role)
 	} else if problem.Has(err, database.NotEnrolled) && d.server.Cluster == d.role.Primary && d.role.Base.Number > 0 {
 		err = d.enrolForRefill(ctx, conn, err)
@@ -236,7 +239,7 @@ func (d duty) enrolForRefill(ctx context.Context, conn *pgx.Conn, notEnrolled er
 	if err := lease.RequireUnheard(ctx, d.leaseEnv(), d.role); err != nil {
 		return promote.Explain(ctx, d.leaseEnv(), d.role.Epoch, store.Opened, err)
 	}
-	if _, _, err := restore.Reach(ctx, d.config, d.server.Node, d.role.Origin()); err != nil {
+	if _, _, err := restore.Reach(ctx, d.config, d.server.Node, d.role.Origin()); err != nil && !session.CanSalvageOrigin(ctx, d.sessionEnv(), d.role) {
 		lacking := problem.New(promote.NotAtBase, "cannot open server %q: it does not hold sync point %d", d.server.Name, d.role.Origin().Number).
 			WithDetail("It is not enrolled.").WithHint("It stays fenced.")
 		return promote.Explain(ctx, d.leaseEnv(), d.role.Epoch, store.Opened, promote.Unfillable(lacking, err))
@@ -342,11 +345,15 @@ func (d duty) feedTwin(ctx context.Context) error {
 	return d.feed.Serve(ctx, d.role)
 }
 
-func (d duty) startStandby(ctx context.Context, group *errgroup.Group) {
-	env := session.Env{
+func (d duty) sessionEnv() session.Env {
+	return session.Env{
 		Config: d.config, Server: d.server, Store: d.store, Transport: d.transport, Log: d.log, Monitor: &d.sessions, Receiver: d.receiver,
 		Archive: d.archiver,
 	}
+}
+
+func (d duty) startStandby(ctx context.Context, group *errgroup.Group) {
+	env := d.sessionEnv()
 	group.Go(func() error {
 		return supervise.Retry(ctx, d.log, "replication", func(ctx context.Context) error {
 			err := session.Run(ctx, env, d.role)

@@ -43,8 +43,9 @@ func (a *Agent) describe(ctx context.Context, status *wire.ProcessStatus) {
 	status.Shipping.LateMarks = a.feed.LateMarks()
 	applying := a.sessions.Progress()
 	status.Applying, status.Point = probe.Applying(applying), wire.NewMarker(applying.Point)
+	status.SecondSpools = a.receiver.Keeper().Describe()
 	status.Findings = a.inspector.Findings()
-	status.MostSecured = int64(applying.MostSecured)
+	status.MostSecured, status.Deputies = int64(applying.MostSecured), applying.Deputies
 	status.Chores = append(status.Chores, probe.Scanning(a.audits.Scans()))
 	if a.archiver.Enabled() {
 		archived := a.archiver.Progress()

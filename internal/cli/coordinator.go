@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/operate/metrics"
 	"github.com/tidemark-db/tidemark/internal/operate/probe"
+	"github.com/tidemark-db/tidemark/internal/standby/second"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/truetime"
@@ -24,7 +25,8 @@ import (
 
 // showCoordinator gives a coordinator its Status service and its metrics. It must come before the coordinator runs, and that must
 // wait until recalled is closed.
-func (d *deployment) showCoordinator(ctx context.Context, group *errgroup.Group, server *grpc.Server, self config.Coordinator, c *coordinator.Coordinator, clock *truetime.Clock, leases *lease.Memory, log *slog.Logger) (recalled <-chan struct{}) {
+func (d *deployment) showCoordinator(ctx context.Context, group *errgroup.Group, server *grpc.Server, self config.Coordinator, c *coordinator.Coordinator,
+	keeper *second.Keeper, clock *truetime.Clock, leases *lease.Memory, log *slog.Logger) (recalled <-chan struct{}) {
 	var newest atomic.Pointer[wire.Marker]
 	var service *probe.Service
 	service = probe.New(d.transport, func(_ context.Context, status *wire.ProcessStatus) {
@@ -34,6 +36,7 @@ func (d *deployment) showCoordinator(ctx context.Context, group *errgroup.Group,
 		probe.DescribeTime(clock, status)
 		status.Secured = int64(c.Secured(service.Role().Reign))
 		status.MostSecured = int64(c.MostSecured())
+		status.SecondSpools = keeper.Describe()
 	})
 	service.StorePoints(filepath.Join(d.config.StateDir, self.Name, "points"), log)
 	service.Register(server)

@@ -19,6 +19,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/partner"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
+	"github.com/tidemark-db/tidemark/internal/standby/second"
 	"github.com/tidemark-db/tidemark/internal/statedir"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
@@ -147,13 +148,16 @@ func coordinatorCommand(o *options) *cobra.Command {
 		partners.Register(server)
 		partners.Listen(self.Listen)
 		c.Register(server)
+		keeper := second.NewKeeper(second.Env{Config: cfg, Name: name, Cluster: self.Cluster, Store: d.store, Transport: d.transport, Log: o.log})
+		keeper.Register(server)
 		if err := d.store.KeepReceipt(ctx, server, filepath.Join(cfg.StateDir, name), o.log); err != nil {
 			return err
 		}
 		formatHolds := d.store.WhileFormatHolds(ctx)
 		group, ctx := errgroup.WithContext(formatHolds)
 		leases := lease.Env{Config: cfg, Store: d.store, Time: clock, Transport: d.transport, Log: o.log, Memory: new(lease.Memory)}
-		recalled := d.showCoordinator(ctx, group, server, self, c, clock, leases.Memory, o.log)
+		recalled := d.showCoordinator(ctx, group, server, self, c, keeper, clock, leases.Memory, o.log)
+		group.Go(func() error { return keeper.Run(ctx) })
 		group.Go(func() error { return transport.Serve(ctx, server, self.Listen) })
 		group.Go(func() error { return clock.Run(ctx) })
 		group.Go(func() error {

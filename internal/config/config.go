@@ -39,10 +39,11 @@ type Config struct {
 
 // Agent bounds what each agent may use.
 type Agent struct {
-	MemoryMiB    int `yaml:"memory_mib,omitempty"`
-	SpoolMiB     int `yaml:"spool_mib,omitempty"`
-	ApplyWorkers int `yaml:"apply_workers,omitempty"`
-	CopyWorkers  int `yaml:"copy_workers,omitempty"`
+	MemoryMiB      int `yaml:"memory_mib,omitempty"`
+	SpoolMiB       int `yaml:"spool_mib,omitempty"`
+	SecondSpoolMiB int `yaml:"second_spool_mib,omitempty"`
+	ApplyWorkers   int `yaml:"apply_workers,omitempty"`
+	CopyWorkers    int `yaml:"copy_workers,omitempty"`
 	// ReaderPatience is how long a reader on the standby may keep a schema change or a copy waiting before its session is ended.
 	ReaderPatience time.Duration `yaml:"reader_patience,omitempty"`
 	// KeepIdleTransactions leaves an idle transaction on the primary alone, even if it is about to cost the node its slot.
@@ -65,8 +66,6 @@ type Archive struct {
 	Every     time.Duration `yaml:"every,omitempty"`      // between segments
 	BaseEvery time.Duration `yaml:"base_every,omitempty"` // between base snapshots
 	RateMiB   int           `yaml:"rate_mib,omitempty"`   // read a second for one
-	// OutboxMiB bounds the segments that an agent keeps for its twin while the archive is away.
-	OutboxMiB int `yaml:"outbox_mib,omitempty"`
 }
 
 // Verify paces the scan of stored rows that runs in the background.

@@ -2,17 +2,19 @@ package initcopy
 
 import (
 	"context"
+	"errors"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 )
 
-// This file keeps the state of a salvage, which a session runs before it copies a node that has lost its disk.
+// This file keeps the state of a salvage, by which a session refills a node that has lost its disk.
 
-// StageSalvage is the Progress.Stage of a node that recovers its last sync points for the archive, before it is copied.
+// StageSalvage is the Progress.Stage of a node that is restored from the archive, and applies the sync points that this lacks.
 const StageSalvage = "salvage"
 
 // AwaitsCopy reports whether no copy has begun. If one would not be allowed to replace what the node holds, the error is its refusal.
@@ -32,10 +34,14 @@ func AwaitsCopy(ctx context.Context, conn *pgx.Conn, server config.Server) (bool
 	return err == nil, err
 }
 
-// QueueSalvaging marks tables that have just been restored as those of a salvage.
-func QueueSalvaging(statements *pgx.Batch) {
+// QueueSalvaging marks tables that have just been restored to u as those of a salvage. If they have their secrets, they count as a copy
+// of this reign. It has no snapshots, since it is a cut by timestamp from the start.
+func QueueSalvaging(statements *pgx.Batch, u fleet.Timestamp, hasSecrets bool) {
+	statements.Queue(`DELETE FROM tidemark.copy_snapshots`)
 	statements.Queue(`DELETE FROM tidemark.copy`)
-	statements.Queue(`INSERT INTO tidemark.copy (stage, salvaged_in) SELECT $1, reign FROM tidemark.node`, stageDone)
+	statements.Queue(`
+		INSERT INTO tidemark.copy (stage, ready_at, salvaged_in, reign) SELECT $1, $2, reign, CASE WHEN $3 THEN reign ELSE 0 END FROM tidemark.node`,
+		stageDone, int64(u), hasSecrets)
 }
 
 // Salvaging reports whether the node's tables are those of a salvage in this reign.
@@ -44,12 +50,34 @@ func Salvaging(ctx context.Context, q database.Querier) (salvaging bool, err err
 	return salvaging, err
 }
 
-// EndSalvage asks for a new copy if the node's tables are those of a salvage, and reports whether they are.
-func EndSalvage(ctx context.Context, conn *pgx.Conn, term history.Term) (requested bool, err error) {
+// IsDueForSalvage reports whether a salvage is under way, or would be tried because the node has neither tables nor the start of a copy.
+func IsDueForSalvage(ctx context.Context, q database.Querier) (due bool, err error) {
+	err = q.QueryRow(ctx, `
+		SELECT c.wanted_in IS DISTINCT FROM n.reign
+		   AND (c.salvaged_in = n.reign OR coalesce(c.reign, 0) = 0 AND NOT EXISTS (SELECT FROM tidemark.batches)) IS TRUE
+		FROM tidemark.node n LEFT JOIN tidemark.copy c ON true`).Scan(&due)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return true, nil // it is not even enrolled
+	}
+	return due, err
+}
+
+// EndSalvage reports whether the node's tables are those of a salvage. It then asks for a new copy, unless that has succeeded and they have their secrets.
+func EndSalvage(ctx context.Context, conn *pgx.Conn, term history.Term, succeeded bool) (salvaged, requested bool, err error) {
 	err = holding(ctx, conn, term, func(tx pgx.Tx) error {
-		tag, err := tx.Exec(ctx, `UPDATE tidemark.copy c SET wanted_in = n.reign FROM tidemark.node n WHERE c.salvaged_in = n.reign`)
-		requested = tag.RowsAffected() > 0
-		return err
+		return tx.QueryRow(ctx, `
+			WITH ended AS (
+				UPDATE tidemark.copy c SET salvaged_in = CASE WHEN $1 AND c.reign = n.reign THEN NULL ELSE n.reign END,
+				                           wanted_in = CASE WHEN $1 AND c.reign = n.reign THEN wanted_in ELSE n.reign END
+				FROM tidemark.node n WHERE c.salvaged_in = n.reign RETURNING c.wanted_in = n.reign AS wanted)
+			SELECT count(*) > 0, bool_or(wanted) IS TRUE FROM ended`, succeeded).Scan(&salvaged, &requested)
 	})
-	return requested, err
+	return salvaged, requested, err
+}
+
+// ForgetSalvage is for a node that has been salvaged in order to open as a primary.
+func ForgetSalvage(ctx context.Context, conn *pgx.Conn, term history.Term) error {
+	statements := term.Statements()
+	statements.Queue(`DELETE FROM tidemark.copy`)
+	return conn.SendBatch(ctx, statements).Close()
 }

@@ -33,6 +33,7 @@ const (
 	everyone  audience = "anyone in the deployment"
 	operators audience = "operators"
 	agents    audience = "the agents of this cluster"
+	region    audience = "the agents and coordinators of this cluster"
 	renewers  audience = "those who renew leases"
 	twins     audience = "the agents of this node"
 	peers     audience = "the agents of this node in this cluster"
@@ -43,11 +44,14 @@ func audienceOf(method string) audience {
 	switch service, call, _ := strings.Cut(strings.TrimPrefix(method, "/tidemark.v1."), "/"); {
 	case service == "Status", service == "Clock", service == "Receipts":
 		return everyone
-	case service == "Partner":
+	case service == "Partner", service == "Relief" && call == "StandIn":
 		return renewers
-	case service == "Barrier", service == "Gossip":
+	case service == "SecondSpool" && call == "Read", service == "Barrier" && call == "Secure":
+		return region
+	case service == "Barrier", service == "Gossip", service == "SecondSpool":
 		return agents
-	case service == "Feed", service == "Builds", service == "Seed", service == "Reign", service == "Deposits", service == "Audit" && (call == "Scan" || call == "Inventory"):
+	case service == "Feed", service == "Builds", service == "Seed", service == "Reign", service == "Relief", service == "Arrears",
+		service == "Audit" && (call == "Scan" || call == "Inventory"):
 		return twins
 	case service == "Spool" && call != "Unapplied":
 		return peers
@@ -65,6 +69,7 @@ func (t *Transport) admit(ctx context.Context, method string) error {
 		switch a, isAgent := audienceOf(method), caller.Role == identity.Agent; {
 		case a == everyone, a == operators && caller.Role == identity.Operator, a == agents && isAgent && caller.Cluster == t.who.Cluster,
 			a == renewers && (isAgent || caller.Role == identity.Coordinator || caller.Role == identity.Operator),
+			a == region && (isAgent || caller.Role == identity.Coordinator) && caller.Cluster == t.who.Cluster,
 			a == twins && isAgent && caller.Node == t.who.Node,
 			a == peers && isAgent && caller.Node == t.who.Node && caller.Cluster == t.who.Cluster:
 		default:

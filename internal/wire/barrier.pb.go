@@ -23,11 +23,14 @@ const (
 
 // Secured is barrier.Secured.
 type Secured struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Reign         uint64                 `protobuf:"varint,2,opt,name=reign,proto3" json:"reign,omitempty"`
-	Earliest      int64                  `protobuf:"varint,3,opt,name=earliest,proto3" json:"earliest,omitempty"`
-	Through       int64                  `protobuf:"varint,4,opt,name=through,proto3" json:"through,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Node     string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Reign    uint64                 `protobuf:"varint,2,opt,name=reign,proto3" json:"reign,omitempty"`
+	Earliest int64                  `protobuf:"varint,3,opt,name=earliest,proto3" json:"earliest,omitempty"`
+	Through  int64                  `protobuf:"varint,4,opt,name=through,proto3" json:"through,omitempty"`
+	// The report is from a partner that stands in for the node. It then has the twin's word for "through".
+	StandsIn      bool  `protobuf:"varint,5,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"`
+	Word          *Word `protobuf:"bytes,6,opt,name=word,proto3" json:"word,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,6 +91,20 @@ func (x *Secured) GetThrough() int64 {
 		return x.Through
 	}
 	return 0
+}
+
+func (x *Secured) GetStandsIn() bool {
+	if x != nil {
+		return x.StandsIn
+	}
+	return false
+}
+
+func (x *Secured) GetWord() *Word {
+	if x != nil {
+		return x.Word
+	}
+	return nil
 }
 
 type SecureReply struct {
@@ -528,12 +545,14 @@ var File_internal_wire_barrier_proto protoreflect.FileDescriptor
 
 const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/barrier.proto\x12\vtidemark.v1\x1a\x18internal/wire/feed.proto\"i\n" +
+	"\x1binternal/wire/barrier.proto\x12\vtidemark.v1\x1a\x18internal/wire/feed.proto\"\xad\x01\n" +
 	"\aSecured\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05reign\x18\x02 \x01(\x04R\x05reign\x12\x1a\n" +
 	"\bearliest\x18\x03 \x01(\x03R\bearliest\x12\x18\n" +
-	"\athrough\x18\x04 \x01(\x03R\athrough\"\r\n" +
+	"\athrough\x18\x04 \x01(\x03R\athrough\x12\x1b\n" +
+	"\tstands_in\x18\x05 \x01(\bR\bstandsIn\x12%\n" +
+	"\x04word\x18\x06 \x01(\v2\x11.tidemark.v1.WordR\x04word\"\r\n" +
 	"\vSecureReply\"\xfc\x02\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
@@ -597,19 +616,20 @@ var file_internal_wire_barrier_proto_goTypes = []any{
 	(*Word)(nil),        // 6: tidemark.v1.Word
 }
 var file_internal_wire_barrier_proto_depIdxs = []int32{
-	3, // 0: tidemark.v1.Report.seals:type_name -> tidemark.v1.Seal
-	6, // 1: tidemark.v1.Seal.word:type_name -> tidemark.v1.Word
-	5, // 2: tidemark.v1.Directive.published:type_name -> tidemark.v1.Marker
-	5, // 3: tidemark.v1.Directive.proposal:type_name -> tidemark.v1.Marker
-	2, // 4: tidemark.v1.Barrier.Attend:input_type -> tidemark.v1.Report
-	0, // 5: tidemark.v1.Barrier.Secure:input_type -> tidemark.v1.Secured
-	4, // 6: tidemark.v1.Barrier.Attend:output_type -> tidemark.v1.Directive
-	1, // 7: tidemark.v1.Barrier.Secure:output_type -> tidemark.v1.SecureReply
-	6, // [6:8] is the sub-list for method output_type
-	4, // [4:6] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 0: tidemark.v1.Secured.word:type_name -> tidemark.v1.Word
+	3, // 1: tidemark.v1.Report.seals:type_name -> tidemark.v1.Seal
+	6, // 2: tidemark.v1.Seal.word:type_name -> tidemark.v1.Word
+	5, // 3: tidemark.v1.Directive.published:type_name -> tidemark.v1.Marker
+	5, // 4: tidemark.v1.Directive.proposal:type_name -> tidemark.v1.Marker
+	2, // 5: tidemark.v1.Barrier.Attend:input_type -> tidemark.v1.Report
+	0, // 6: tidemark.v1.Barrier.Secure:input_type -> tidemark.v1.Secured
+	4, // 7: tidemark.v1.Barrier.Attend:output_type -> tidemark.v1.Directive
+	1, // 8: tidemark.v1.Barrier.Secure:output_type -> tidemark.v1.SecureReply
+	7, // [7:9] is the sub-list for method output_type
+	5, // [5:7] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_barrier_proto_init() }

@@ -85,6 +85,10 @@ type ProcessStatus struct {
 	TimeUnagreed bool  `protobuf:"varint,73,opt,name=time_unagreed,json=timeUnagreed,proto3" json:"time_unagreed,omitempty"`
 	// How far ahead each wall clock is that this process has found to be wrong, by the name of its process.
 	WrongClocksMs map[string]int64 `protobuf:"bytes,72,rep,name=wrong_clocks_ms,json=wrongClocksMs,proto3" json:"wrong_clocks_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The second spools that it keeps.
+	SecondSpools []*Kept `protobuf:"bytes,160,rep,name=second_spools,json=secondSpools,proto3" json:"second_spools,omitempty"`
+	// The partners that an agent has ever allowed to stand in for its node. They too may have passed something on as secured.
+	Deputies []string `protobuf:"bytes,161,rep,name=deputies,proto3" json:"deputies,omitempty"`
 	// An agent has these.
 	Database *Database `protobuf:"bytes,6,opt,name=database,proto3" json:"database,omitempty"`
 	// Why it has no duty, if it has none.
@@ -217,6 +221,20 @@ func (x *ProcessStatus) GetTimeUnagreed() bool {
 func (x *ProcessStatus) GetWrongClocksMs() map[string]int64 {
 	if x != nil {
 		return x.WrongClocksMs
+	}
+	return nil
+}
+
+func (x *ProcessStatus) GetSecondSpools() []*Kept {
+	if x != nil {
+		return x.SecondSpools
+	}
+	return nil
+}
+
+func (x *ProcessStatus) GetDeputies() []string {
+	if x != nil {
+		return x.Deputies
 	}
 	return nil
 }
@@ -1387,10 +1405,9 @@ var File_internal_wire_status_proto protoreflect.FileDescriptor
 
 const file_internal_wire_status_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/status.proto\x12\vtidemark.v1\x1a\x1binternal/wire/barrier.proto\x1a\x19internal/wire/trace.proto\"=\n" +
+	"\x1ainternal/wire/status.proto\x12\vtidemark.v1\x1a\x1binternal/wire/barrier.proto\x1a\x1ainternal/wire/second.proto\x1a\x19internal/wire/trace.proto\"=\n" +
 	"\rStatusRequest\x12,\n" +
-	"\x12with_recent_points\x18\x01 \x01(\bR\x10withRecentPoints\"\xca\n" +
-	"\n" +
+	"\x12with_recent_points\x18\x01 \x01(\bR\x10withRecentPoints\"\xa0\v\n" +
 	"\rProcessStatus\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\fR\x04role\x12#\n" +
@@ -1402,7 +1419,9 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\vagreed_time\x18G \x01(\x03R\n" +
 	"agreedTime\x12#\n" +
 	"\rtime_unagreed\x18I \x01(\bR\ftimeUnagreed\x12U\n" +
-	"\x0fwrong_clocks_ms\x18H \x03(\v2-.tidemark.v1.ProcessStatus.WrongClocksMsEntryR\rwrongClocksMs\x121\n" +
+	"\x0fwrong_clocks_ms\x18H \x03(\v2-.tidemark.v1.ProcessStatus.WrongClocksMsEntryR\rwrongClocksMs\x127\n" +
+	"\rsecond_spools\x18\xa0\x01 \x03(\v2\x11.tidemark.v1.KeptR\fsecondSpools\x12\x1b\n" +
+	"\bdeputies\x18\xa1\x01 \x03(\tR\bdeputies\x121\n" +
 	"\bdatabase\x18\x06 \x01(\v2\x15.tidemark.v1.DatabaseR\bdatabase\x127\n" +
 	"\fduty_failure\x18\a \x01(\v2\x14.tidemark.v1.FailureR\vdutyFailure\x121\n" +
 	"\bshipping\x18\b \x01(\v2\x15.tidemark.v1.ShippingR\bshipping\x121\n" +
@@ -1571,44 +1590,46 @@ var file_internal_wire_status_proto_goTypes = []any{
 	nil,                   // 11: tidemark.v1.ProcessStatus.WrongClocksMsEntry
 	nil,                   // 12: tidemark.v1.Applying.ChangesEntry
 	(*Marker)(nil),        // 13: tidemark.v1.Marker
-	(*SlowPoint)(nil),     // 14: tidemark.v1.SlowPoint
-	(*LateMark)(nil),      // 15: tidemark.v1.LateMark
+	(*Kept)(nil),          // 14: tidemark.v1.Kept
+	(*SlowPoint)(nil),     // 15: tidemark.v1.SlowPoint
+	(*LateMark)(nil),      // 16: tidemark.v1.LateMark
 }
 var file_internal_wire_status_proto_depIdxs = []int32{
 	13, // 0: tidemark.v1.ProcessStatus.point:type_name -> tidemark.v1.Marker
 	11, // 1: tidemark.v1.ProcessStatus.wrong_clocks_ms:type_name -> tidemark.v1.ProcessStatus.WrongClocksMsEntry
-	5,  // 2: tidemark.v1.ProcessStatus.database:type_name -> tidemark.v1.Database
-	2,  // 3: tidemark.v1.ProcessStatus.duty_failure:type_name -> tidemark.v1.Failure
-	8,  // 4: tidemark.v1.ProcessStatus.shipping:type_name -> tidemark.v1.Shipping
-	9,  // 5: tidemark.v1.ProcessStatus.applying:type_name -> tidemark.v1.Applying
-	3,  // 6: tidemark.v1.ProcessStatus.data_disk:type_name -> tidemark.v1.Disk
-	3,  // 7: tidemark.v1.ProcessStatus.state_disk:type_name -> tidemark.v1.Disk
-	4,  // 8: tidemark.v1.ProcessStatus.chores:type_name -> tidemark.v1.Chore
-	2,  // 9: tidemark.v1.ProcessStatus.lease_failure:type_name -> tidemark.v1.Failure
-	14, // 10: tidemark.v1.ProcessStatus.slow_points:type_name -> tidemark.v1.SlowPoint
-	13, // 11: tidemark.v1.ProcessStatus.recent_points:type_name -> tidemark.v1.Marker
-	13, // 12: tidemark.v1.ProcessStatus.proposed_points:type_name -> tidemark.v1.Marker
-	13, // 13: tidemark.v1.ProcessStatus.overheard_point:type_name -> tidemark.v1.Marker
-	2,  // 14: tidemark.v1.Chore.failure:type_name -> tidemark.v1.Failure
-	2,  // 15: tidemark.v1.Database.failure:type_name -> tidemark.v1.Failure
-	7,  // 16: tidemark.v1.Database.prepared:type_name -> tidemark.v1.Hold
-	7,  // 17: tidemark.v1.Database.blocker:type_name -> tidemark.v1.Hold
-	7,  // 18: tidemark.v1.Database.applier:type_name -> tidemark.v1.Hold
-	7,  // 19: tidemark.v1.Database.oldest_writer:type_name -> tidemark.v1.Hold
-	6,  // 20: tidemark.v1.Database.pins:type_name -> tidemark.v1.Pins
-	15, // 21: tidemark.v1.Shipping.late_marks:type_name -> tidemark.v1.LateMark
-	2,  // 22: tidemark.v1.Shipping.failure:type_name -> tidemark.v1.Failure
-	2,  // 23: tidemark.v1.Applying.failure:type_name -> tidemark.v1.Failure
-	10, // 24: tidemark.v1.Applying.copy:type_name -> tidemark.v1.Copy
-	12, // 25: tidemark.v1.Applying.changes:type_name -> tidemark.v1.Applying.ChangesEntry
-	2,  // 26: tidemark.v1.Copy.last_failure:type_name -> tidemark.v1.Failure
-	0,  // 27: tidemark.v1.Status.Describe:input_type -> tidemark.v1.StatusRequest
-	1,  // 28: tidemark.v1.Status.Describe:output_type -> tidemark.v1.ProcessStatus
-	28, // [28:29] is the sub-list for method output_type
-	27, // [27:28] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	14, // 2: tidemark.v1.ProcessStatus.second_spools:type_name -> tidemark.v1.Kept
+	5,  // 3: tidemark.v1.ProcessStatus.database:type_name -> tidemark.v1.Database
+	2,  // 4: tidemark.v1.ProcessStatus.duty_failure:type_name -> tidemark.v1.Failure
+	8,  // 5: tidemark.v1.ProcessStatus.shipping:type_name -> tidemark.v1.Shipping
+	9,  // 6: tidemark.v1.ProcessStatus.applying:type_name -> tidemark.v1.Applying
+	3,  // 7: tidemark.v1.ProcessStatus.data_disk:type_name -> tidemark.v1.Disk
+	3,  // 8: tidemark.v1.ProcessStatus.state_disk:type_name -> tidemark.v1.Disk
+	4,  // 9: tidemark.v1.ProcessStatus.chores:type_name -> tidemark.v1.Chore
+	2,  // 10: tidemark.v1.ProcessStatus.lease_failure:type_name -> tidemark.v1.Failure
+	15, // 11: tidemark.v1.ProcessStatus.slow_points:type_name -> tidemark.v1.SlowPoint
+	13, // 12: tidemark.v1.ProcessStatus.recent_points:type_name -> tidemark.v1.Marker
+	13, // 13: tidemark.v1.ProcessStatus.proposed_points:type_name -> tidemark.v1.Marker
+	13, // 14: tidemark.v1.ProcessStatus.overheard_point:type_name -> tidemark.v1.Marker
+	2,  // 15: tidemark.v1.Chore.failure:type_name -> tidemark.v1.Failure
+	2,  // 16: tidemark.v1.Database.failure:type_name -> tidemark.v1.Failure
+	7,  // 17: tidemark.v1.Database.prepared:type_name -> tidemark.v1.Hold
+	7,  // 18: tidemark.v1.Database.blocker:type_name -> tidemark.v1.Hold
+	7,  // 19: tidemark.v1.Database.applier:type_name -> tidemark.v1.Hold
+	7,  // 20: tidemark.v1.Database.oldest_writer:type_name -> tidemark.v1.Hold
+	6,  // 21: tidemark.v1.Database.pins:type_name -> tidemark.v1.Pins
+	16, // 22: tidemark.v1.Shipping.late_marks:type_name -> tidemark.v1.LateMark
+	2,  // 23: tidemark.v1.Shipping.failure:type_name -> tidemark.v1.Failure
+	2,  // 24: tidemark.v1.Applying.failure:type_name -> tidemark.v1.Failure
+	10, // 25: tidemark.v1.Applying.copy:type_name -> tidemark.v1.Copy
+	12, // 26: tidemark.v1.Applying.changes:type_name -> tidemark.v1.Applying.ChangesEntry
+	2,  // 27: tidemark.v1.Copy.last_failure:type_name -> tidemark.v1.Failure
+	0,  // 28: tidemark.v1.Status.Describe:input_type -> tidemark.v1.StatusRequest
+	1,  // 29: tidemark.v1.Status.Describe:output_type -> tidemark.v1.ProcessStatus
+	29, // [29:30] is the sub-list for method output_type
+	28, // [28:29] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_status_proto_init() }
@@ -1617,6 +1638,7 @@ func file_internal_wire_status_proto_init() {
 		return
 	}
 	file_internal_wire_barrier_proto_init()
+	file_internal_wire_second_proto_init()
 	file_internal_wire_trace_proto_init()
 	file_internal_wire_status_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}

@@ -138,7 +138,7 @@ func (r *Run) loseNodeThenRegion(ctx context.Context) (victim rig.Server, logged
 		return victim, false, err
 	}
 	r.Fault("kill", victim.Name+", and then "+r.Primary())
-	if err := errors.Join(r.Lab.Kill(ctx, victim.Name), trial.Sleep(ctx, time.Second), r.Lab.Kill(ctx, r.Primary())); err != nil {
+	if err := errors.Join(r.Lab.Kill(ctx, victim.Name), trial.Sleep(ctx, time.Second), r.Lab.Kill(ctx, r.Primary()), r.Lab.LoseSecondSpools(ctx, victim.Name)); err != nil {
 		return victim, false, err
 	}
 	// A kill seldom comes just after a segment was written, but it may.
@@ -152,7 +152,7 @@ func (r *Run) loseNodeThenRegion(ctx context.Context) (victim rig.Server, logged
 // emptyAndStart brings a killed node back with nothing on its disk.
 func (r *Run) emptyAndStart(ctx context.Context, victim rig.Server) error {
 	r.Fault("empty-disk", victim.Name)
-	return errors.Join(r.Lab.EmptyDisk(ctx, "server:"+victim.Name), r.Lab.Start(ctx, victim.Name))
+	return r.Lab.EmptyDisk(ctx, victim.Name)
 }
 
 func unreachablePoint(ctx context.Context, r *Run) error {

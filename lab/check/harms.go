@@ -32,6 +32,7 @@ func harms(replicas bool) []harm {
 		{"recopy", 2, aimRecopy},
 		{"drop-slot", 2, aimDropSlot},
 		{"server-disk", 4, aimServerDisk},
+		{"standby-machine", 3, aimStandbyMachine},
 		{"agent-disk", 1, aimDisk(topology.Agent, topology.Clusters())},
 		{"all-of-etcd", 3, aimAllOfEtcd},
 		{"etcd-disk", 1, aimDisk(topology.Etcd, topology.Sites())},

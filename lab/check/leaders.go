@@ -96,7 +96,8 @@ func (r *Run) copies(ctx context.Context) (map[string]string, error) {
 	for _, cluster := range topology.Clusters() {
 		for _, s := range r.Lab.Leaders(cluster) {
 			if err := trial.Until(ctx, trial.Patience, func(ctx context.Context) (err error) {
-				copies[placeOf(s)], err = trial.Ask[string](ctx, s.AdminConninfo, `SELECT coalesce(string_agg(handle, ',' ORDER BY number), '') FROM tidemark.copy_snapshots`)
+				copies[placeOf(s)], err = trial.Ask[string](ctx, s.AdminConninfo,
+					`SELECT concat(string_agg(handle, ',' ORDER BY number), ' ', (SELECT ready_at FROM tidemark.copy)) FROM tidemark.copy_snapshots`)
 				return err
 			}); err != nil {
 				return nil, err

@@ -40,7 +40,7 @@ func (r *Run) loseADiskWithoutTheArchive(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// Either agent may lose what it knows of the deposits.
+	// Either agent may lose what it knows of the second spool.
 	if err := r.Lab.Restart(ctx, "agent:"+[]string{victim.Name, twin.Name}[r.Random.IntN(2)]); err != nil {
 		return err
 	}

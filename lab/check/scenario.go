@@ -68,6 +68,7 @@ func Scenarios() []Scenario {
 		roleScenarios(),
 		disasterScenarios(),
 		catchUpScenarios(),
+		machineScenarios(),
 		leaseScenarios(),
 		clockScenarios(),
 		overlapScenarios(),

@@ -68,6 +68,7 @@ func faultCommand() *cobra.Command {
 	f.addForTargets("cut-power", "Kill servers, and wipe what their machines' memory knows of their commits", (*rig.Lab).CutPower)
 	f.addForTargets("old-disk", "Restart processes from their saved folders", (*rig.Lab).RollBackDisk)
 	f.addForTargets("empty-disk", "Restart processes with nothing stored", (*rig.Lab).EmptyDisk)
+	f.addForTargets("lose-second-spools", "Take away every second spool of some nodes", (*rig.Lab).LoseSecondSpools)
 	f.addForTargets("drop-slot", "Drop Tidemark's replication slot on servers", (*rig.Lab).DropSlot)
 	f.add("heal", "End every partition", cobra.NoArgs, func(lab *rig.Lab, ctx context.Context, _ ...string) error { return lab.Heal(ctx) })
 	f.add("mend", "Heal, wake what is paused, and start what is down", cobra.NoArgs,

@@ -92,6 +92,28 @@ func (l *Lab) EmptyDisk(ctx context.Context, targets ...string) error {
 	})
 }
 
+// LoseSecondSpools takes away every second spool of the targets' nodes. The processes that had one are restarted, if they were running.
+func (l *Lab) LoseSecondSpools(ctx context.Context, targets ...string) error {
+	return l.act(ctx, targets, func(wards []topology.Process) error {
+		var folders []string
+		running := l.Topology.Where(func(p topology.Process) bool {
+			before := len(folders)
+			for _, ward := range wards {
+				folder := l.path("state", p.Name, "second", ward.Node)
+				if _, err := os.Stat(folder); err == nil && ward.Node != "" && p.Site == ward.Site && p.Kind != topology.Server {
+					folders = append(folders, folder)
+				}
+			}
+			return len(folders) > before && l.running(p)
+		})
+		err := l.table.Kill(ctx, ids(running)...)
+		for _, folder := range folders {
+			err = errors.Join(err, os.RemoveAll(folder))
+		}
+		return errors.Join(err, l.start(ctx, running))
+	})
+}
+
 // DropSlot drops Tidemark's replication slot on the targets' servers, ending the stream that uses it.
 func (l *Lab) DropSlot(ctx context.Context, targets ...string) error {
 	return l.act(ctx, only(topology.Server, targets), func(servers []topology.Process) error {

@@ -348,6 +348,11 @@ func (r *run) copyAfresh(ctx context.Context) error {
 	if err := r.lab.EmptyDisk(ctx, "server:"+r.standby.Name); err != nil {
 		return err
 	}
+	r.checkStandby(ctx) // which has been refilled from the archive
+	r.disconnect(ctx)
+	if _, err := r.lab.Output(ctx, "recopy", "--node", r.standby.Node, "--yes"); err != nil {
+		return err
+	}
 	r.checkStandby(ctx)
 	return nil
 }

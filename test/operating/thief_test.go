@@ -51,6 +51,11 @@ func (th *thief) openFeed(ctx context.Context) wire.Feed_ShipClient {
 		`SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint`).Scan(&end))
 	conn, err := th.transport.Shared(th.config.Cluster("east").Node("n0").Servers[0].Address)
 	must(th.t, err)
+	// Like a true agent, it says who may take the stream from it: nobody.
+	attending, err := wire.NewReliefClient(conn).Attend(ctx)
+	must(th.t, err)
+	must(th.t, attending.Send(&wire.Deputies{}))
+	_, _ = attending.CloseAndRecv()
 	feed, err := wire.NewFeedClient(conn).Ship(ctx)
 	must(th.t, err)
 	must(th.t, feed.Send(&wire.ShipRequest{Request: &wire.ShipRequest_Open{Open: &wire.ShipOpen{

@@ -157,6 +157,11 @@ func (s *site) switchOver() {
 
 func (s *site) copyAfresh() {
 	s.Helper()
+	s.tidemark("recopy", "--node", s.server(s.standby).Node, "--yes")
+}
+
+func (s *site) loseStandbyDisk() {
+	s.Helper()
 	pgtest.Must(s.T, s.lab.EmptyDisk(s.Context(), "server:"+s.server(s.standby).Name))
 }
 

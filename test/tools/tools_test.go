@@ -101,6 +101,8 @@ func try(t *testing.T, tools ...tool) {
 	}
 	s.standbyMustEqualPrimary("the stream after a switchover")
 
+	s.loseStandbyDisk()
+	s.standbyMustEqualPrimary("a lost disk")
 	s.copyAfresh()
 	s.standbyMustEqualPrimary("a fresh copy")
 	s.restoreMustEqualPrimary("a restore from the copy's base backup")

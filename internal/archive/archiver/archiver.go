@@ -1,7 +1,7 @@
 // Package archiver copies a node's published history into the archive, takes its base snapshots, and expires its old ones.
 //
-// It runs beside replication, and tells it only how far history may be pruned, and how far it has a second copy. An archive that is
-// slow or gone delays pruning, and sync points only once the twin has no more room for that copy. It keeps no progress of its own: it compares the
+// It runs beside replication, and tells it only how far history may be pruned, and how far it is archived. An archive that is
+// slow or gone delays pruning, and sync points only once the second spools are full. It keeps no progress of its own: it compares the
 // archive's names with the node's tables, and writes what is missing. A new leader or a deposed one does just the same.
 //
 // It runs on primaries too. A node that a handoff has promoted is the only one with the last reign's history.
@@ -49,11 +49,10 @@ const (
 // Behind is the code for an archive that keeps history from being pruned.
 const Behind problem.Code = "archive_behind"
 
-// Ledger is the markers that etcd still has, the role record that says whom new ones cover, the twin's leader, and the notes on which archive is in use
+// Ledger is the markers that etcd still has, the role record that says whom new ones cover, and the notes on which archive is in use
 // and on the base snapshots that it lacks.
 type Ledger interface {
 	Role(ctx context.Context) (fleet.Role, error)
-	Leader(ctx context.Context, cluster fleet.ClusterName, node fleet.NodeName) (store.Leader, error)
 	Markers(ctx context.Context, from uint64, limit int) ([]fleet.Marker, error)
 	NoteArchive(ctx context.Context, cluster fleet.ClusterName, node fleet.NodeName, address string) error
 	ArchiveUsers(ctx context.Context, cluster fleet.ClusterName, address string) ([]fleet.NodeName, error)
@@ -72,8 +71,9 @@ type Archiver struct {
 	ledger Ledger
 	log    *slog.Logger
 
-	notedUnder atomic.Value // the identity of the etcd that is known to have the note on the archive
-	relist     atomic.Bool  // the archive may have got a base snapshot or deposits that the shift does not know of
+	runsUnder  atomic.Pointer[fleet.Role] // nil unless Run is archiving
+	notedUnder atomic.Value               // the identity of the etcd that is known to have the note on the archive
+	relist     atomic.Bool                // the archive may have got a base snapshot or segments that the shift does not know of
 
 	mu        sync.Mutex
 	progress  Progress
@@ -93,14 +93,13 @@ type Progress struct {
 	// Err says why the archive is failing or behind.
 	Err error
 
-	segmentErr, choreErr, depositErr error
-	deposited                        fleet.Timestamp // the twin has taken the history up to this U
-	refused                          fleet.Timestamp // it has had no room for the segment that ends at this U
-	crowded                          bool            // the twin's last word on its outbox
-	oldest                           fleet.Timestamp // the U of the oldest sync point in live history
-	cursor                           fleet.Timestamp // the archive had all of the node's history up to this U when it was last seen
-	gapFrom                          uint64          // the first sync point that, by the last listing, no base snapshot leads to; or 0
-	unlistedBase                     uint64          // the sync point of a base snapshot that was stored after that listing; or 0
+	segmentErr, choreErr error
+	restorable           fleet.Timestamp // see Copies
+	restore              time.Duration
+	oldest               fleet.Timestamp // the U of the oldest sync point in live history
+	cursor               fleet.Timestamp // the archive had all of the node's history up to this U when it was last seen
+	gapFrom              uint64          // the first sync point that, by the last listing, no base snapshot leads to; or 0
+	unlistedBase         uint64          // the sync point of a base snapshot that was stored after that listing; or 0
 }
 
 // New gives an Archiver that does nothing until Run.
@@ -161,8 +160,7 @@ func (a *Archiver) Holds(ctx context.Context, term history.Term, u fleet.Timesta
 }
 
 // Last gives the node's newest restorable sync point, or zero, and where the later commits begin in the log of the primary that made it.
-// It fails while the twin has deposits that lead further, since its log no longer has their commits.
-func (a *Archiver) Last(ctx context.Context, role fleet.Role) (fleet.Marker, fleet.LSN, error) {
+func (a *Archiver) Last(ctx context.Context) (fleet.Marker, fleet.LSN, error) {
 	if !a.Enabled() {
 		return fleet.Marker{}, 0, nil
 	}
@@ -174,21 +172,16 @@ func (a *Archiver) Last(ctx context.Context, role fleet.Role) (fleet.Marker, fle
 	answering, cancel := context.WithTimeout(ctx, answerPatience)
 	defer cancel()
 	if err := (&shift{Archiver: a, archive: store}).requireSameArchive(answering); err != nil {
-		return fleet.Marker{}, 0, AwaitedBySalvage(a.server.Node, err)
-	}
-	// Before the listing, since a deposit is in the archive before it leaves the outbox.
-	undelivered, err := a.undelivered(ctx, role)
-	if err != nil {
-		return fleet.Marker{}, 0, AwaitedBySalvage(a.server.Node, err)
+		// One that cannot be written to will do, if it has a base snapshot.
+		if catalog, unlisted := store.Catalog(answering, a.server.Node); unlisted != nil || len(catalog.Bases) == 0 {
+			return fleet.Marker{}, 0, AwaitedBySalvage(a.server.Node, err)
+		}
 	}
 	itinerary, err := a.newestItinerary(ctx, store, 0)
 	if errors.Is(err, errNoBase) {
 		return fleet.Marker{}, 0, nil
 	} else if err != nil {
 		return fleet.Marker{}, 0, err
-	}
-	if undelivered > itinerary.Marker.Number {
-		return fleet.Marker{}, 0, AwaitedBySalvage(a.server.Node, fmt.Errorf("the twin has yet to deliver the sync points through %d", undelivered))
 	}
 	a.relist.Store(true)
 	resume, err := store.ResumeAt(ctx, itinerary)
@@ -198,7 +191,7 @@ func (a *Archiver) Last(ctx context.Context, role fleet.Role) (fleet.Marker, fle
 // AwaitedBySalvage is the error of a node that has lost its disk, and cannot tell yet what the archive lacks.
 func AwaitedBySalvage(node fleet.NodeName, cause error) error {
 	return problem.New(Awaited, "cannot salvage the sync points that the archive lacks yet: %v", cause).
-		WithHint(`The node goes on once the archive and its twin answer. To give those sync points up and copy it now, run "tidemark recopy --node %s --accept-unarchived".`, node)
+		WithHint(`The node goes on once the archive answers. To give those sync points up and copy it now, run "tidemark recopy --node %s --accept-unarchived".`, node)
 }
 
 // Restore is restore.Salvage for this node.
@@ -260,7 +253,7 @@ func hintOf(err error) string {
 	if p := problem.From(err); p != nil && p.Hint != "" {
 		return p.Hint
 	}
-	return "History grows on the standby's disks meanwhile. Sync points go on while the twin's outbox has room."
+	return "History grows on the standby's disks meanwhile. Sync points go on while the second spools have room."
 }
 
 func (a *Archiver) update(change func(*Progress)) {
@@ -281,10 +274,11 @@ func (a *Archiver) Run(ctx context.Context, role fleet.Role) error {
 		keeping.Wait()
 		return context.Cause(ctx)
 	}
-	keeping.Go(func() { a.keepSecondCopy(ctx, role) })
+	a.runsUnder.Store(&role)
+	defer a.runsUnder.Store(nil)
+	keeping.Go(func() { a.collectArrears(ctx, role) })
 	defer a.update(func(p *Progress) {
 		p.segmentErr = nil
-		p.depositErr = nil
 		p.choreErr = nil
 		p.gapFrom = 0
 	})

@@ -17,7 +17,7 @@ import (
 
 // A failover to an earlier point, a refill and a new copy all destroy published history, and none can wait for an archive that
 // is away. So the segments that the archive lacks are first written to an outbox in state_dir, and delivered from there later.
-// The outbox also holds what the twin has deposited.
+// The outbox also holds the twin's arrears.
 
 const (
 	// deliverEvery is how often an agent looks into its outbox.

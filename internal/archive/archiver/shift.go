@@ -50,6 +50,7 @@ type shift struct {
 	gapSince   time.Time
 
 	examinedBase, unsealedBase archive.Base // see findUnsealedBase
+	examinedBytes              int64
 }
 
 func (s *shift) run(ctx context.Context) error {
@@ -181,7 +182,10 @@ func (s *shift) findUnsealedBase(ctx context.Context) {
 	if problem.Has(err, archive.Unavailable) {
 		return
 	}
-	s.examinedBase = newest
+	s.examinedBase, s.examinedBytes = newest, 0
+	for _, part := range manifest.GetParts() {
+		s.examinedBytes += part.Size
+	}
 	if err == nil && !manifest.KeepsSecrets() {
 		s.unsealedBase = newest
 	}
@@ -264,6 +268,7 @@ func (s *shift) review(ctx context.Context) {
 	case s.baseAt.Number != 0:
 		prunable = min(prunable, s.baseAt.U)
 	}
+	restore := s.restoreTime(base)
 	s.update(func(p *Progress) {
 		p.cursor = s.cursor.U
 		p.gapFrom = 0
@@ -274,8 +279,9 @@ func (s *shift) review(ctx context.Context) {
 			p.unlistedBase = 0
 		}
 		s.prunable = prunable
-		if anchored {
+		if p.restorable = 0; anchored {
 			p.Through, p.Base = run.To, base.At
+			p.restorable, p.restore = run.To.U, restore
 		}
 	})
 }

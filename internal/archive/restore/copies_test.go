@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -14,7 +15,7 @@ func TestSyncPointsOutliveTheNodesDiskHoweverLongTheArchiveIsAway(t *testing.T) 
 	bucket := objectstore.Start(t)
 	s := startSite(t, rig.Options{Tune: func(c *config.Config) {
 		c.Archive.URL = bucket.URL
-		c.Archive.OutboxMiB = 8
+		c.Agent.SecondSpoolMiB = 8
 	}}, createNotes)
 	ctx := t.Context()
 	s.archived()
@@ -34,9 +35,9 @@ func TestSyncPointsOutliveTheNodesDiskHoweverLongTheArchiveIsAway(t *testing.T) 
 	pgtest.Must(t, s.Restart(ctx, "agent:west-n0"))
 	second := s.note("from an agent that has never seen the archive")
 
-	t.Log("sync points wait when the twin's outbox has no room")
+	t.Log("sync points wait when the second spool has no room")
 	s.write(`CREATE TABLE shard_0000.noise AS SELECT sha512(n::text::bytea) || sha512((-n)::text::bytea) AS hash FROM generate_series(1, 70000) n`)
-	s.awaitStatus("the twin's outbox is nearly full")
+	s.awaitStatus("takes no more: it is full")
 
 	t.Log("a node that has lost its disk waits for the archive, and is not copied unasked")
 	pgtest.Must(t, s.EmptyDisk(ctx, "server:west-n0"))
@@ -56,4 +57,21 @@ func TestSyncPointsOutliveTheNodesDiskHoweverLongTheArchiveIsAway(t *testing.T) 
 	s.awaitStatus("cannot salvage the sync points that the archive lacks yet")
 	s.run(nil, "recopy --node n0 --yes --accept-unarchived")
 	s.note("after the ordered copy")
+}
+
+func TestWhatAPromotedNodeOwesTheArchiveOutlivesItsMachine(t *testing.T) {
+	bucket := objectstore.Start(t)
+	s := startSite(t, rig.Options{Tune: func(c *config.Config) { c.Archive.URL = bucket.URL }}, createNotes)
+	s.archived()
+	bucket.Set(objectstore.ReadOnly)
+	owed := s.note("not archived at the switchover")
+	s.run(nil, "switchover --yes")
+	pgtest.Eventually(t, "each twin has fetched the segments", func() bool {
+		segments, _ := filepath.Glob(filepath.Join(s.Dir, "state", "east-*", "outbox", "*", "nodes", "*", "segments", "0*"))
+		return len(segments) >= 2
+	})
+	pgtest.Must(t, s.Kill(t.Context(), "agent:west", "server:west"))
+	bucket.Set(objectstore.Well)
+	s.awaitRestorable(owed)
+	s.expect(owed)
 }

@@ -175,6 +175,7 @@ func TestANodeThatTheArchiveCannotRefillSaysWhy(t *testing.T) {
 	if _, err := s.Output(ctx, "failover", "--yes", "--accept-loss", "--deadline", "1s"); err == nil || !strings.Contains(err.Error(), "(unfinished)") {
 		t.Fatalf("the failover gave %v", err)
 	}
+	pgtest.Must(t, s.LoseSecondSpools(ctx, "west-n0"))
 	pgtest.Must(t, s.EmptyDisk(ctx, "server:west-n0"))
 	s.awaitStatus("cannot be refilled from the archive")
 	pgtest.Eventually(t, "the other node opens", func() bool { return ask[bool](s, s.Leaders("west")[1], `SELECT writable FROM tidemark.state()`) })

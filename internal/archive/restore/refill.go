@@ -41,7 +41,7 @@ func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn 
 		return problem.New(problem.Superseded, "cannot refill server %q: it is the %s of reign %d", server.Name, state.Side, state.Reign).
 			WithHint("This passes by itself once the agent has heard of the handoff.")
 	}
-	sums, err := n.replaceTables(ctx, cfg, "refilling the node from the archive")
+	sums, err := n.replaceTables(ctx, cfg)
 	if err != nil {
 		return err
 	}
@@ -85,7 +85,7 @@ func Salvage(ctx context.Context, cfg *config.Config, server config.Server, conn
 	}
 	defer database.StartEndingBlockers(ctx, server, cfg.Agent.ReaderPatience, log)()
 	n := &node{Itinerary: it, archive: a, server: server, log: log, conn: conn, term: term, jobs: cfg.Agent.CopyWorkers, ahead: cfg.Agent.CopyWorkers}
-	sums, err := n.replaceTables(ctx, cfg, "restoring the archive's last sync point")
+	sums, err := n.replaceTables(ctx, cfg)
 	if err != nil {
 		return err
 	}
@@ -99,15 +99,15 @@ func Salvage(ctx context.Context, cfg *config.Config, server config.Server, conn
 		statements := &pgx.Batch{}
 		n.queueEndOfSecrets(statements)
 		initcopy.QueuePruneMadeTables(statements)
-		initcopy.QueueSalvaging(statements)
+		initcopy.QueueSalvaging(statements, at.U, n.hasSecrets())
 		statements.Queue(`DELETE FROM tidemark.restore`)
 		statements.Queue(`DELETE FROM tidemark.restore_loads`)
 		return tx.SendBatch(ctx, statements).Close()
 	})
 }
 
-// replaceTables restores the itinerary in place of what the node holds, or goes on with that. It logs news once the old tables are given up.
-func (n *node) replaceTables(ctx context.Context, cfg *config.Config, news string) (sums checksum.Tables, err error) {
+// replaceTables restores the itinerary in place of what the node holds, or goes on with that.
+func (n *node) replaceTables(ctx context.Context, cfg *config.Config) (sums checksum.Tables, err error) {
 	n.scratch = scratchOf(cfg, n.server)
 	if err := n.openUnlessWaived(ctx, cfg); err != nil {
 		return nil, err
@@ -149,7 +149,7 @@ func (n *node) replaceTables(ctx context.Context, cfg *config.Config, news strin
 			return nil, err
 		}
 	}
-	n.log.Warn(news, "point", n.Point, "base", n.Base.At.Number, "segments", len(n.Legs))
+	n.log.Warn("refilling the node from the archive", "point", n.Point, "base", n.Base.At.Number, "segments", len(n.Legs))
 	defer n.closeWorkers()
 	if err := n.connectWorkers(ctx); err != nil {
 		return nil, err

@@ -68,6 +68,11 @@ func (r *Report) printFacts(w io.Writer) {
 	} else if r.Point != 0 {
 		fmt.Fprintf(w, ", secured up to %s ago", span(r.SecuredAge()))
 	}
+	if len(r.Refills) > 0 {
+		longest := slices.MaxFunc(r.Refills, func(a, b Refill) int { return cmp.Compare(a.Millis, b.Millis) })
+		fmt.Fprintf(w, "\nIf node %s stays away, a failover needs an empty server for it, and about %s to fill that from the archive and %s",
+			longest.Node, span(max(millis(longest.Millis), time.Second)), longest.Partner)
+	}
 	shards := 0
 	for _, node := range r.Nodes {
 		shards += len(node.Shards)

@@ -68,8 +68,9 @@ type Report struct {
 	// FailoverReady says that a failover would go ahead with no consent, if the primary were lost now. Otherwise Objections says why not.
 	FailoverReady bool               `json:"failover_ready"`
 	Objections    handoff.Objections `json:"objections"`
-	// CatchUpMillis is about how long a failover would spend applying what is in the spools.
-	CatchUpMillis int64 `json:"catch_up_ms"`
+	// CatchUpMillis is about how long a failover would spend applying what is in the spools, or on the longest of the Refills.
+	CatchUpMillis int64    `json:"catch_up_ms"`
+	Refills       []Refill `json:"refills,omitempty"`
 	// stopped is a node that cannot pass some change, with the code for why. HoldingBack leaves it out when a region is lost.
 	stopped Holdup
 	// Hearsay says that etcd did not answer, so the fields above are what the processes last heard.
@@ -134,6 +135,15 @@ type Node struct {
 	Secured fleet.Timestamp `json:"secured"`
 	Copy    *Copy           `json:"copy,omitempty"`
 	Release string          `json:"release"` // of the standby's agent
+}
+
+// Refill is what a failover would need for a standby node that is dead, if it never returns.
+type Refill struct {
+	Node fleet.NodeName `json:"node"`
+	// Partner has its second spool.
+	Partner string `json:"partner"`
+	// Millis is about how long an empty server would take to be filled from the archive and that spool.
+	Millis int64 `json:"ms"`
 }
 
 // Copy is how far a node's copy has come in its present stage.

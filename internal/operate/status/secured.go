@@ -1,13 +1,17 @@
 package status
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/initcopy"
+	"github.com/tidemark-db/tidemark/internal/partner"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/standby/apply"
+	"github.com/tidemark-db/tidemark/internal/standby/second"
 )
 
 // unsharedAfter is how far a leader's spool may be ahead of its replicas' before that is worth a warning.
@@ -31,6 +35,10 @@ func (d *diagnosis) describeSecured() {
 	for _, p := range d.pairs {
 		a := p.progress()
 		r.CatchUpMillis = max(r.CatchUpMillis, a.GetCatchUpMs())
+		if kept, needed := d.refillOf(p); needed {
+			r.Refills = append(r.Refills, Refill{Node: p.name, Partner: kept.Name, Millis: kept.Refill.Milliseconds()})
+			r.CatchUpMillis = max(r.CatchUpMillis, kept.Refill.Milliseconds())
+		}
 		if f := a.GetFailure(); apply.Stops(problem.Code(f.GetCode())) {
 			r.stopped = p.failed(p.standby, StageApply, f)
 		}
@@ -42,9 +50,28 @@ func (d *diagnosis) describeSecured() {
 				"Mend what holds back the sync points. To ride out longer stalls, raise agent.spool_mib, or make room in state_dir.")
 		} else if a.GetSecured() != 0 && fleet.Timestamp(a.GetSpooled()).Sub(fleet.Timestamp(a.GetSecured())) > unsharedAfter {
 			d.warn("spool_unshared", string(p.standby.server), "only one server of a node holds its spool, so that does not count as secured",
-				"Start or resume the agent of one of that node's replicas, and check the room in its state_dir.")
+				"Start or resume the agent of one of that node's replicas or of its partner, and check the room in its state_dir.")
 		}
 	}
+}
+
+// refillOf gives the second spool from which a node would be refilled, if none of its servers answers with tables.
+func (d *diagnosis) refillOf(p pair) (best second.Source, needed bool) {
+	for _, server := range d.Config.Cluster(d.Role.Standby).Node(p.name).Servers {
+		agent := d.Agents[server.Name].Status
+		if db := agent.GetDatabase(); db != nil && db.GetFailure().GetCode() != string(problem.Unreachable) &&
+			agent.GetApplying().GetCopy().GetStage() != initcopy.StageSalvage {
+			return best, false
+		}
+	}
+	for _, keeper := range partner.Keepers(d.Config, d.Role, d.Role.Standby, p.name) {
+		for _, message := range cmp.Or(d.Agents[fleet.ServerName(keeper.Name)].Status, d.Coordinators[keeper.Name].Status).GetSecondSpools() {
+			if kept := second.KeptOf(message); kept.Node == p.name && kept.Reign == d.Role.Reign && kept.Grounded && kept.Received > best.Received {
+				best = second.Source{Candidate: keeper, Kept: kept}
+			}
+		}
+	}
+	return best, best.Grounded && d.Config.Archive.URL != ""
 }
 
 // catchUpHoldups says what a failover waits for between its two fences. Only the standby matters then.

@@ -129,6 +129,8 @@ func TestAForcedFailoverAsksWhenASpoolIsLostToo(t *testing.T) {
 	o.lock("west", "public.notes", "SHARE")
 	o.secure("east", "INSERT INTO public.notes VALUES (1)")
 	pgtest.Must(t, o.Kill(ctx, "east", "witness"))
+	pgtest.Must(t, o.Kill(ctx, "agent:west-n0"))
+	pgtest.Must(t, o.LoseSecondSpools(ctx, "west-n0"))
 	pgtest.Must(t, o.EmptyDisk(ctx, "agent:west-n0"))
 
 	o.expectError("--accept-loss", "failover --to west --force --yes")

@@ -219,7 +219,8 @@ func TestAReplicaThatIsAddedLaterGetsASpool(t *testing.T) {
 }
 
 func TestASpoolOutlivesAWrongDiskWhileThePrimaryIsLost(t *testing.T) {
-	o := start(t, rig.Options{Nodes: 1, Shards: 1})
+	// With an archive, a second spool would lead on from the old disk.
+	o := start(t, rig.Options{Nodes: 1, Shards: 1, Tune: func(c *config.Config) { c.Archive.URL = "" }})
 	ctx := t.Context()
 	pointAfter(t, o.Lab, "CREATE TABLE public.notes (id int PRIMARY KEY)")
 	pgtest.Must(t, o.SnapshotDisk(ctx, "server:west-n0"))

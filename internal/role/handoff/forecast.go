@@ -94,18 +94,12 @@ func (f *Forecast) judge(node fleet.NodeName, leader *wire.ProcessStatus, lacksF
 
 // askAgents gives the statuses of those that answer in time.
 func (p Planner) askAgents(ctx context.Context, cluster config.Cluster) map[fleet.ServerName]*wire.ProcessStatus {
-	ctx, cancel := context.WithTimeout(ctx, forecastTimeout)
-	defer cancel()
 	statuses := map[fleet.ServerName]*wire.ProcessStatus{}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for _, server := range cluster.Servers() {
 		asking.Go(func() {
-			conn, err := p.Transport.Shared(server.Address)
-			if err != nil {
-				return
-			}
-			status, _ := wire.NewStatusClient(conn).Describe(ctx, &wire.StatusRequest{})
+			status := p.askProcess(ctx, server.Address)
 			mu.Lock()
 			defer mu.Unlock()
 			statuses[server.Name] = status
@@ -127,9 +121,13 @@ func (p Planner) foresee(ctx context.Context, plan *Plan) error {
 	}
 	standby := p.Config.Cluster(plan.Role.Standby)
 	plan.statuses = p.askAgents(ctx, standby)
+	plan.Ways.expectRefills(standby, now, plan.statuses)
 	f := foreseeFrom(standby, now, standing.Latecomers(), plan.statuses)
 	plan.Forecast = &f
 	plan.Losses = append(plan.Losses, f.losses(plan.Role)...)
+	if awaited := plan.Ways.describeAwaited(f); awaited != "" {
+		plan.Losses = append(plan.Losses, awaited)
+	}
 	if p.Config.Archive.URL != "" {
 		var silent []fleet.NodeName
 		silent, err = p.silentDebtors(ctx, *plan, baseDebts{}, false)

@@ -22,6 +22,11 @@ type operator struct {
 
 func start(t *testing.T, options rig.Options) operator {
 	t.Parallel()
+	return startAlone(t, options)
+}
+
+// startAlone is for a test that sets the environment.
+func startAlone(t *testing.T, options rig.Options) operator {
 	lab := labtest.Start(t, options)
 	cfg, err := config.Load(lab.ConfigPath())
 	pgtest.Must(t, err)

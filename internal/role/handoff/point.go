@@ -104,7 +104,7 @@ func (p Planner) choosePoint(ctx context.Context, plan *Plan, wish Wish, cluster
 	if wish.namesPoint() || point.Number < s.head.Number {
 		plan.Ways.noteEarlierSecrets()
 	}
-	// A node that has to be refilled applies nothing, so the standby cannot catch up either.
+	// A node that is refilled only once it is promoted applies nothing, so the standby cannot catch up either.
 	if wish.namesPoint() || point.Number < s.head.Number || ways.needRefill() {
 		plan.Target = point
 		return p.countLoss(ctx, plan, wish)
@@ -129,7 +129,7 @@ func describeUnreported(nodes []fleet.NodeName, cluster fleet.ClusterName) strin
 
 func (ws Ways) needRefill() bool {
 	for _, w := range ws {
-		if w.Source == FromArchive && !w.silent {
+		if w.Source == FromArchive && !w.silent && !w.catchesUp() {
 			return true
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/promote"
 )
@@ -71,6 +72,11 @@ type Way struct {
 	unadmitted bool
 	// empty says that its server has lost its disk, and with it any history.
 	empty bool
+	// salvages says that its agent refills it as a standby, since it has neither tables nor the start of a copy.
+	salvages bool
+	// secondReach is how far its second spools lead on from the archive, or 0. refill is about how long it would take to get there.
+	secondReach fleet.Timestamp
+	refill      time.Duration
 	// catalog is what the archive has of the node. It is nil if the archive was not asked, or did not answer.
 	catalog *archive.Catalog
 	// keysNeeded are those that its secrets in the archive are sealed with.
@@ -112,7 +118,8 @@ func (ws Ways) addUpTo(m fleet.Marker) bool {
 // scout finds out which sync points the nodes of one cluster can reach. It changes nothing.
 type scout struct {
 	Planner
-	epoch fleet.Epoch
+	epoch   fleet.Epoch
+	cluster fleet.ClusterName
 	// standby says that the cluster is the standby, whose nodes should hold no commits of their own.
 	standby bool
 	head    fleet.Marker
@@ -138,7 +145,7 @@ func (p Planner) newScout(ctx context.Context, role fleet.Role, cluster fleet.Cl
 	if err != nil {
 		return nil, err
 	}
-	s := &scout{Planner: p, epoch: role.Epoch, standby: cluster == role.Standby, head: now.Head.Marker}
+	s := &scout{Planner: p, epoch: role.Epoch, cluster: cluster, standby: cluster == role.Standby, head: now.Head.Marker}
 	uncovered := role.Uncovered(s.head, now.Head.Under)
 	for _, name := range role.Nodes {
 		if !slices.Contains(uncovered, name) {
@@ -242,7 +249,7 @@ func (s *scout) addArchive(ctx context.Context, ways Ways, m fleet.Marker) Ways 
 	var asking sync.WaitGroup
 	for i := range ways {
 		if ways[i].Source != FromTables {
-			asking.Go(func() { s.byArchive(ctx, &ways[i], m) })
+			asking.Go(func() { s.byArchive(ctx, s.nodes[i], &ways[i], m) })
 		}
 	}
 	asking.Wait()
@@ -286,6 +293,8 @@ func (s *scout) byTables(ctx context.Context, n *scouted, m fleet.Marker) Way {
 	w = Way{Node: w.Node, Source: Nowhere, Why: reach.Why, nearest: reach.U, floor: floor, empty: empty}
 	if reach.U == m.U {
 		w.Source, w.digest = FromTables, reach.Digest
+	} else if w.salvages = empty; !empty {
+		w.salvages, _ = initcopy.IsDueForSalvage(ctx, n.conn) // a server that has just gone is not counted on
 	}
 	return w
 }
@@ -295,7 +304,7 @@ func isEmptyServer(err error) bool {
 	return code == "3F000" || code == "42P01" // no such schema, no such table
 }
 
-func (s *scout) byArchive(ctx context.Context, w *Way, m fleet.Marker) {
+func (s *scout) byArchive(ctx context.Context, n *scouted, w *Way, m fleet.Marker) {
 	if w.unadmitted {
 		return
 	}
@@ -317,16 +326,34 @@ func (s *scout) byArchive(ctx context.Context, w *Way, m fleet.Marker) {
 			newest = run.To
 		}
 	}
-	if newest.Number != m.Number {
+	// A node that is silent may come back with any disk, and then need not be refilled in time.
+	if !w.silent && !w.own && newest.Number != 0 {
+		seconds := s.secondSpools(ctx, n, m)
+		if reach := seconds.Reach(newest.U); reach >= max(m.U, newest.U+1) {
+			w.secondReach = reach
+		}
+		for _, source := range seconds {
+			w.refill = max(w.refill, source.Refill)
+		}
+	}
+	if newest.Number != m.Number && w.secondReach == 0 {
 		w.nearest = max(w.nearest, newest.U)
 		w.Why += "; the archive lacks that point for it"
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()
-	it, err := view.Itinerary(ctx, catalog, m)
+	archived := m
+	if newest.Number != m.Number {
+		if markers, _ := view.Markers(ctx, newest.Number, 1); len(markers) > 0 { // else the itinerary says what is missing
+			archived = markers[0]
+		}
+	}
+	it, err := view.Itinerary(ctx, catalog, archived)
 	if err == nil {
-		w.Source, w.nearest, w.digest = FromArchive, m.U, it.Contents.Digest()
+		if w.Source, w.nearest = FromArchive, m.U; archived.Number == m.Number {
+			w.digest = it.Contents.Digest()
+		}
 		w.LacksPasswords = !it.KeepsSecrets()
 		w.keysNeeded = it.KeysNeeded()
 		return

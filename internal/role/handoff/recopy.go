@@ -69,7 +69,7 @@ func endedByCopy(start historyStart, salvaging bool, status *wire.ProcessStatus,
 	covered := Plan{Role: role, Head: fleet.Marker{U: math.MaxInt64}}
 	switch {
 	case salvaging || status.GetApplying().GetCopy().GetStage() == initcopy.StageSalvage:
-		return "It is salvaging the sync points that it had not archived, and is copied by itself afterwards"
+		return "It is salvaging the sync points that it had not archived"
 	case status.GetApplying().GetFailure().GetCode() == string(archiver.Awaited):
 		return "It waits for the archive, which lacks its last sync points"
 	case start.owesBase(archiveChore(status), covered, time.Now()):

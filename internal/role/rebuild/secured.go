@@ -21,6 +21,9 @@ const clockSlack = time.Second
 type securing struct {
 	// through is the most that it has passed on as secured since it started.
 	through fleet.Timestamp
+	// stoodIn is the same for each node whose partner it is, and deputies are the partners that its own node has had.
+	stoodIn  map[fleet.NodeName]fleet.Timestamp
+	deputies []string
 	// started is by this machine's clock, and is never too early.
 	started time.Time
 	// spooled is the newest cut on an agent's disk.
@@ -34,7 +37,13 @@ func securingOf(status *wire.ProcessStatus) securing {
 	if status == nil {
 		return securing{}
 	}
+	stoodIn := map[fleet.NodeName]fleet.Timestamp{}
+	for _, kept := range status.SecondSpools {
+		stoodIn[fleet.NodeName(kept.Node)] = fleet.Timestamp(kept.MostSecured)
+	}
 	return securing{
+		stoodIn:   stoodIn,
+		deputies:  status.Deputies,
 		through:   fleet.Timestamp(status.GetMostSecured()),
 		started:   time.Now().Add(-time.Duration(status.GetUptimeMs()) * time.Millisecond),
 		spooled:   fleet.Timestamp(status.GetApplying().GetSpooled()),
@@ -67,8 +76,8 @@ func (b Rebuilder) askAgents(ctx context.Context) map[fleet.ServerName]securing 
 
 // securedAtMost bounds every watermark that an earlier etcd has shown.
 //
-// A watermark was written by one of the standby's coordinators, and one agent of every node had reported at least as much. So the
-// coordinators together give a bound, and so do the agents of any one node. What a process did before its last start is unknown,
+// A watermark was written by one of the standby's coordinators, and an agent or partner of every node had reported at least as much. So the
+// coordinators together give a bound, and so do those of any one node. What a process did before its last start is unknown,
 // but cannot have been later than that start.
 func (e evidence) securedAtMost(role fleet.Role, head fleet.Marker) fleet.Timestamp {
 	lead := clockSlack
@@ -93,10 +102,23 @@ func (e evidence) securedAtMost(role fleet.Role, head fleet.Marker) fleet.Timest
 			groups[coordinators] = max(groups[coordinators], bound(c.securing))
 		}
 	}
+	processes := map[string]securing{}
+	for _, c := range e.coordinators {
+		processes[c.name] = c.securing
+	}
+	for name, agent := range e.agents {
+		processes[string(name)] = agent
+	}
 	// A node that was added lately has had no part in the watermarks before that.
 	for _, r := range e.servers {
 		if r.Cluster == role.Standby && slices.Contains(role.Nodes, r.Node) && (head.Nodes == len(role.Nodes) || !slices.Contains(role.Added, r.Node)) {
 			groups[r.Node] = max(groups[r.Node], bound(e.agents[r.Name]))
+			for _, process := range processes {
+				groups[r.Node] = max(groups[r.Node], process.stoodIn[r.Node])
+			}
+			for _, name := range e.agents[r.Name].deputies {
+				groups[r.Node] = max(groups[r.Node], bound(securing{started: processes[name].started}))
+			}
 		}
 	}
 	for _, highest := range groups {

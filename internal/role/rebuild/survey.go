@@ -60,6 +60,7 @@ type evidence struct {
 
 // recollection is what one coordinator remembers. It is empty if that did not answer.
 type recollection struct {
+	name    string
 	cluster fleet.ClusterName
 	// overheard it saw in etcd, in this order. proposed it sent there, and may or may not have been published.
 	overheard, proposed []fleet.Marker
@@ -130,7 +131,7 @@ func (b Rebuilder) askCoordinators(ctx context.Context) []recollection {
 	var all sync.WaitGroup
 	for i, coordinator := range coordinators {
 		answer := &answers[i]
-		answer.cluster = coordinator.Cluster
+		answer.name, answer.cluster = coordinator.Name, coordinator.Cluster
 		all.Go(func() {
 			conn, err := b.Transport.Shared(coordinator.Address)
 			if err != nil {

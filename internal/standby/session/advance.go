@@ -33,6 +33,9 @@ func (s *session) applyAll(ctx context.Context, applier *apply.Applier, frames *
 	if err := s.advanceAlone(ctx, applier, frames, seat, books); err != nil {
 		return err
 	}
+	if u := applier.Position().U; u > s.head.U {
+		s.Receiver.noteAlone(u)
+	}
 	// A failover that is catching up has asked its questions already.
 	if !s.role.CatchingUp {
 		if err := s.Archive.AnnounceNeed(ctx, s.conn, s.role); err != nil {
@@ -55,10 +58,10 @@ func (s *session) applyAll(ctx context.Context, applier *apply.Applier, frames *
 		if target < earliest {
 			continue // the coordinator will start everyone again when it hears of this
 		}
-		if err := s.awaitRoom(ctx); err != nil {
-			return err
-		}
 		sealed, err := s.seal(ctx, applier, frames, target)
+		if err == nil {
+			err = s.awaitSecondCopy(ctx, target)
+		}
 		if err != nil {
 			return err
 		}
@@ -97,6 +100,7 @@ func (s *session) advanceAlone(ctx context.Context, applier *apply.Applier, fram
 			return err
 		}
 		books.note(sealed.Position, applier)
+		s.Receiver.noteAlone(u)
 		// A node that is copied again runs past the ledger's head. If there is a failover meanwhile, the old primary needs
 		// its log from the head on, to list what was lost.
 		books.final(u, s.head.Number == 0)

@@ -85,13 +85,24 @@ func (s *session) copyAfterGap(ctx context.Context, gap error) error {
 			p.Err = gap
 		}
 	})
-	// A node that has come back with an old disk may lack sync points that the archive lacks too.
-	if requested, err := s.salvage(ctx); err != nil {
+	// A node that has come back with an old disk may lack sync points that the archive lacks too. Any other would meet the same gap again.
+	if behind, err := s.isBehindHead(ctx); err != nil {
 		return err
-	} else if requested {
-		return s.copyAsRequested(ctx)
+	} else if behind {
+		if salvaged, err := s.salvage(ctx); err != nil || salvaged {
+			return err
+		}
 	}
 	return s.copy(ctx, func(ctx context.Context) error { return s.requireExpendable(ctx, gap) })
+}
+
+func (s *session) isBehindHead(ctx context.Context) (bool, error) {
+	head, err := s.Store.Head(ctx)
+	if err != nil {
+		return false, err
+	}
+	newest, _, err := history.Newest(ctx, s.conn, endOfTime)
+	return newest.U < head.U, err
 }
 
 // requireExpendable fails unless all that was promised on the strength of this node's tables and spools exists elsewhere:
@@ -154,7 +165,7 @@ func (s *session) requireExpendable(ctx context.Context, gap error) error {
 }
 
 // requireSpoolUsable guards a spool that does not lead on from the node's tables at u, because the server has come back with an
-// older disk. Following would empty it. If it holds secured commits, it is kept for as long as the twin is away: they may exist
+// older disk. Following would empty it. If it holds secured commits to which no second spool leads, it is kept for as long as the twin is away: they may exist
 // nowhere else, and the right disk may yet be found.
 func (s *session) requireSpoolUsable(ctx context.Context, u fleet.Timestamp) error {
 	held := s.Receiver.spool.Holding()
@@ -162,7 +173,8 @@ func (s *session) requireSpoolUsable(ctx context.Context, u fleet.Timestamp) err
 		return nil
 	}
 	now, err := s.Store.Standing(ctx, s.role.Epoch)
-	if err != nil || !s.Receiver.holdsUnpublished(now) || s.twinAnswers(ctx) {
+	if err != nil || !s.Receiver.holdsUnpublished(now) ||
+		u >= s.readyAt && s.Receiver.secondSpools().Sources.Reach(u) >= min(held.Received, now.Secured.Through) || s.twinAnswers(ctx) {
 		return err
 	}
 	s.Receiver.disown()
@@ -186,7 +198,5 @@ func (s *session) twinAnswers(ctx context.Context) bool {
 
 // holdsUnpublished reports whether a spool of this node has commits that are secured, and in no sync point yet.
 func (r *Receiver) holdsUnpublished(now store.Standing) bool {
-	own := r.spool.Holding()
-	_, elsewhere := r.peerAhead(own)
-	return now.Head.U < min(now.Secured.Through, max(own.Received, elsewhere))
+	return now.Head.U < min(now.Secured.Through, r.reach(r.spool.Holding()))
 }

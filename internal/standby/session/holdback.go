@@ -9,8 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/archive/archiver"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/standby/second"
 )
 
 // What a holdback keeps without need has these bounds.
@@ -31,21 +30,17 @@ const (
 	shareStop  = 16 // makes sync points wait
 )
 
-const (
-	// maxPositions bounds a holdback's memory.
-	maxPositions = 8192
-	// roomEvery is how soon a node that waits for the archive goes on.
-	roomEvery = 50 * time.Millisecond
-)
+// maxPositions bounds a holdback's memory.
+const maxPositions = 8192
 
 // holdback delays the word that lets the primary forget its log. The rule: the slot passes no published commit that is on only one
-// other machine. The second may be the archive, the twin's outbox, or the node's synchronous replica.
+// other machine. The second may be the archive, a partner's second spool, or the node's synchronous replica.
 //
-// A node that loses its disk salvages those commits from the log. If the primary's region is lost too, the failover goes back to the
-// archive's last point, and the old primary's log is then all that can list and undo the commits above that point. For the sake of
-// a node that loses all its disks, the log is kept for a short while even if a replica has the commits.
+// A node may lose its disk together with that second machine. It then salvages from the log what the archive lacks. So the log is kept
+// for a short while until the archive has it, whoever else does.
 type holdback struct {
 	holdRules
+	partners func() second.Standing
 	// twinsKeep is the max_slot_wal_keep_size that the twin has last named, or 0.
 	twinsKeep int64
 	held      []fleet.Position // final, by rising U
@@ -101,10 +96,11 @@ func (h *holdback) confirmable() fleet.LSN {
 		}
 		return h.free
 	}
+	partners := h.partners()
 	for copied := h.copies().Through; len(h.held) > 0; h.held = h.held[1:] {
 		oldest, newest := h.held[0], h.held[len(h.held)-1]
 		bytes := int64(newest.Resume - oldest.Resume)
-		needed := oldest.U > copied && (h.onReplica == nil || oldest.U > h.onReplica())
+		needed := oldest.U > copied && (h.onReplica == nil || oldest.U > h.onReplica()) && !partners.HasDurably(oldest.U)
 		useful := copied.Sub(oldest.U) < copiedMargin && newest.U.Sub(oldest.U) < h.span && bytes < mostHeld && !h.exceeds(bytes, shareHeld)
 		if needed || useful || h.keepsForReplica() {
 			break
@@ -127,35 +123,30 @@ func (h *holdback) letGo() {
 	}
 }
 
-// strain says whether the next segment is urgent, and why the node must not have a part in another sync point for now.
-func (h *holdback) strain() (urgent bool, why error) {
+// strain is for a node whose partners take no frames. It says whether the next segment is urgent, and why the node must not have a part in
+// another sync point for now. A second spool fills only in a long outage of the archive, through which no log could be kept.
+func (h *holdback) strain(partners second.Standing) (urgent bool, why error) {
 	if h.copies == nil || h.onReplica != nil && (len(h.held) == 0 || h.held[len(h.held)-1].U <= h.onReplica()) {
 		return false, nil
 	}
 	copies := h.copies()
 	var bytes int64
-	if h.confirmable(); len(h.held) > 0 && h.held[len(h.held)-1].U > copies.Through {
+	h.confirmable()
+	owes := len(h.held) > 0 && h.held[len(h.held)-1].U > copies.Through
+	if owes {
 		from := cmp.Or(h.free, h.held[0].Resume)
 		for i := 0; h.held[i].U <= copies.Through; i++ {
 			from = h.held[i].Resume
 		}
 		bytes = int64(h.held[len(h.held)-1].Resume - from)
 	}
-	var fact string
 	switch {
-	case copies.Crowded:
-		fact = "the twin's outbox is nearly full"
+	case partners.Full && owes:
+		return true, copies.AwaitedBySyncPoints(partners.Trouble)
 	case h.exceeds(bytes, shareStop):
-		fact = "the twin keeps over a sixteenth of max_slot_wal_keep_size for it"
-	default:
-		return h.exceeds(bytes, shareHurry), nil
+		return true, copies.AwaitedBySyncPoints(fmt.Errorf("the twin keeps over a sixteenth of max_slot_wal_keep_size for it, and %w", partners.Trouble))
 	}
-	if copies.Trouble != nil {
-		fact += fmt.Sprintf(": %v", copies.Trouble)
-	}
-	return true, problem.New(archiver.Awaited, "sync points wait for the archive, since %s", fact).
-		WithHint("Bring the archive back, or raise archive.outbox_mib on the primary and make room in its state_dir. " +
-			"Meanwhile changes are still received and secured, as far as the spool has room, and a failover keeps them.")
+	return partners.Full || h.exceeds(bytes, shareHurry), nil
 }
 
 // forget is for a node whose positions no longer count, as when it is copied again.
@@ -170,25 +161,5 @@ func (h *holdback) resume(u fleet.Timestamp) {
 	h.free = 0
 	if len(h.held) > 0 && h.held[len(h.held)-1].U > u {
 		h.held = nil
-	}
-}
-
-// awaitRoom comes before each batch that will be a sync point, and waits while there is no room for a second copy of it. Only what
-// has been published counts, which the archive can take, so no batch waits for itself. A handoff does not wait.
-func (s *session) awaitRoom(ctx context.Context) error {
-	for {
-		var urgent bool
-		var why error
-		s.Receiver.withHoldback(func(h *holdback) { urgent, why = h.strain() })
-		if urgent {
-			s.Archive.Hurry()
-		}
-		if why == nil || s.Store.Announced(s.role).Phase != fleet.Open {
-			return nil
-		}
-		s.Monitor.update(func(p *Progress) { p.Err = why })
-		if err := supervise.Pause(ctx, roomEvery); err != nil {
-			return err
-		}
 	}
 }

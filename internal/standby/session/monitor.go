@@ -56,6 +56,8 @@ type Progress struct {
 	Gap string
 	// MostSecured is the highest Secured that this process has told a coordinator.
 	MostSecured fleet.Timestamp
+	// Deputies are the partners that it has ever allowed to do that in its place.
+	Deputies []string
 	// failure is that of the last batch that failed for good, until the next seal.
 	failure failure
 	// refusals counts the batches since the last seal that the server has ended with an error, and refusal is the last one.
@@ -139,6 +141,8 @@ func (m *Monitor) obstacle() string {
 		return ""
 	case p.Stage == FindingCoordinator:
 		return "it has no coordinator"
+	case p.Stage == Copying && p.Copy.Stage == initcopy.StageSalvage:
+		return "it is being refilled from the archive"
 	case p.Stage == Copying || p.Stage == FindingTwin:
 		return "it has no complete copy"
 	}

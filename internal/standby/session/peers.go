@@ -3,10 +3,7 @@ package session
 import (
 	"context"
 	"fmt"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -27,28 +24,19 @@ const (
 	firstCompareTimeout = 200 * time.Millisecond
 )
 
-// compareWithPeers keeps r.peers up to date until ctx ends. It returns once every peer has answered or had its chance.
-func (r *Receiver) compareWithPeers(ctx context.Context, group *errgroup.Group, peers []config.Server) {
-	var tried sync.WaitGroup
-	for _, peer := range peers {
-		tried.Add(1)
-		done := sync.OnceFunc(tried.Done)
-		time.AfterFunc(firstCompareTimeout, done)
-		group.Go(func() error {
-			return supervise.Retry(ctx, r.log, fmt.Sprintf("comparing spools with %s", peer.Name), func(ctx context.Context) error {
-				conn, err := r.transport.Dial(peer.Address)
-				if err != nil {
-					return err
-				}
-				defer conn.Close()
-				return supervise.Every(ctx, compareEvery, func(ctx context.Context) error {
-					defer done()
-					return r.compare(ctx, wire.NewSpoolClient(conn), peer.Name)
-				})
-			})
+// compareWith keeps a peer's entry in r.peers up to date until ctx ends. It calls tried after each attempt.
+func (r *Receiver) compareWith(ctx context.Context, peer config.Server, tried func()) error {
+	return supervise.Retry(ctx, r.log, fmt.Sprintf("comparing spools with %s", peer.Name), func(ctx context.Context) error {
+		conn, err := r.transport.Dial(peer.Address)
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		return supervise.Every(ctx, compareEvery, func(ctx context.Context) error {
+			defer tried()
+			return r.compare(ctx, wire.NewSpoolClient(conn), peer.Name)
 		})
-	}
-	tried.Wait()
+	})
 }
 
 func (r *Receiver) compare(ctx context.Context, client wire.SpoolClient, peer fleet.ServerName) error {
@@ -105,32 +93,30 @@ func (r *Receiver) peerAhead(own spool.Holding) (name fleet.ServerName, durable 
 	return name, durable
 }
 
-// secured is how far the node holds its changes durably: on this server and, if the node has others, on one of those too. What
-// is final is in the node's tables, and so on its synchronous replica. Only the leader knows; elsewhere it is 0.
+// secured is how far the node holds its changes durably: on this server, and on a replica's or a partner's machine too. Only the leader
+// knows; elsewhere it is 0.
+//
+// A node with no replica has to rest on its own disk while a second spool would be of no use, for lack of a base snapshot, or has no room.
+// A partner's mere silence is no such reason.
 func (r *Receiver) secured(own spool.Holding) fleet.Timestamp {
 	_, elsewhere := r.peerAhead(own)
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	seconds := r.standing()
 	switch {
 	case r.leader != r.server.Name || own.Reign != r.reign:
 		return 0
 	case r.paused:
 		return own.Final
-	case len(r.peers) == 0:
+	case len(r.peers) == 0 && (r.copies == nil || seconds.Refused || len(seconds.Partners) > 0 && seconds.Secured() == 0):
 		return own.Durable
 	}
-	return max(own.Final, min(own.Durable, elsewhere))
+	return max(own.Final, min(own.Durable, max(elsewhere, seconds.Secured())))
 }
 
 // Relay implements wire.SpoolServer.
 func (r *Receiver) Relay(open *wire.RelayOpen, stream wire.Spool_RelayServer) error {
-	var number uint64
-	return r.spool.Relay(stream.Context(), spool.LineageOf(open.Lineage), fleet.Timestamp(open.After), func(frame *wire.Frame) error {
-		number++
-		frame.Number = number
-		frame.Checksum = frame.Sum()
-		return stream.Send(frame)
-	})
+	return r.spool.Relay(stream.Context(), spool.LineageOf(open.Lineage), fleet.Timestamp(open.After), spool.Numbered(stream.Send))
 }
 
 // mirror runs one stream from the leader's spool into a replica's. There is nothing to ask for until the leader has named a lineage.
@@ -173,14 +159,14 @@ func (r *Receiver) receiveFromPeer(ctx context.Context, cfg *config.Config, role
 	}
 	stream, err := wire.NewSpoolClient(conn).Relay(ctx, &wire.RelayOpen{Lineage: spool.NewLineage(into.Lineage), After: int64(into.From.U)})
 	if err != nil {
-		return streamError(ctx, string(name), err)
+		return spool.StreamError(ctx, string(name), err)
 	}
 	relayed := word.Relayed{
 		Checker: word.Checker{Keys: r.transport.Keyring(), Role: role, Node: r.server.Node}, At: into.From, CopiedAt: into.Lineage.Copy, Filter: filter,
 	}
 	return r.pour(ctx, string(name), into, func() (*wire.Frame, error) {
 		if r.spool.Holding().Received >= through {
-			return nil, errEnough
+			return nil, spool.ErrEnough
 		}
 		silence.Stop()
 		if through != endOfTime {

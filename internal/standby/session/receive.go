@@ -2,14 +2,14 @@ package session
 
 import (
 	"context"
-	"errors"
-	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/primary/ship"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/standby/spool"
 	"github.com/tidemark-db/tidemark/internal/store"
@@ -59,9 +59,12 @@ func (r *Receiver) receiveFromTwin(ctx context.Context, cfg *config.Config, role
 		return err
 	}
 	defer twin.Close()
+	if err := r.attend(ctx, twin); err != nil {
+		return spool.StreamError(ctx, "the twin", err)
+	}
 	stream, err := wire.NewFeedClient(twin).Ship(ctx)
 	if err != nil {
-		return streamError(ctx, "the twin", err)
+		return spool.StreamError(ctx, "the twin", err)
 	}
 	// A failed send shows its reason at the next receive.
 	_ = stream.Send(&wire.ShipRequest{Request: &wire.ShipRequest_Open{
@@ -89,35 +92,29 @@ func (r *Receiver) receiveFromTwin(ctx context.Context, cfg *config.Config, role
 	})
 }
 
-// errEnough is what a source of frames gives when no more are wanted.
-var errEnough = errors.New("enough frames")
+// attend keeps the twin from giving the stream to a partner, until ctx ends or this machine falls silent.
+func (r *Receiver) attend(ctx context.Context, twin *grpc.ClientConn) error {
+	stream, err := wire.NewReliefClient(twin).Attend(ctx)
+	if err != nil {
+		return err
+	}
+	go supervise.Every(ctx, ship.AttendEvery, func(context.Context) error {
+		names := r.secondSpools().Deputies()
+		r.monitor.update(func(p *Progress) {
+			p.Deputies = slices.Compact(slices.Sorted(slices.Values(slices.Concat(p.Deputies, names))))
+		})
+		return stream.Send(&wire.Deputies{Partners: names})
+	})
+	return nil
+}
 
 // pour checks frames and appends them to a spool.
 func (r *Receiver) pour(ctx context.Context, source string, into *spool.Stream, next func() (*wire.Frame, error)) error {
-	for number := uint64(1); ; number++ {
-		frame, err := next()
-		if errors.Is(err, errEnough) {
-			return nil
-		}
-		if err != nil {
-			return streamError(ctx, source, err)
-		}
-		if frame.Number != number || frame.Checksum != frame.Sum() {
-			return problem.New(problem.Corrupt, "could not use frame %d from %s: it is damaged or missing", number, source).
-				WithHint("Nothing is lost: it is sent again. If this repeats, check what lies on the link.")
-		}
-		if !frame.IsHeartbeat() {
-			if err := into.Append(ctx, frame); err != nil {
-				return err
-			}
+	return spool.Pour(ctx, source, next, func(ctx context.Context, frame *wire.Frame) error {
+		err := into.Append(ctx, frame)
+		if err == nil {
 			r.monitor.spooled()
 		}
-	}
-}
-
-func streamError(ctx context.Context, source string, err error) error {
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	return fmt.Errorf("the stream from %s ended: %w", source, wire.FromStatus(err))
+		return err
+	})
 }

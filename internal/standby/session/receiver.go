@@ -17,16 +17,13 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/primary/ship"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/standby/second"
 	"github.com/tidemark-db/tidemark/internal/standby/spool"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
-
-// syncGap is the pause between two syncs of the spool. It adds to the age of the secured watermark, and keeps the spool from
-// competing for the disk with the server's own commits.
-const syncGap = 40 * time.Millisecond
 
 // serversEvery is how soon an agent notices that the configuration lists other servers for its node.
 const serversEvery = time.Second
@@ -45,18 +42,22 @@ type Receiver struct {
 	log       *slog.Logger
 	monitor   *Monitor
 	spool     *spool.Spool
+	keeper    *second.Keeper
 
-	mu       sync.Mutex
-	reign    fleet.Epoch      // the newest that has been heard of; sessions of earlier ones are ignored
-	leader   fleet.ServerName // of this node
-	peers    map[fleet.ServerName]spool.Holding
-	checked  bool          // a session has set the spool's lineage since this server became the leader
-	overlap  *wire.Overlap // of that lineage's copy
-	confirm  holdback      // says which commits the twin may forget
-	refusals chan error    // to the session that is following, if one is
-	paused   bool          // a copy is using the twin's slot, and will replace the spool
-	disowned bool          // the server has no tables for the frames to lead on from
-	hangUp   func()        // ends the present stream from the twin
+	mu        sync.Mutex
+	reign     fleet.Epoch      // the newest that has been heard of; sessions of earlier ones are ignored
+	leader    fleet.ServerName // of this node
+	peers     map[fleet.ServerName]spool.Holding
+	checked   bool            // a session has set the spool's lineage since this server became the leader
+	overlap   *wire.Overlap   // of that lineage's copy
+	confirm   holdback        // says which commits the twin may forget
+	refusals  chan error      // to the session that is following, if one is
+	paused    bool            // a copy is using the twin's slot, and will replace the spool
+	disowned  bool            // the server has no tables for the frames to lead on from
+	refilling bool            // and is getting some from the archive
+	copies    *second.Copies  // nil unless the server leads a node that has second spools
+	alone     fleet.Timestamp // see noteAlone
+	hangUp    func()          // ends the present stream from the twin
 }
 
 // NewReceiver opens the server's spool. It does nothing more until Sync and Serve.
@@ -69,6 +70,8 @@ func NewReceiver(cfg *config.Config, server config.Server, s *store.Store, t *tr
 		frames.BarFormerAgents()
 	}
 	r := &Receiver{config: cfg, server: server, store: s, transport: t, log: log, monitor: monitor, spool: frames, hangUp: func() {}}
+	r.keeper = second.NewKeeper(second.Env{Config: cfg, Name: string(server.Name), Cluster: server.Cluster, Node: server.Node, Store: s, Transport: t, Log: log})
+	r.confirm.partners = r.standing
 	monitor.receiver = r
 	return r, nil
 }
@@ -77,18 +80,10 @@ func NewReceiver(cfg *config.Config, server config.Server, s *store.Store, t *tr
 func (r *Receiver) Register(server *grpc.Server) { wire.RegisterSpoolServer(server, r) }
 
 // Sync keeps making the spool durable until ctx ends.
-func (r *Receiver) Sync(ctx context.Context) error {
-	return supervise.Retry(ctx, r.log, "syncing the spool", func(ctx context.Context) error {
-		for {
-			if err := r.spool.Sync(ctx); err != nil {
-				return err
-			}
-			if err := supervise.Pause(ctx, syncGap); err != nil {
-				return err
-			}
-		}
-	})
-}
+func (r *Receiver) Sync(ctx context.Context) error { return r.spool.KeepSynced(ctx, r.log) }
+
+// Keeper has the agent's second spools. The agent must register it and run it.
+func (r *Receiver) Keeper() *second.Keeper { return r.keeper }
 
 // Serve receives under one role record until ctx ends. It returns at once if that record leaves it nothing to receive.
 func (r *Receiver) Serve(ctx context.Context, role fleet.Role) error {
@@ -118,11 +113,17 @@ func (r *Receiver) serveUnder(ctx context.Context, cfg *config.Config, role flee
 	if leader != r.server.Name { // what a session had found out may not hold when this server leads again
 		r.checked = false
 		r.disowned = false
+		r.refilling = false
 		r.paused = false
 	}
+	r.copies = nil
+	if leader == r.server.Name && (r.config.Archive.URL != "" || len(r.peers) > 0) {
+		r.copies = r.keeper.Copies(role, r.spool, func() second.Need { return r.need(role) })
+	}
+	copies := r.copies
 	r.mu.Unlock()
 	if leader == r.server.Name {
-		return r.lead(ctx, cfg, role)
+		return r.lead(ctx, cfg, role, copies)
 	}
 	return supervise.Retry(ctx, r.log, "copying the leader's spool", func(ctx context.Context) error { return r.mirror(ctx, cfg, role, leader) })
 }
@@ -179,7 +180,7 @@ func (r *Receiver) enterReign(role fleet.Role) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if role.Reign != r.reign {
-		r.disowned = false
+		r.disowned, r.refilling, r.copies = false, false, nil
 	}
 	r.reign, r.leader = role.Reign, ""
 	held := r.spool.Holding().Reign
@@ -197,11 +198,26 @@ func (r *Receiver) enterReign(role fleet.Role) error {
 }
 
 // lead is the work of the node's leader.
-func (r *Receiver) lead(ctx context.Context, cfg *config.Config, role fleet.Role) error {
+func (r *Receiver) lead(ctx context.Context, cfg *config.Config, role fleet.Role, copies *second.Copies) error {
 	peers := slices.DeleteFunc(slices.Clone(cfg.Cluster(r.server.Cluster).Node(r.server.Node).Servers),
 		func(s config.Server) bool { return s.Name == r.server.Name })
 	group, ctx := errgroup.WithContext(ctx)
-	r.compareWithPeers(ctx, group, peers)
+	var tried sync.WaitGroup
+	try := func() (done func()) {
+		tried.Add(1)
+		done = sync.OnceFunc(tried.Done)
+		time.AfterFunc(firstCompareTimeout, done)
+		return done
+	}
+	for _, peer := range peers {
+		done := try()
+		group.Go(func() error { return r.compareWith(ctx, peer, done) })
+	}
+	if copies != nil {
+		done := try()
+		group.Go(func() error { return copies.Run(ctx, done) })
+	}
+	tried.Wait()
 	group.Go(func() error {
 		return supervise.Retry(ctx, r.log, "replication", func(ctx context.Context) error {
 			err := r.fetch(ctx, cfg, role)
@@ -222,7 +238,7 @@ func (r *Receiver) lead(ctx context.Context, cfg *config.Config, role fleet.Role
 	return group.Wait()
 }
 
-// fetch runs one stream into the leader's spool. It is from another server of the node if that holds more, as after a leader
+// fetch runs one stream into the leader's spool. It first takes what other spools of the node hold beyond it, as after a leader
 // move or a loss of power, because the twin may be gone.
 func (r *Receiver) fetch(ctx context.Context, cfg *config.Config, role fleet.Role) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -232,13 +248,10 @@ func (r *Receiver) fetch(ctx context.Context, cfg *config.Config, role fleet.Rol
 		if name, ahead := r.peerAhead(own); ahead > own.Received {
 			if err := r.receiveFromPeer(ctx, cfg, role, name, ahead); err != nil {
 				r.forgetPeer(name) // until it answers again, so that the twin gets its turn
-				level := slog.LevelDebug
-				if problem.Has(err, problem.Forbidden) {
-					level = slog.LevelWarn
-				}
-				r.log.Log(ctx, level, "could not take frames from the spool of another server", "server", name, "error", err)
+				r.logFailedFetch(ctx, string(name), err)
 			}
 		}
+		r.fetchFromSecondSpools(ctx, role)
 		r.mu.Lock()
 		into := r.spool.Begin()
 		overlap := r.overlap
@@ -312,6 +325,7 @@ func (r *Receiver) attach(role fleet.Role, overlap *wire.Overlap, at fleet.Posit
 	r.confirm.holdRules = rules
 	r.paused = false
 	r.disowned = false
+	r.refilling = false
 	r.refusals = make(chan error, 1)
 	a.refusals = r.refusals
 	return a, nil
@@ -358,6 +372,22 @@ func (r *Receiver) disown() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.disowned = true
+}
+
+// setRefilling says whether the node is on its way to tables that its second spools continue. Its partner receives meanwhile.
+func (r *Receiver) setRefilling(refilling bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.refilling = refilling
+}
+
+// prime lets a spool that holds nothing receive from a position that is final, before any session has attached.
+func (r *Receiver) prime(lineage spool.Lineage, at fleet.Position) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if lineage.Reign >= r.reign && r.spool.Holding().Reign == 0 {
+		r.spool.Release(lineage, at)
+	}
 }
 
 // discard empties the spools of a node whose tables a copy is replacing.

@@ -40,15 +40,15 @@ func TestANodeIsSoloFromALateSealUntilItsReplicaHasCaughtUp(t *testing.T) {
 func TestTheSlotKeepsWhatTheReplicaLacks(t *testing.T) {
 	for _, archived := range []bool{false, true} {
 		h := newTestHoldback(t, -1, true)
-		h.onReplica = func() fleet.Timestamp { return 3 * second }
-		if h.Through = 1000 * second; !archived {
+		h.onReplica = func() fleet.Timestamp { return 3 * aSecond }
+		if h.Through = 1000 * aSecond; !archived {
 			h.copies = nil
 		}
 		for i := range 100 {
-			h.add(fleet.Position{U: fleet.Timestamp(i+1) * second, Resume: fleet.LSN(i + 1)})
+			h.add(fleet.Position{U: fleet.Timestamp(i+1) * aSecond, Resume: fleet.LSN(i + 1)})
 		}
 		h.expect("with the replica away", 3)
-		h.add(fleet.Position{U: 101 * second, Resume: 50 + mostHeld})
+		h.add(fleet.Position{U: 101 * aSecond, Resume: 50 + mostHeld})
 		h.expect("with the replica away for too long", 50)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,19 +17,21 @@ import (
 	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/primary/ship"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/standby/second"
 	"github.com/tidemark-db/tidemark/internal/standby/spool"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/ledger"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// A node that loses its disk loses the history of the sync points that it had not archived yet. The twin's slot still has their
-// commits (see holdback), but only until a new copy moves it on. So the copy is preceded by a salvage:
+// A node that loses its disk is refilled without a copy over the link, and with the history of the sync points that it had not archived:
 //
 //  1. The node withdraws, so that the ledger's head is the last sync point that includes it.
-//  2. It makes sure that the twin can stream from the archive's last sync point.
+//  2. It makes sure that a second spool, or else the twin's log, goes on from the archive's last sync point.
 //  3. It restores that sync point into its own server.
 //  4. It applies the stream, and seals a batch at each later sync point, through the head.
-//  5. It asks for a new copy, which first archives that history. The copy is still needed, since an archive from before version 2.0 has no passwords.
+//
+// It then follows as before. It is copied only if the salvage fails, or if the archive lacked its secrets, as one from before version 2.0 does.
 //
 // The whole fleet's sync points wait for the node meanwhile, so a salvage that cannot succeed is given up. One that only lacks the archive
 // waits for that, since the copy would destroy what it needs. An operator can end the wait.
@@ -45,23 +48,25 @@ const (
 // errUnsalvageable marks a failure that another attempt would meet again.
 var errUnsalvageable = errors.New("the sync points cannot be salvaged")
 
-// salvage runs before a copy that no operator has asked for, and reports whether it has asked for that copy itself. It fails only
+func isFinal(err error) bool {
+	return errors.Is(err, errUnsalvageable) || problem.Has(err, problem.StreamGap) || problem.Has(err, ship.Forked)
+}
+
+// salvage runs in place of a copy that no operator has asked for, and reports whether the node has tables to follow with now. It fails only
 // if it should be tried again. The Receiver must be paused.
-func (s *session) salvage(ctx context.Context) (requested bool, err error) {
-	if s.role.CatchingUp {
-		return false, nil
-	}
+func (s *session) salvage(ctx context.Context) (salvaged bool, err error) {
+	s.Receiver.setRefilling(true)
 	if s.Monitor.failedSalvages() < salvageAttempts {
 		err = s.trySalvage(ctx)
 	}
-	final := errors.Is(err, errUnsalvageable) || problem.Has(err, problem.StreamGap) || problem.Has(err, ship.Forked)
+	final := isFinal(err)
 	if problem.Has(err, archive.Unavailable) && !final {
 		return false, archiver.AwaitedBySalvage(s.Server.Node, err)
 	}
 	// A copy could not go on without such a peer either.
 	peerAway := problem.Has(err, problem.Unreachable) || wire.Unanswered(err) || problem.Has(err, archiver.Awaited)
 	if err != nil {
-		if ctx.Err() != nil || peerAway && !final {
+		if ctx.Err() != nil || peerAway && !final || s.role.CatchingUp {
 			return false, err
 		}
 		if s.Monitor.noteFailedSalvage(final) < salvageAttempts {
@@ -72,7 +77,17 @@ func (s *session) salvage(ctx context.Context) (requested bool, err error) {
 			return false, err
 		}
 	}
-	return initcopy.EndSalvage(ctx, s.conn, s.term)
+	salvaged, requested, err := initcopy.EndSalvage(ctx, s.conn, s.term, s.Monitor.failedSalvages() < salvageAttempts)
+	if err != nil {
+		return false, err
+	}
+	if s.Receiver.setRefilling(salvaged && !requested); requested {
+		return true, s.copyAsRequested(ctx)
+	}
+	if salvaged {
+		s.Monitor.update(func(p *Progress) { p.failedSalvages = 0 })
+	}
+	return salvaged, nil
 }
 
 func (s *session) trySalvage(ctx context.Context) error {
@@ -80,6 +95,7 @@ func (s *session) trySalvage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.seconds = s.Receiver.keeper.Survey(ctx, s.role).Of(s.role.Reign)
 	if restored {
 		s.head, err = s.lastHead(ctx)
 	} else {
@@ -99,13 +115,13 @@ func (s *session) lastHead(ctx context.Context) (fleet.Marker, error) {
 	return s.Store.Head(ctx)
 }
 
-// restoreLastArchived is steps 1 to 3. It reports false if the archive lacks nothing that the twin could send.
+// restoreLastArchived is steps 1 to 3. It reports false if a copy loses nothing, and is the only way on.
 func (s *session) restoreLastArchived(ctx context.Context) (bool, error) {
 	head, err := s.Store.Head(ctx)
-	if err != nil || head.Number <= s.role.Base.Number {
+	if err != nil || head.Number == 0 || head.Number <= s.role.Base.Number && s.seconds.Reach(head.U) == head.U {
 		return false, err
 	}
-	last, resume, err := s.Archive.Last(ctx, s.role)
+	last, resume, err := s.Archive.Last(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -113,34 +129,50 @@ func (s *session) restoreLastArchived(ctx context.Context) (bool, error) {
 	if last.Number == 0 {
 		return false, nil
 	}
-	if s.head, err = s.lastHead(ctx); err != nil || last.Number >= s.head.Number {
+	if s.head, err = s.lastHead(ctx); err != nil || last.Number > s.head.Number {
 		return false, err
 	}
-	if last.Number < s.role.Base.Number {
+	if base := s.role.Base; last.Number < base.Number && !s.role.Forked() && s.seconds.Reach(base.U) > base.U {
+		return false, archiver.AwaitedBySalvage(s.Server.Node, fmt.Errorf("the twin has yet to archive the sync points through %d", base.Number))
+	} else if last.Number < base.Number {
 		return false, fmt.Errorf("%w: the archive ends at sync point %d, before the last handoff", errUnsalvageable, last.Number)
 	}
 
 	s.Monitor.enter(Copying)
-	from := fleet.Position{U: last.U, Resume: resume}
-	if last.Number == s.role.Base.Number {
-		// The archive has this sync point's position in the log of the primary before.
-		if from, err = s.startOfReign(ctx); err != nil {
-			return false, err
-		}
-	}
-	if from.U != last.U || from.Resume == 0 {
-		return false, fmt.Errorf("%w: the position of sync point %d in the twin's log is not known", errUnsalvageable, last.Number)
-	}
-	if err := s.streamAside(ctx, from, func(ctx context.Context, _ *spool.Spool, frames *spool.Reader) error {
-		return frames.WaitBeyond(ctx, from.U)
-	}); err != nil {
+	from, err := s.streamStart(ctx, last, resume)
+	if last.Number == s.head.Number && isFinal(err) {
+		return false, nil
+	} else if err != nil {
 		return false, err
 	}
 
 	s.Log.Warn("salvaging the sync points that the archive lacks", "after", last.Number, "through", s.head.Number)
 	s.Monitor.update(func(p *Progress) { p.Copy = initcopy.Progress{Stage: initcopy.StageSalvage} })
-	s.Receiver.discard() // the twin has answered, so the old tables are being replaced
+	s.Receiver.disown()
 	return true, s.Archive.Restore(ctx, s.conn, s.term, last, from)
+}
+
+// streamStart is step 2. It gives the position of the archive's last sync point.
+func (s *session) streamStart(ctx context.Context, last fleet.Marker, resume fleet.LSN) (from fleet.Position, err error) {
+	from = fleet.Position{U: last.U, Resume: resume}
+	beginsReign := last.Number == s.role.Base.Number
+	if beginsReign {
+		from.Resume = 0 // the archive has this sync point's position in the log of the primary before
+	}
+	if s.seconds.Reach(last.U) >= max(s.head.U, last.U+1) {
+		return from, nil
+	}
+	if beginsReign {
+		if from, err = s.startOfReign(ctx); err != nil {
+			return from, err
+		}
+	}
+	if from.U != last.U || from.Resume == 0 {
+		return from, fmt.Errorf("%w: the position of sync point %d in the twin's log is not known", errUnsalvageable, last.Number)
+	}
+	return from, s.streamAside(ctx, from, func(ctx context.Context, _ *spool.Spool, frames *spool.Reader) error {
+		return frames.WaitBeyond(ctx, from.U)
+	})
 }
 
 // startOfReign asks the twin where the reign begins in its log.
@@ -199,8 +231,8 @@ func (s *session) replayMissed(ctx context.Context) error {
 	})
 }
 
-// streamAside runs work on the twin's stream from a position. The frames go to a spool of their own, so that neither the secured
-// watermark nor a replica comes to rest on what is about to be replaced.
+// streamAside runs work on the node's stream from a position. The frames go to a spool of their own, so that neither the secured
+// watermark nor a replica comes to rest on a salvage that may yet fail.
 func (s *session) streamAside(ctx context.Context, from fleet.Position, work func(context.Context, *spool.Spool, *spool.Reader) error) error {
 	dir := filepath.Join(s.Config.StateDir, string(s.Server.Name), "salvage")
 	if err := os.RemoveAll(dir); err != nil {
@@ -219,12 +251,39 @@ func (s *session) streamAside(ctx context.Context, from fleet.Position, work fun
 	var receiving sync.WaitGroup
 	defer receiving.Wait()
 	defer stop(nil)
-	receiving.Go(func() { stop(s.Receiver.receiveFromTwin(ctx, s.Config, s.role, aside.Begin(), nil)) })
+	receiving.Go(func() {
+		if err := s.fillAside(ctx, aside, max(s.head.U, from.U+1)); err != nil {
+			stop(err)
+		}
+	})
 	err = work(ctx, aside, frames)
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	return err
+}
+
+// fillAside brings a cut at or above through. It turns to the twin only for what no second spool gives.
+func (s *session) fillAside(ctx context.Context, aside *spool.Spool, through fleet.Timestamp) error {
+	for left := slices.Clone(s.seconds); aside.Holding().Received < through; {
+		into := aside.Begin()
+		source := left.After(into.From.U)
+		if source.Reign == 0 && into.From.Resume == 0 {
+			return errors.New("no second spool answers, and the position in the twin's log is not known")
+		} else if source.Reign == 0 {
+			return s.Receiver.receiveFromTwin(ctx, s.Config, s.role, into, nil)
+		}
+		source.Received = min(source.Received, through)
+		if err := s.Receiver.keeper.Fetch(ctx, s.role, source, into); errors.Is(err, spool.ErrRewound) {
+			return err
+		} else if errors.Is(err, spool.ErrNoRoomForPieces) {
+			_ = supervise.Pause(ctx, drainEvery)
+		} else if err != nil {
+			s.Receiver.logFailedFetch(ctx, source.Name, err)
+			left = slices.DeleteFunc(left, func(other second.Source) bool { return other.Name == source.Name })
+		}
+	}
+	return nil
 }
 
 // missedPoints gives the sync points above u, through the head, for a node whose tables have fallen back to u. It starts later if

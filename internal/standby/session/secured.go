@@ -2,7 +2,6 @@ package session
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -10,13 +9,12 @@ import (
 	"github.com/tidemark-db/tidemark/internal/standby/spool"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 const (
-	// securedEvery is how often the leader looks whether it has something new to tell the coordinator.
-	securedEvery = 40 * time.Millisecond
-	// holdingEvery is how often it looks whether its report to a failover still stands.
+	// holdingEvery is how often the leader looks whether its report to a failover still stands.
 	holdingEvery = 250 * time.Millisecond
 	// stuckAfter outlasts the election of a coordinator, and the restart of a healthy server.
 	stuckAfter = 5 * time.Second
@@ -40,6 +38,8 @@ func (r *Receiver) claim() (through, earliest fleet.Timestamp) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch {
+	case r.refilling:
+		return 0, 0 // its partner speaks for it
 	case r.disowned:
 		return 0, endOfTime
 	case earliest == endOfTime && !r.checked:
@@ -50,43 +50,10 @@ func (r *Receiver) claim() (through, earliest fleet.Timestamp) {
 
 // reportSecured keeps the elected coordinator told how far the node holds its changes durably.
 func (r *Receiver) reportSecured(ctx context.Context, cfg *config.Config, role fleet.Role) error {
-	return supervise.Follow(ctx, r.store.WatchCoordinator(ctx, role.Standby), func(ctx context.Context, elected store.Elected) error {
-		if elected.Term == 0 {
-			return nil
-		}
-		return supervise.Retry(ctx, r.log, "reporting what is secured", func(ctx context.Context) error {
-			coordinator, err := cfg.Coordinator(elected.Name)
-			if err != nil {
-				return err
-			}
-			conn, err := r.transport.Dial(coordinator.Address)
-			if err != nil {
-				return err
-			}
-			defer conn.Close()
-			stream, err := wire.NewBarrierClient(conn).Secure(ctx)
-			if err != nil {
-				return wire.FromStatus(err)
-			}
-			// It is repeated now and then even if nothing has changed, because only a send shows that the stream has ended.
-			sent, sentAt := fleet.Timestamp(0), time.Time{}
-			return supervise.Every(ctx, securedEvery, func(context.Context) error {
-				through, earliest := r.claim()
-				if through == sent && time.Since(sentAt) < holdingEvery {
-					return nil
-				}
-				sent, sentAt = through, time.Now()
-				r.monitor.update(func(p *Progress) { p.MostSecured = max(p.MostSecured, through) })
-				report := &wire.Secured{Node: string(r.server.Node), Reign: uint64(role.Reign), Earliest: int64(earliest), Through: int64(through)}
-				if stream.Send(report) == nil {
-					return nil
-				}
-				if _, err := stream.CloseAndRecv(); err != nil {
-					return wire.FromStatus(err)
-				}
-				return errors.New("the node has withdrawn since this stream began")
-			})
-		})
+	return coordinator.Reporter{Config: cfg, Store: r.store, Transport: r.transport, Log: r.log}.Run(ctx, role, func() *wire.Secured {
+		through, earliest := r.claim()
+		r.monitor.update(func(p *Progress) { p.MostSecured = max(p.MostSecured, through) })
+		return &wire.Secured{Node: string(r.server.Node), Earliest: int64(earliest), Through: int64(through)}
 	})
 }
 
@@ -99,10 +66,11 @@ func (r *Receiver) reportHolding(ctx context.Context, role fleet.Role) error {
 	applyingAt := time.Now()
 	return supervise.Every(ctx, holdingEvery, func(ctx context.Context) error {
 		own := r.usable()
-		_, elsewhere := r.peerAhead(own)
 		report := store.Report{Server: r.server.Name}
 		if own.Reign == role.Reign {
-			report.Earliest, report.Reach = earliestTarget(own), max(own.Received, elsewhere)
+			report.Earliest, report.Reach = earliestTarget(own), r.reach(own)
+		} else {
+			report.Reach = r.refillReach()
 		}
 		if told.Reach != 0 {
 			report.Reach = min(report.Reach, told.Reach)

@@ -27,6 +27,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/sealing"
 	"github.com/tidemark-db/tidemark/internal/standby/apply"
+	"github.com/tidemark-db/tidemark/internal/standby/second"
+	"github.com/tidemark-db/tidemark/internal/standby/spool"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -57,7 +59,7 @@ type Env struct {
 type Archive interface {
 	Enabled() bool
 	Retention() history.Retention
-	// Copies says how far the published history exists on another machine, and Hurry asks for more of that soon.
+	// Copies says what the archive has of the node, and Hurry asks for more of that soon.
 	Copies() archiver.Copies
 	Hurry()
 	// AnnounceNeed tells etcd whether the node's history still needs a base snapshot.
@@ -71,7 +73,7 @@ type Archive interface {
 	Holds(ctx context.Context, term history.Term, u fleet.Timestamp) error
 	// Last gives the newest sync point to which the node can be restored, and where the later commits begin in the log of the primary
 	// that made it. The marker is zero if there is none. It fails with archiver.Awaited if a later answer may be a newer one.
-	Last(ctx context.Context, role fleet.Role) (fleet.Marker, fleet.LSN, error)
+	Last(ctx context.Context) (fleet.Marker, fleet.LSN, error)
 	// Restore replaces the node's tables with those of a sync point, and opens its books there, for a salvage. conn took the term.
 	Restore(ctx context.Context, conn *pgx.Conn, term history.Term, point fleet.Marker, at fleet.Position) error
 }
@@ -85,6 +87,9 @@ type session struct {
 
 	// refusal has kept a salvage from beginning. It holds for this session's copy even if its cause goes, so that the salvage comes first.
 	refusal error
+
+	// seconds are the second spools that a salvage has found.
+	seconds second.Sources
 
 	// Set by settle.
 	head    fleet.Marker
@@ -113,6 +118,9 @@ func Run(ctx context.Context, env Env, role fleet.Role) (err error) {
 		return err
 	}
 	if err := s.copyIfEmpty(ctx); err != nil {
+		return err
+	}
+	if err := s.primeSpool(ctx); err != nil {
 		return err
 	}
 	for {
@@ -213,9 +221,6 @@ func (s *session) copyIfEmpty(ctx context.Context) error {
 		return err
 	}
 	s.Receiver.pause()
-	if !found {
-		s.Receiver.disown()
-	}
 	if !requested && !salvaging && !found {
 		if salvaging, err = initcopy.AwaitsCopy(ctx, s.conn, s.Server); problem.From(err) != nil {
 			s.refusal = err
@@ -223,8 +228,12 @@ func (s *session) copyIfEmpty(ctx context.Context) error {
 			return err
 		}
 	}
+	s.Receiver.setRefilling(!requested && salvaging)
+	if !found {
+		s.Receiver.disown()
+	}
 	if !requested && salvaging {
-		if requested, err = s.salvage(ctx); err != nil {
+		if salvaged, err := s.salvage(ctx); err != nil || salvaged {
 			return err
 		}
 	}
@@ -232,6 +241,27 @@ func (s *session) copyIfEmpty(ctx context.Context) error {
 		return s.copyAsRequested(ctx)
 	}
 	return s.copy(ctx, nil)
+}
+
+// primeSpool tells a spool that has been lost where to start, so that receiving need not wait for a coordinator.
+func (s *session) primeSpool(ctx context.Context) error {
+	if held := s.Receiver.spool.Holding(); held.Reign != 0 {
+		return nil
+	}
+	head, err := s.Store.Head(ctx)
+	if err != nil {
+		return err
+	}
+	overlap, err := initcopy.Overlap(ctx, s.conn)
+	if err != nil {
+		return err
+	}
+	lineage := spool.Lineage{Reign: s.role.Reign, Copy: fleet.Timestamp(overlap.GetReadyAt())}
+	batch, found, err := history.Newest(ctx, s.conn, head.U)
+	if found && batch.U >= max(lineage.Copy, s.role.Base.U) {
+		s.Receiver.prime(lineage, batch.Position)
+	}
+	return err
 }
 
 // copyAsRequested first saves the node's history for the archive.

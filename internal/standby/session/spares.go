@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/standby/spares"
+	"github.com/tidemark-db/tidemark/internal/standby/spool"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -43,14 +44,14 @@ func followBuilds(ctx context.Context, env Env, role fleet.Role, builder *spares
 	defer twin.Close()
 	stream, err := wire.NewBuildsClient(twin).Follow(ctx)
 	if err != nil {
-		return streamError(ctx, "the twin", err)
+		return spool.StreamError(ctx, "the twin", err)
 	}
 	return supervise.Every(ctx, askEvery, func(ctx context.Context) error {
 		// A failed send shows its reason at the next receive.
 		_ = stream.Send(&wire.SpareReport{Twin: twinID(cfg, env.Server, role), Settled: builder.Settled()})
 		list, err := stream.Recv()
 		if err != nil {
-			return streamError(ctx, "the twin", err)
+			return spool.StreamError(ctx, "the twin", err)
 		}
 		silence.Reset(silenceTimeout)
 		builder.Hear(list)

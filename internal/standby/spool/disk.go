@@ -15,8 +15,18 @@ func (s *Spool) fitDisk() {
 		return
 	}
 	room := s.bytes + free
-	s.limit = max(1, min(s.allowed, room-min(room/2, mostKeptFree)))
+	s.limit = max(1, min(s.allowed, room-min(room/2, mostKeptFree), room/max(s.diskShare, 1)))
 }
+
+// IsAtLimit reports whether the spool is full although its disk has refused nothing.
+func (s *Spool) IsAtLimit() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.full()
+}
+
+// ShareDisk keeps the spool to the room on its disk divided by a number. It is called before the spool is used.
+func (s *Spool) ShareDisk(divisor int64) { s.diskShare = divisor }
 
 func freeRoom(dir string) (bytes int64, known bool) {
 	var disk syscall.Statfs_t

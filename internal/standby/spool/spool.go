@@ -62,6 +62,7 @@ type Spool struct {
 	allowed    int64                          // by the configuration
 	freeRoom   func(dir string) (int64, bool) // on the disk, if that is known
 	maxEntries int
+	diskShare  int64 // see ShareDisk
 
 	mu      sync.Mutex
 	limit   int64         // allowed, or less on a small disk; see fitDisk

@@ -3,11 +3,32 @@ package spool
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 )
+
+// syncGap is the pause between two syncs. It adds to the age of the secured watermark, and keeps the spool from
+// competing for the disk with the server's own commits.
+const syncGap = 40 * time.Millisecond
+
+// KeepSynced keeps making the spool durable until ctx ends.
+func (s *Spool) KeepSynced(ctx context.Context, log *slog.Logger) error {
+	return supervise.Retry(ctx, log, "syncing the spool", func(ctx context.Context) error {
+		for {
+			if err := s.Sync(ctx); err != nil {
+				return err
+			}
+			if err := supervise.Pause(ctx, syncGap); err != nil {
+				return err
+			}
+		}
+	})
+}
 
 // Sync waits for a cut that is not durable yet, and makes it so. Frames are appended and read meanwhile.
 //

@@ -189,10 +189,13 @@ func (s *Spool) pieceTerms() *wire.PieceTerms {
 // isClogged reports whether only the outcome of an open transaction could free anything.
 func (s *Spool) isClogged() bool { return len(s.open) > 0 && s.last.U <= s.final.U }
 
+// ErrNoRoomForPieces passes once the twin sends no pieces, or sync points have made room.
+var ErrNoRoomForPieces = errors.New("the spool has no room for a transaction that is still open, so that will be received after its commit")
+
 // refusePieces ends the stream, for a spool that is full although the twin keeps to its terms, as when the disk has filled.
 func (s *Spool) refusePieces() error {
 	s.refusedPieces, s.stream = true, nil
 	s.discardOpen()
 	s.freeSpent()
-	return errors.New("the spool has no room for a transaction that is still open, so that will be received after its commit")
+	return ErrNoRoomForPieces
 }

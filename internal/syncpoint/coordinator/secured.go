@@ -2,14 +2,18 @@ package coordinator
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/partner"
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/barrier"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/word"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -25,6 +29,8 @@ type holdings struct {
 
 	mu     sync.Mutex
 	byNode map[fleet.NodeName]barrier.Secured
+	// byPartner has the reports of the partners that stand in, by the number of their stream, for as long as that lasts.
+	byPartner map[uint64]standIn
 	// withdrawn has, for each node that has withdrawn, the number of the newest stream of reports at that time.
 	withdrawn map[fleet.NodeName]uint64
 }
@@ -41,6 +47,28 @@ func (h *holdings) set(node fleet.NodeName, stream uint64, held barrier.Secured)
 	}
 	h.byNode[node] = held
 	return true
+}
+
+type standIn struct {
+	node    fleet.NodeName
+	through fleet.Timestamp
+}
+
+// setStandIn is set for a partner.
+func (h *holdings) setStandIn(stream uint64, report standIn) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.byPartner == nil {
+		h.byPartner = map[uint64]standIn{}
+	}
+	h.byPartner[stream] = report
+	return stream > h.withdrawn[report.node]
+}
+
+func (h *holdings) endStandIn(stream uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.byPartner, stream)
 }
 
 // forget makes a node hold nothing, whatever the streams up to a number still bring.
@@ -74,33 +102,64 @@ func (r *round) withdraw(ctx context.Context, node fleet.NodeName, newestStream 
 func (h *holdings) judge(nodes []fleet.NodeName, stored fleet.Timestamp) (watermark fleet.Timestamp, stranded bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	watermark = barrier.Watermark(nodes, h.byNode)
+	// A partner knows nothing of the node's tables, so the node's own earliest target stands.
+	held := map[fleet.NodeName]barrier.Secured{}
+	maps.Copy(held, h.byNode)
+	for stream, s := range h.byPartner {
+		if stream > h.withdrawn[s.node] {
+			held[s.node] = barrier.Secured{Earliest: held[s.node].Earliest, Through: max(held[s.node].Through, s.through)}
+		}
+	}
+	watermark = barrier.Watermark(nodes, held)
 	return watermark, slices.ContainsFunc(nodes, func(node fleet.NodeName) bool { return h.byNode[node].Earliest > max(stored, watermark) })
 }
 
 // Secure implements wire.BarrierServer.
 func (c *Coordinator) Secure(stream wire.Barrier_SecureServer) error {
 	number := c.securedStreams.Add(1)
-	var allowed fleet.NodeName
+	var allowed *wire.Secured // the last report whose caller was checked
+	var words *word.Checker
+	var r *round
+	defer func() {
+		if r != nil {
+			r.holdings.endStandIn(number)
+		}
+	}()
 	for {
 		report, err := stream.Recv()
 		if err != nil {
 			return err
 		}
-		if node := fleet.NodeName(report.Node); node != allowed {
+		node := fleet.NodeName(report.Node)
+		known := allowed != nil && allowed.Node == report.Node && allowed.StandsIn == report.StandsIn
+		if !known && !report.StandsIn {
 			if err := transport.RequireAgentOf(stream.Context(), node); err != nil {
 				return err
 			}
-			allowed = node
 		}
-		// The agent repeats itself, so a report that comes between two rounds can be dropped.
-		r := c.round.Load()
-		if r == nil || r.authority.Role.Reign != fleet.Epoch(report.Reign) || !slices.Contains(r.authority.Role.Nodes, allowed) {
+		// The caller repeats itself, so a report that comes between two rounds can be dropped.
+		if r = c.round.Load(); r == nil || r.authority.Role.Reign != fleet.Epoch(report.Reign) || !slices.Contains(r.authority.Role.Nodes, node) {
 			continue
 		}
-		held := barrier.Secured{Earliest: fleet.Timestamp(report.Earliest), Through: fleet.Timestamp(report.Through)}
-		if !r.holdings.set(allowed, number, held) {
-			return stream.SendAndClose(&wire.SecureReply{}) // the agent opens another
+		if role := r.authority.Role; !known && report.StandsIn {
+			if c.Config == nil || !partner.IsFromKeeper(stream.Context(), c.Config, role, role.Standby, node) {
+				return problem.New(problem.Forbidden, "cannot let the caller report for node %q: it is not one of its partners", node).
+					WithHint("Give every process the same configuration.")
+			}
+			words = &word.Checker{Keys: c.Keys, Role: role, Node: node}
+		}
+		allowed = report
+
+		var counted bool
+		if through := fleet.Timestamp(report.Through); !report.StandsIn {
+			counted = r.holdings.set(node, number, barrier.Secured{Earliest: fleet.Timestamp(report.Earliest), Through: through})
+		} else if err := words.Require(through, report.Word); err != nil {
+			return err
+		} else {
+			counted = r.holdings.setStandIn(number, standIn{node, through})
+		}
+		if !counted {
+			return stream.SendAndClose(&wire.SecureReply{}) // the caller opens another
 		}
 	}
 }

@@ -68,7 +68,7 @@ func (r *Relayed) judge(f *wire.Frame) error {
 	case f.LastCut() <= r.At.U:
 	case fleet.Timestamp(w.After) > r.At.U:
 		return fmt.Errorf("it follows the cut at %v, and the spool ends at %v", fleet.Timestamp(w.After), r.At.U)
-	case fleet.Timestamp(w.FilteredThrough) > r.CopiedAt:
+	case fleet.Timestamp(w.FilteredThrough) > max(r.CopiedAt, r.At.U):
 		return errors.New("its stream was asked to leave out commits that the copy lacks")
 	case r.At.U < r.CopiedAt && r.Filter != nil && !bytes.Equal(w.Filter, r.Filter):
 		return errors.New("its stream was asked to leave out other commits than those that the copy holds")

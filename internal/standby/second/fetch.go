@@ -1,0 +1,151 @@
+package second
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/identity"
+	"github.com/tidemark-db/tidemark/internal/partner"
+	"github.com/tidemark-db/tidemark/internal/standby/spool"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/word"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// Source is a second spool of an agent's own node, and who has it.
+type Source struct {
+	partner.Candidate
+	Kept
+}
+
+// Sources may overlap.
+type Sources []Source
+
+// After gives the one that continues from u the furthest, or the zero Source.
+func (all Sources) After(u fleet.Timestamp) (best Source) {
+	for _, s := range all {
+		if s.Continues(u) && s.Received > best.Received {
+			best = s
+		}
+	}
+	return best
+}
+
+// Reach is how far they lead on from u together. That is u itself if none continues it.
+func (all Sources) Reach(u fleet.Timestamp) fleet.Timestamp {
+	for next := all.After(u); next.Received > u; next = all.After(u) {
+		u = next.Received
+	}
+	return u
+}
+
+// Of gives those of one reign.
+func (all Sources) Of(reign fleet.Epoch) Sources {
+	return slices.DeleteFunc(slices.Clone(all), func(s Source) bool { return s.Reign != reign })
+}
+
+// During gives those of the last reign that had begun by an epoch.
+func (all Sources) During(epoch fleet.Epoch) Sources {
+	var reign fleet.Epoch
+	for _, s := range all {
+		if s.Reign <= epoch {
+			reign = max(reign, s.Reign)
+		}
+	}
+	return all.Of(reign)
+}
+
+// Survey asks for the second spools of this agent's node. It passes over the processes that do not answer.
+func (k *Keeper) Survey(ctx context.Context, role fleet.Role) Sources {
+	candidates := partner.Keepers(k.config(), role, k.Cluster, k.Node)
+	all := make(Sources, 1+len(candidates))
+	if own, _, _ := k.find(ctx, k.Node); own != nil {
+		all[0] = Source{partner.Candidate{Name: k.Name}, own.kept()}
+	}
+	var asking sync.WaitGroup
+	for i, c := range candidates {
+		asking.Go(func() {
+			kept, _ := k.call(ctx, c, streamTimeout, &wire.TendRequest{})
+			all[1+i] = Source{c, kept}
+		})
+	}
+	asking.Wait()
+	return all
+}
+
+func (k *Keeper) call(ctx context.Context, c partner.Candidate, timeout time.Duration, request *wire.TendRequest) (Kept, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	conn, err := k.Transport.Shared(c.Address)
+	if err != nil {
+		return Kept{}, err
+	}
+	request.Node = string(k.Node)
+	kept, err := wire.NewSecondSpoolClient(conn).Tend(ctx, request)
+	return KeptOf(kept), wire.FromStatus(err)
+}
+
+func (k *Keeper) sealer() (word.Sealer, error) {
+	keys, err := identity.NodeKeys(k.Config, config.Server{Name: fleet.ServerName(k.Name), Node: k.Node})
+	return word.NewSealer(keys), err
+}
+
+// Fetch brings all that a source has said it holds into a spool of this agent. A partner may be stolen, so each frame needs the word
+// of the twin in role's reign.
+func (k *Keeper) Fetch(ctx context.Context, role fleet.Role, from Source, into *spool.Stream) error {
+	sealer, err := k.sealer()
+	if err != nil {
+		return err
+	}
+	relayed := word.Relayed{Checker: word.Checker{Keys: k.Transport.Keyring(), Role: role, Node: k.Node}, At: into.From}
+	err = k.read(ctx, from, into.From.U, func(ctx context.Context, frame *wire.Frame) error {
+		if err := sealer.Open(frame); err != nil {
+			return err
+		}
+		if err := relayed.Admit(frame); err != nil {
+			return err
+		}
+		if err := into.Append(ctx, frame); err != nil || frame.LastCut() < from.Received {
+			return err
+		}
+		return spool.ErrEnough
+	})
+	if errors.Is(err, spool.ErrEnough) {
+		return nil
+	}
+	return err
+}
+
+// read visits a source's frames, as they are sealed.
+func (k *Keeper) read(ctx context.Context, from Source, after fleet.Timestamp, visit func(context.Context, *wire.Frame) error) error {
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	silence := time.AfterFunc(streamTimeout, func() { end(errors.New("it does not send the frames that it was said to hold")) })
+	defer silence.Stop()
+	heard := func(ctx context.Context, frame *wire.Frame) error {
+		silence.Stop() // the spool may be full for long
+		defer silence.Reset(streamTimeout)
+		return visit(ctx, frame)
+	}
+	if from.Name == k.Name {
+		own, err := k.open(k.Node)
+		if err != nil {
+			return err
+		}
+		return own.frames.Relay(ctx, spool.Lineage{Reign: from.Reign}, after, func(frame *wire.Frame) error { return heard(ctx, frame) })
+	}
+	conn, err := k.Transport.Dial(from.Address)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	stream, err := wire.NewSecondSpoolClient(conn).Read(ctx, &wire.ReadRequest{Node: string(k.Node), Reign: uint64(from.Reign), After: int64(after)})
+	if err != nil {
+		return spool.StreamError(ctx, from.Name, err)
+	}
+	return spool.Pour(ctx, from.Name, stream.Recv, heard)
+}

@@ -1,0 +1,71 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+const (
+	// claimEvery is how often a Reporter looks whether it has something new to tell.
+	claimEvery = 40 * time.Millisecond
+	// repeatEvery is how often it tells the same again, because only a send shows that the stream has ended.
+	repeatEvery = 250 * time.Millisecond
+)
+
+// Reporter is the caller of Secure: a node's leader, or the partner that stands in for it.
+type Reporter struct {
+	Config    *config.Config
+	Store     *store.Store
+	Transport *transport.Transport
+	Log       *slog.Logger
+}
+
+// Run keeps the elected coordinator told how far a node's changes are held durably, until ctx ends.
+func (r Reporter) Run(ctx context.Context, role fleet.Role, claim func() *wire.Secured) error {
+	return supervise.Follow(ctx, r.Store.WatchCoordinator(ctx, role.Standby), func(ctx context.Context, elected store.Elected) error {
+		if elected.Term == 0 {
+			return nil
+		}
+		return supervise.Retry(ctx, r.Log, "reporting what is secured", func(ctx context.Context) error { return r.report(ctx, role, elected.Name, claim) })
+	})
+}
+
+func (r Reporter) report(ctx context.Context, role fleet.Role, to string, claim func() *wire.Secured) error {
+	coordinator, err := r.Config.Coordinator(to)
+	if err != nil {
+		return err
+	}
+	conn, err := r.Transport.Dial(coordinator.Address)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	stream, err := wire.NewBarrierClient(conn).Secure(ctx)
+	if err != nil {
+		return wire.FromStatus(err)
+	}
+	sent, sentAt := int64(0), time.Time{}
+	return supervise.Every(ctx, claimEvery, func(context.Context) error {
+		report := claim()
+		if report.Through == sent && time.Since(sentAt) < repeatEvery {
+			return nil
+		}
+		sent, sentAt, report.Reign = report.Through, time.Now(), uint64(role.Reign)
+		if stream.Send(report) == nil {
+			return nil
+		}
+		if _, err := stream.CloseAndRecv(); err != nil {
+			return wire.FromStatus(err)
+		}
+		return errors.New("the node has withdrawn since this stream began")
+	})
+}

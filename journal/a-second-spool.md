@@ -1,0 +1,61 @@
+# A second spool, on a partner
+
+2027-01-08
+
+## The problem
+
+The secured watermark is a minimum over the nodes, and only a node's leader received. So one dead standby machine stopped it for the whole fleet: for 31 s of a 30 s death, and for 35 s with one replica.
+If that machine never returned and the primary's region was lost too, a failover went back to the archive's last point. It lost published sync points (U1c), and all that the node's spool had secured.
+The [deposits with the twin](two-copies.md) could help with neither, since they were in the region that is lost. They also let a stolen standby key put false segments into the archive.
+
+## The options
+
+Only the last was built. The others were weighed on paper.
+
+| | The watermark goes on | Disk and region lost together | Why not |
+|---|---|---|---|
+| 1. The twin sends to a neighbour only once the leader is silent, from where its slot is | After it has read the archive's lag again, 5 to 7 s of log | Lost | It mends half of the problem, and the slot could pass nothing while the archive is away |
+| 2. A replica's agent takes the stream | Only with a replica | Only with a replica | A second mechanism beside the one that other nodes need |
+| 3. Two streams from the twin | At once | Kept | Twice the decoding on the primary, and twice the link |
+| 4. A partner copies the leader's spool, which keeps frames until they are archived | After a new stream has started | Kept | Every rule of the spool about room, holes and large batches would have two floors. An agent would read up to 32 GiB before it received again. |
+| 5. As 4, but the leader keeps those frames in a second spool of its own | The same | Kept | It writes the compressed stream once more, unsynced |
+
+With 5 the spool's code is unchanged, and the leader and the partner run the same code. A second spool has no lineage but the reign. It starts only where a copy's filter has ended, so it continues any
+tables of the node: an old disk, a promoted replica, or a restore.
+
+## The rules, and why
+
+- **The seal waits for the partner's receipt, and the slot for its sync.** To wait for the sync too would add up to 40 ms to every sync point. It would cover only a loss of power on the partner at the moment at which both the
+  node's disk and the primary's region are lost.
+- **No batch waits for itself.** If no partner can take frames, the primary's log is the second copy as before, and only published batches count against its bound.
+- **The twin decides who has the stream.** The leader shows every 100 ms that it is alive, and names its partners. Had the partner decided, one that was stolen or cut off from the leader could have taken the stream again and again.
+  An appointment in etcd would have added a write across regions to each change. A call for a copy withdraws the names.
+- **A partner stands in only while it is grounded.** Without a base snapshot or a replica its frames lead nowhere if the machine never returns, and the watermark would overstate.
+- **Coordinators are the last candidates.** A fleet of one node has no neighbour. And without a coordinator nothing is published or secured, so there is a candidate whenever one is needed.
+- **Records and tags are sealed, and samples of sequences are not.** A relay has to read those to pass on the newest of each. The twin's word already covers the whole frame.
+- **A salvage no longer ends in a copy,** unless the archive lacked the secrets. A copy needs the primary, and during one nothing is secured.
+- **A rebuild's bound on the lost watermark counts the partners.** It used to rest on one agent of each node having reported at least as much.
+- **A failover still refuses a node that is silent.** It could fence and wait for an empty machine. But the operator may prefer to open the other nodes at once, and the refusal now says what that loses.
+
+## Wrong guesses
+
+- We deleted the deposits whole. But a second spool gives sync points back only through a standby, so a node that was promoted during an outage of the archive had the only copy of hours of them. Its twin now *fetches* those segments, from the
+  address in the configuration. No agent accepts a segment from a caller.
+- Without a partner, we at first allowed a node one unarchived batch at a time, and deleted the bounds on the log. `full-spool` stopped for good: a full `state_dir` stops both the second spool and the archiver.
+- The leader at first named only partners that were grounded. A machine that died within 100 ms of its first base snapshot then had nobody who might stand in.
+- A salvage on a new machine waited for an archive that it could read, because it could not write its mark there.
+
+## Numbers
+
+In the short form of `dead-machine-failover`, at 1,000 transfers a second on an overloaded machine, the watermark's age reached 0.87 s, and the failover lost 44 ms of commits.
+
+## What is left
+
+Neither of the first two is impossible to mend.
+
+1. **A disk that is lost before the node's first base snapshot (U1c).** The rows of those sync points are on one disk. The copy would have to write them to the archive as they arrive, and so wait for the archive.
+2. **A node that has been promoted or retired** has the only usable copy of what it owes for 2 s, and for as long as its twin is away too. A restore would have to apply frames.
+3. While a second spool is full, a node with no replica counts its own disk alone as secured, as it always did. The other choice is to stop the watermark when the archive has been away for hours.
+4. If the node and its partner both lose their disks while the archive is away, only the primary's last 15 s of log are left. Deposits would have survived that, and not the loss of the primary's region.
+5. A stolen partner can say that it has frames and throw them away. No check can tell that from a disk that fails a moment later.
+6. The time that `status` gives for a refill goes by bytes at a fixed rate.
