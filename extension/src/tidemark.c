@@ -54,6 +54,7 @@ static void (*const parts[]) (void) = {
 
 	/* The rows that the primary refuses. */
 	tm_writes_init,				/* planner */
+	tm_unlogged_init,			/* ExecutorRun, ExecutorFinish */
 	tm_copied_init,				/* ProcessUtility */
 	tm_subscribed_init,			/* Xact */
 	tm_called_init,				/* fmgr */

@@ -20,7 +20,7 @@ func (t *Table) Change(p change.Pair) {
 		return
 	}
 	var room [2][64]byte
-	oldKey, newKey := t.appendKey(room[0][:0], p.Old), t.appendKey(room[1][:0], p.New)
+	oldKey, newKey := t.AppendKey(room[0][:0], p.Old), t.AppendKey(room[1][:0], p.New)
 	if p.Old != nil && p.New != nil && bytes.Equal(oldKey, newKey) {
 		t.countEntries(p.Old, p.New, oldKey, false)
 		t.countEntries(p.New, p.Old, newKey, true)
@@ -36,7 +36,7 @@ func (t *Table) Change(p change.Pair) {
 	}
 }
 
-func (t *Table) appendKey(key []byte, image change.Image) []byte {
+func (t *Table) AppendKey(key []byte, image change.Image) []byte {
 	last := t.binding[len(t.binding)-1]
 	for e, rest, ok := image.Cut(); ok && e.ID <= last; e, rest, ok = rest.Cut() {
 		if slices.Contains(t.binding, e.ID) {

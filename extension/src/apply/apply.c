@@ -335,8 +335,10 @@ update_row(Applier *applier, TupleTableSlot *old, TmBytes image, bool *in_place)
 		*in_place = false;
 		return delete_row(applier, old);
 	}
+	tm_narrow_identity(applier->rel, old, new);
 	done = was_ours(applier, old, table_tuple_update(applier->rel, &old->tts_tid, new, applier->command, applier->snapshot,
 													 InvalidSnapshot, true, &failure, &lockmode, &reindex));
+	tm_restore_identity();
 	if (done && reindex != TU_None)
 		index_row(applier, new, true, reindex);
 	ExecClearTuple(new);

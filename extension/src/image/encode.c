@@ -482,9 +482,16 @@ is_left_alone(TmColumn *column, const TmRow *old, const TmRow *new)
 		(is_unlogged(column, value) || datumIsEqual(value, old->values[column->index], column->byval, column->typlen));
 }
 
+/* See unlogged.c. */
+static inline bool
+is_in_neither(TmColumn *column, const TmRow *old, const TmRow *new)
+{
+	return old->nulls[column->index] && !new->nulls[column->index] && is_unlogged(column, new->values[column->index]);
+}
+
 /* Tells by its stored size alone that a value's text is large.  A jsonb takes at most six bytes for each one of its text. */
-static bool
-is_surely_large(TmColumn *column, Datum value)
+bool
+tm_is_surely_large(TmColumn *column, Datum value)
 {
 	Oid			type = column->type;
 
@@ -514,7 +521,7 @@ put_or_omit(StringInfo out, TmLayout *layout, TmColumn *column, const TmRow *old
 	Datum		is = new->values[column->index];
 	int			start = out->len;
 
-	if (old->nulls[column->index] || !is_surely_large(column, was) || !is_left_alone(column, old, new) || !keeps_small_key(layout, old, new))
+	if (old->nulls[column->index] || !tm_is_surely_large(column, was) || !is_left_alone(column, old, new) || !keeps_small_key(layout, old, new))
 	{
 		int			length = put_column(out, column, *old, convert);
 
@@ -556,8 +563,10 @@ tm_put_logged_pair(StringInfo out, TmLayout *layout, const TmRow *old, const TmR
 			TmColumn   *column = &layout->columns[i];
 
 			offsets[i] = out->len;
-			omitted[i] = false;
-			if (may_omit && layout->has_binding && new != NULL)
+			omitted[i] = new != NULL && is_in_neither(column, old, new);
+			if (omitted[i])
+				tm_put_entry(out, column->id, TM_OMITTED);
+			else if (may_omit && layout->has_binding && new != NULL)
 				omitted[i] = put_or_omit(out, layout, column, old, new, convert);
 			else
 				put_column(out, column, *old, convert);

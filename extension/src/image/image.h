@@ -218,6 +218,7 @@ extern void tm_put_entry(StringInfo out, int32 id, TmBytes text);
 extern void tm_put_image(StringInfo out, TmLayout *layout, TmRow row);
 extern void tm_put_logged_pair(StringInfo out, TmLayout *layout,
 							   const TmRow *old, const TmRow *new, bool may_omit);
+extern bool tm_is_surely_large(TmColumn *column, Datum value);
 extern TmBytes tm_text_of(TmColumn *column, Datum value);
 extern uint64 tm_image_size(TmLayout *layout, TmRow row);
 extern bool tm_value_has_text(TmColumn *column, Datum value, TmBytes text);
@@ -282,5 +283,10 @@ extern bool tm_scan_next(TmScan *scan);
 extern void tm_scan_end(TmScan *scan);
 extern Datum tm_return_deltas(FunctionCallInfo fcinfo,
 							  void (*open) (FunctionCallInfo, TmImageStream *));
+
+/* unlogged.c */
+extern void tm_unlogged_init(void);
+extern void tm_narrow_identity(Relation rel, TupleTableSlot *old, TupleTableSlot *new);
+extern void tm_restore_identity(void);
 
 #endif							/* TIDEMARK_IMAGE_H */

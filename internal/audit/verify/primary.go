@@ -67,6 +67,9 @@ func (s *Service) Scan(request *wire.ScanRequest, stream grpc.ServerStreamingSer
 
 	reply := &wire.ScanReply{Images: map[uint64][]byte{}}
 	var group errgroup.Group
+	if len(request.Salt) > 0 {
+		group.SetLimit(1) // a sketch needs the log first
+	}
 	for _, work := range []func() error{
 		func() error {
 			defer log.Close() // it pins WAL

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"bytes"
 	"encoding/binary"
 	"io"
 	"sync"
@@ -24,6 +25,8 @@ type tally struct {
 	sketch sketch
 	images map[uint64]change.Image // of the wanted rows; nil until one is met
 	room   int
+	// waiting has, by table and key, the images from the log that omit a value. See note.
+	waiting map[rowKey][]counted
 	// unreadable has the server's complaint about each table whose pages could not all be read. Only the reader's goroutine uses it.
 	unreadable map[change.TableID]string
 	// misplaced counts, for each partition that is watched, the rows that belong in another. The same goroutine uses it.
@@ -31,10 +34,21 @@ type tally struct {
 	notes     []misplacedNote // those that these tables had before any row was read
 }
 
+type rowKey struct {
+	table change.TableID
+	key   string
+}
+
+type counted struct {
+	image change.Image
+	times int64
+}
+
 func newTally(request *wire.ScanRequest) *tally {
 	t := &tally{
 		salt: request.Salt, sums: checksum.Tables{}, sketch: newSketch(int(min(request.Cells, largeSketch))),
 		images: map[uint64]change.Image{}, room: maxImageBytes, unreadable: map[change.TableID]string{}, misplaced: map[change.TableID]int64{},
+		waiting: map[rowKey][]counted{},
 	}
 	for _, id := range request.Tables {
 		t.sums.Of(change.TableID(id), requestedBinding(request, id))
@@ -74,8 +88,8 @@ func (t *tally) count(id change.TableID, delta change.Delta, back bool) error {
 		return nil
 	}
 	return delta.Each(func(p change.Pair) {
-		t.note(p.Old, -sign)
-		t.note(p.New, sign)
+		t.note(id, p.Old, -sign)
+		t.note(id, p.New, sign)
 	})
 }
 
@@ -107,10 +121,29 @@ func (t *tally) countLong(id change.TableID, delta change.Flow, back bool) (imag
 
 func keyOf(hash []byte) uint64 { return binary.BigEndian.Uint64(hash) % prime }
 
-func (t *tally) note(image change.Image, n int64) {
+// note counts an image in the sketch, which takes only whole rows. One that omits a value waits for a later image of its row that has
+// it: the old image of a later change, or else the stored row. So changes must be taken back in order, and before the rows are counted.
+func (t *tally) note(id change.TableID, image change.Image, n int64) {
 	if image == nil {
 		return
 	}
+	if !image.HasLarge() {
+		t.noteWhole(image, n)
+		return
+	}
+	row := rowKey{id, string(t.sums[id].AppendKey(nil, image))}
+	earlier := t.waiting[row]
+	delete(t.waiting, row)
+	for _, c := range append(earlier, counted{bytes.Clone(image), n}) {
+		if c.image = c.image.Filled(image); c.image.Omits() {
+			t.waiting[row] = append(t.waiting[row], c)
+		} else {
+			t.noteWhole(c.image, c.times)
+		}
+	}
+}
+
+func (t *tally) noteWhole(image change.Image, n int64) {
 	hash := blake3.Sum256(append(append(make([]byte, 0, 256), t.salt...), image...))
 	key := keyOf(hash[:])
 	if len(t.sketch) > 0 {

@@ -131,44 +131,58 @@ func writeLongChange(w io.Writer, table change.TableID, d change.Definition, bef
 	}
 	out := bufio.NewWriterSize(w, textPiece) // it keeps errors of writing for Flush to give
 	out.Write(head[:len(head)-1])
-	if err := writeLongImage(out, "before", d, before); err != nil {
+	if _, err := writeLongImage(out, "before", d, before); err != nil {
 		return err
 	}
-	if err := writeLongImage(out, "after", d, after); err != nil {
+	unchanged, err := writeLongImage(out, "after", d, after)
+	if err != nil {
 		return err
+	}
+	if unchanged != nil {
+		names, _ := json.Marshal(unchanged) // strings always encode
+		fmt.Fprintf(out, `,"unchanged":%s`, names)
 	}
 	out.WriteString("}")
 	return out.Flush()
 }
 
-func writeLongImage(out *bufio.Writer, member string, d change.Definition, image *extent) error {
+// writeLongImage leaves out the values that the image omits, and names their columns.
+func writeLongImage(out *bufio.Writer, member string, d change.Definition, image *extent) (unchanged []string, err error) {
 	if image == nil {
-		return nil
+		return nil, nil
 	}
 	values := map[change.ColumnID]*extent{}
 	for id, birth := range d.Values(change.Image{}) {
 		values[id] = &extent{bytes.NewReader(birth), 0, int64(len(birth))}
 	}
+	var omitted change.Image
 	for rest := *image; rest.size > 0; {
 		id, err := rest.takeUvarint()
 		if err != nil {
-			return err
+			return nil, err
 		}
 		size, err := rest.takeUvarint()
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if id == 0 { // an entry with no text, whose id follows its kind
 			id, err = rest.takeUvarint()
 			values[change.ColumnID(id)] = nil
+			if change.EntryKind(size) == change.OmittedEntry {
+				omitted = binary.AppendUvarint(append(omitted, 0, byte(size)), id)
+			}
 		} else {
 			values[change.ColumnID(id)], err = rest.take(size)
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
 	row := byName(d, values)
+	unchanged = describe(d.ID, d, change.Pair{New: omitted}).Unchanged
+	for _, name := range unchanged {
+		delete(row, name)
+	}
 	fmt.Fprintf(out, `,%q:{`, member)
 	for i, name := range slices.Sorted(maps.Keys(row)) {
 		if i > 0 {
@@ -177,11 +191,11 @@ func writeLongImage(out *bufio.Writer, member string, d change.Definition, image
 		key, _ := json.Marshal(name) // a string always encodes
 		out.Write(append(key, ':'))
 		if err := writeLongText(out, row[name]); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	out.WriteString("}")
-	return nil
+	return unchanged, nil
 }
 
 // writeLongText follows Text.MarshalJSON.

@@ -59,7 +59,8 @@ func TestAChangeThatIsTooLongToHoldReadsLikeAnyOther(t *testing.T) {
 		for _, end := range []string{"", "\"\n\u2028", "\xfc", "\x80\x80\x80\x80\x80\x80"} {
 			value := strings.Repeat("x", textPiece-padding) + "\U0001F30A" + end
 			long := append(binary.AppendUvarint([]byte("\x09\x00\x01"), uint64(len(value))), value+"\x00N\x0b"...)
-			for _, p := range []change.Pair{{New: long}, {Old: long}, {Old: change.Image{}, New: long}} {
+			omitting := change.Image(string(long) + "\x00L\x02")
+			for _, p := range []change.Pair{{New: long}, {Old: long}, {Old: change.Image{}, New: long}, {Old: omitting, New: omitting}} {
 				var got bytes.Buffer
 				err := writeLongChange(&got, 7, known, stored(p.Old), stored(p.New))
 				if want, _ := json.Marshal(describe(7, known, p)); err != nil || !bytes.Equal(got.Bytes(), want) {
