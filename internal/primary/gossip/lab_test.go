@@ -32,7 +32,9 @@ func TestCommitsStayInOrderAfterAStartWithAWrongClockWhileAnAgentIsDown(t *testi
 			}
 			pgtest.Must(t, lab.Kill(ctx, "agent:east-n1"))
 			pgtest.Must(t, lab.SetClock(ctx, c.offset, "server:east-n0"))
-			pgtest.Must(t, lab.Restart(ctx, "server:east-n0"))
+			pgtest.Must(t, lab.Kill(ctx, "east-n0"))      // with its agent, which would remember the time
+			pgtest.Must(t, trial.Sleep(ctx, time.Second)) // and until its ceiling has passed
+			pgtest.Must(t, lab.Start(ctx, "east-n0"))
 			await(0, "writable FROM tidemark.state()")
 
 			var conns []*pgx.Conn

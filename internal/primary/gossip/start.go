@@ -100,8 +100,8 @@ func (s *Service) wallAt(now time.Time) estimate {
 // exchangeStarts is the part of an exchange that concerns new clocks. It adds to known. The caller holds the lock.
 func (s *Service) exchangeStarts(now time.Time, r, known *wire.ClockReading) {
 	fastest, wall := fleet.Timestamp(known.Fastest), s.wallAt(now)
-	// A peer counts only if its reading was taken in whole.
-	if known.Steering && r.GetSteering() && !s.roll.done && known.Fastest >= r.Fastest {
+	// Without the agreed time, no reading has been taken in.
+	if _, takenIn := s.time.Now(); takenIn && known.Steering && r.GetSteering() && r.Fastest != 0 && !s.roll.done {
 		if r.Compared {
 			s.leap.hear(fastest, leapAt(fastest, wall.value.Sub(fleet.Timestamp(r.FastestWall))))
 		}
