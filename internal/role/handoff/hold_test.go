@@ -57,7 +57,7 @@ func (o operator) awaitLag(lag time.Duration) {
 func (o operator) awaitSchemaLock(granted bool, sessions int64) {
 	o.t.Helper()
 	pgtest.Eventually(o.t, fmt.Sprintf("%d sessions have asked for the lock, with granted = %v", sessions, granted), func() bool {
-		return sessions == o.ask("east", 0, fmt.Sprintf(`SELECT count(*) FROM pg_locks WHERE classid = 'pg_extension'::regclass AND granted = %v`, granted))
+		return sessions == o.ask("east", 0, fmt.Sprintf(`SELECT count(*) FROM pg_locks WHERE classid = 'pg_extension'::regclass AND objid <> 0 AND granted = %v`, granted))
 	})
 }
 
