@@ -269,11 +269,11 @@ func describePlan(w io.Writer, kind fleet.HandoffKind, plan handoff.Plan, holdFo
 const milliseconds = "2006-01-02 15:04:05.000 MST"
 
 // driveHandoff fails unless the handoff does what was asked, or had already swapped the clusters before the asking.
-func (o *options) driveHandoff(ctx context.Context, d *deployment, m *handoff.Machine, hold *handoff.Hold, asked fleet.HandoffKind, wish handoff.Wish, past bool, patience time.Duration) error {
+func (o *options) driveHandoff(ctx context.Context, d *deployment, drains handoff.DrainWatcher, m *handoff.Machine, hold *handoff.Hold, asked fleet.HandoffKind, wish handoff.Wish, past bool, patience time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	shown, waiting := 0, waitNotice{w: o.commentary()}
-	v, err := handoff.Drive(ctx, d.store, handoff.AskServers(d.config), m, func(v handoff.View, waitingFor string) {
+	v, err := handoff.Drive(ctx, d.store, drains, m, func(v handoff.View, waitingFor string) {
 		hold.Follow(v.Handoff.Step())
 		for ; shown < len(v.Handoff.Timeline); shown++ {
 			printStep(o.commentary(), v.Handoff, shown)

@@ -46,6 +46,12 @@ func (o *options) runHandoff(cmd *cobra.Command, flags handoffFlags) error {
 	}
 	r := &handoffRun{options: o, handoffFlags: flags, cmd: cmd, d: d, clock: truetime.New(d.config, d.transport),
 		planner: handoff.Planner{Config: d.config, Store: d.store, Transport: d.transport}}
+	drains := handoff.AskServers(d.config)
+	if r.kind == fleet.Switchover && r.yes && !r.dryRun {
+		asking, stop := context.WithCancel(ctx)
+		defer stop()
+		drains = r.planner.AskServersAhead(asking)
+	}
 	timeAsked := make(chan struct{})
 	go func() { r.clock.Ask(ctx); close(timeAsked) }()
 	if err := r.prepare(ctx); err != nil {
@@ -87,7 +93,7 @@ func (o *options) runHandoff(cmd *cobra.Command, flags handoffFlags) error {
 	if r.kind == fleet.Failover {
 		timeout += r.left / 2 // for the nodes to open, if catching up takes all of its time
 	}
-	return o.driveHandoff(ctx, d, machine, hold, r.kind, r.wish, past, timeout)
+	return o.driveHandoff(ctx, d, drains, machine, hold, r.kind, r.wish, past, timeout)
 }
 
 // prepare makes the plan, and gathers the facts on which it is judged.

@@ -124,6 +124,26 @@ func AskServers(cfg *config.Config) DrainWatcher {
 	}
 }
 
+// AskServersAhead is AskServers for a switchover that is about to be announced. It connects while that is still being planned.
+func (p Planner) AskServersAhead(life context.Context) DrainWatcher {
+	ask := AskServers(p.Config)
+	var expected fleet.Role
+	begun := sync.OnceValue(func() <-chan Drains {
+		var err error
+		if expected, err = p.Store.Role(life); err != nil {
+			return nil
+		}
+		return ask(life, expected)
+	})
+	go begun()
+	return func(ctx context.Context, role fleet.Role) <-chan Drains {
+		if drains := begun(); drains != nil && expected.Version() == role.Version() {
+			return drains
+		}
+		return ask(ctx, role)
+	}
+}
+
 // followServer asks until the server has drained the epoch, which is for good.
 func followServer(ctx context.Context, server config.Server, epoch fleet.Epoch, tell func(testimony)) {
 	var conn *pgx.Conn

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/connectivity"
 
@@ -343,42 +344,79 @@ func (p Planner) checkNode(ctx context.Context, role fleet.Role, cluster fleet.C
 	if err != nil {
 		return state, fmt.Errorf("node %s of %q has no leader", node, cluster)
 	}
-	conn, err := database.Connect(ctx, server, "switchover")
-	if err != nil {
-		return state, fmt.Errorf("server %q does not answer", server.Name)
+	checks := []func(*pgx.Conn) error{
+		func(conn *pgx.Conn) (err error) {
+			state.State, err = checkState(ctx, conn, server, cluster == role.Primary)
+			return err
+		},
+		func(conn *pgx.Conn) (err error) {
+			if slot, err := database.SlotPosition(ctx, conn); err != nil || slot == 0 {
+				return fmt.Errorf("server %q has no replication slot", server.Name)
+			}
+			state.xids, err = readXids(ctx, conn)
+			return err
+		},
+		func(conn *pgx.Conn) (err error) {
+			if cluster == role.Primary {
+				return checkAllReplicated(ctx, conn, server, p.Config.ExcludeSchemas)
+			}
+			state.replaying, err = checkCouldLead(ctx, conn, server)
+			return err
+		},
 	}
-	defer database.Close(conn)
-	if state.State, err = database.ReadState(ctx, conn); err != nil {
+	err = checkAtOnce(ctx, server, checks)
+	return state, err
+}
+
+// checkAtOnce gives the error of the first check that fails. One of the clusters is an ocean away, so each check has a connection of
+// its own, on which a statement takes a single round trip.
+func checkAtOnce(ctx context.Context, server config.Server, checks []func(*pgx.Conn) error) error {
+	settings, err := database.Settings(server, "switchover")
+	if err != nil {
+		return err
+	}
+	settings.DefaultQueryExecMode = pgx.QueryExecModeExec
+	failures := make([]error, len(checks))
+	var all sync.WaitGroup
+	for i, check := range checks {
+		all.Go(func() {
+			conn, err := pgx.ConnectConfig(ctx, settings)
+			if err != nil {
+				failures[i] = fmt.Errorf("server %q does not answer", server.Name)
+				return
+			}
+			defer database.Close(conn)
+			failures[i] = check(conn)
+		})
+	}
+	all.Wait()
+	return cmp.Or(failures...)
+}
+
+func checkState(ctx context.Context, conn *pgx.Conn, server config.Server, mustWrite bool) (database.State, error) {
+	state, err := database.ReadState(ctx, conn)
+	if err != nil {
 		return state, err
 	}
 	missing, err := database.MissingObjects(ctx, conn)
-	if err != nil {
-		return state, err
+	switch {
+	case len(missing) > 0:
+		err = fmt.Errorf("the extension of server %q is from another build: it lacks %s", server.Name, strings.Join(missing, ", "))
+	case err == nil && mustWrite && !state.Writable:
+		err = fmt.Errorf("server %q is not taking writes", server.Name)
 	}
-	if len(missing) > 0 {
-		return state, fmt.Errorf("the extension of server %q is from another build: it lacks %s", server.Name, strings.Join(missing, ", "))
-	}
-	if cluster == role.Primary && !state.Writable {
-		return state, fmt.Errorf("server %q is not taking writes", server.Name)
-	}
-	if slot, err := database.SlotPosition(ctx, conn); err != nil || slot == 0 {
-		return state, fmt.Errorf("server %q has no replication slot", server.Name)
-	}
-	if state.xids, err = readXids(ctx, conn); err != nil {
-		return state, err
-	}
-	if cluster == role.Primary {
-		return state, checkAllReplicated(ctx, conn, server, p.Config.ExcludeSchemas)
-	}
+	return state, err
+}
+
+func checkCouldLead(ctx context.Context, conn *pgx.Conn, server config.Server) (replaying bool, err error) {
 	var unsynced bool
 	if err := conn.QueryRow(ctx, unsyncedSQL).Scan(&unsynced); err != nil || unsynced {
-		return state, cmp.Or(err, fmt.Errorf("server %q has fsync off, so it would refuse writes", server.Name))
+		return false, cmp.Or(err, fmt.Errorf("server %q has fsync off, so it would refuse writes", server.Name))
 	}
 	if err := checkDecodes(ctx, server); err != nil {
-		return state, err
+		return false, err
 	}
-	state.replaying, err = isReplaying(ctx, conn)
-	return state, err
+	return isReplaying(ctx, conn)
 }
 
 // reachCoordinator finds one in the cluster that is about to become the standby.
