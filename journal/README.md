@@ -49,6 +49,8 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 ## The path of a handoff
 
 - [Leases](leases.md)
+- [Waiting only for what is left of a lease](waiting-only-for-what-is-left.md)
+- [A switchover whose announcement restarts nothing](a-switchover-that-restarts-nothing.md)
 - [A second machine hears of every commit](a-second-machine-hears-of-every-commit.md)
 - [Switchover, failover and rejoin](handoff.md)
 - [A lost primary, or a cut link](lost-or-cut.md)
