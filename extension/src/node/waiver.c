@@ -10,7 +10,10 @@
  *
  *	- A server that is enrolled when it starts needs a lease, whatever its waiver.
  *	- Ending the waiver leaves an empty file outside the data directory.  While that
- *	  exists no waiver counts.  Giving the waiver again with ALTER SYSTEM deletes it.
+ *	  exists no waiver counts.
+ *
+ * Giving the waiver again with ALTER SYSTEM lifts the first rule until the next
+ * start, and deletes the file.
  *
  * Neither rule covers a setting that is turned off in another file, or on the
  * command line.  "tidemark init" refuses such a server.
@@ -106,6 +109,7 @@ tm_waiver_follow(VariableSetStmt *change)
 		note_end_of_waiver();
 		return;
 	}
+	tm_shared->started_enrolled = false;
 	path_of_note(path);
 	if (access(path, F_OK) == 0)
 		durable_unlink(path, ERROR);

@@ -165,6 +165,11 @@ func TestTheWayBackDoesNotTrustAnOldDiskOfANodeThatNeverHadALease(t *testing.T) 
 	o.addNodeThatGetsNoLease()
 	pgtest.Must(t, o.SnapshotDisk(ctx, "server:east-n1"))
 	pgtest.Must(t, o.Restart(ctx, "server:east-n1"))
+	pgtest.Eventually(t, "the restart has ended the waiver", func() bool {
+		err := trial.Exec(ctx, o.Leaders("east")[1].Conninfo, "INSERT INTO public.late VALUES ('refused')")
+		return err != nil && strings.Contains(err.Error(), "25006")
+	})
+	pgtest.Must(t, trial.Exec(ctx, o.Leaders("east")[1].AdminConninfo, "ALTER SYSTEM SET tidemark.require_enrolment = off"))
 	pgtest.Eventually(t, "the node acknowledges a write", func() bool {
 		return trial.Exec(ctx, o.Leaders("east")[1].Conninfo, "INSERT INTO public.late VALUES ('lost')") == nil
 	})
