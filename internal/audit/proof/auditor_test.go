@@ -35,6 +35,8 @@ const awkwardTables = `
 	CREATE TYPE span AS RANGE (subtype = float8);
 	CREATE TYPE reading AS (label text, "the ""value""" rate, ids int[], spans span_multirange, at point);
 	CREATE TABLE holding (t point, e path, poly polygon, c public.cube, s span, rates rate[], r reading, rs reading[]);
+	CREATE TABLE keyed (note text, id int PRIMARY KEY, n int);
+	INSERT INTO keyed VALUES (repeat('x', 2000), 1, 1), (NULL, 2, 2), ('', 3, NULL);
 	CREATE TABLE no_columns ();
 	CREATE TABLE empty (id int);
 	CREATE TABLE parent (id int);
@@ -87,7 +89,8 @@ func TestAnAuditorNeedsNoneOfOurCode(t *testing.T) {
 			return covered
 		})
 	}
-	write(awkwardRows, `ALTER TABLE awkward ADD later text DEFAULT 'new'`)
+	write(awkwardRows, `ALTER TABLE awkward ADD later text DEFAULT 'new'`,
+		`SET tidemark.small_table_size = 0; ALTER TABLE keyed ADD born text DEFAULT 'new', DROP n; UPDATE keyed SET born = nullif(id, 1) WHERE id < 3`)
 
 	root, dir := filepath.Dir(pgtest.BinDir()), t.TempDir()
 	shell := func(script string) (string, error) {
@@ -158,6 +161,9 @@ func TestAnAuditorNeedsNoneOfOurCode(t *testing.T) {
 		expect(false, `verify_shard.py --public-key signing.key.pub --restored proof.json shard_0000 "$PRIMARY"`, "DIFFERS .*(scratch|more|abroad|grandchild)", "NOT sync point")
 		write(undo)
 	}
+	write(`ALTER TABLE shard_0000.keyed DROP CONSTRAINT keyed_pkey; INSERT INTO shard_0000.keyed (id) VALUES (2)`)
+	expect(false, `verify_shard.py --public-key signing.key.pub --restored proof.json shard_0000 "$PRIMARY"`, "keyed: two rows have one key")
+	write(`DELETE FROM shard_0000.keyed WHERE id = 2 AND born = 'new'; ALTER TABLE shard_0000.keyed ADD PRIMARY KEY (id)`)
 	// The signer makes the same change in the proof and on the server.
 	const swapNames = `ALTER TABLE shard_0000.hiding RENAME f4 TO swap; ALTER TABLE shard_0000.hiding RENAME f8 TO f4; ALTER TABLE shard_0000.hiding RENAME swap TO f8`
 	write(swapNames)
