@@ -66,7 +66,11 @@ func (t *Table) countEntries(image, except change.Image, key []byte, isNew bool)
 func (t *Table) countElement(id change.ColumnID, entry, key []byte, isNew bool) {
 	var room [256]byte
 	var stretched lanes
-	stretch(&stretched, append(append(room[:0], entry...), key...))
+	if len(entry)+len(key) <= len(room) { // which then stays on the stack
+		stretchShort(&stretched, append(append(room[:0], entry...), key...))
+	} else {
+		stretch(&stretched, slices.Concat(entry, key))
+	}
 	t.count(id, &stretched, isNew)
 }
 

@@ -74,9 +74,13 @@ func (s *Sum) Digest() fleet.Digest {
 func stretch(out *lanes, image []byte) {
 	if len(image) > guts.ChunkSize {
 		stretchLong(out, image)
-		return
+	} else {
+		stretchShort(out, image)
 	}
-	// Nearly every row fits one chunk. Going straight to the compression function saves the hasher's set-up.
+}
+
+// Nearly every row fits one chunk. Going straight to the compression function saves the hasher's set-up.
+func stretchShort(out *lanes, image []byte) {
 	const half = len(out) / 2
 	root := guts.Node{CV: guts.IV, Flags: guts.FlagChunkStart, BlockLen: guts.BlockSize}
 	for ; len(image) > guts.BlockSize; image = image[guts.BlockSize:] {
