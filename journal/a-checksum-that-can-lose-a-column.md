@@ -47,6 +47,55 @@ The primary's tags stay over images as they are shipped.
 equal its books. A column that has ever been in a binding is never dropped without its rows being logged. Otherwise a reader that takes it out of
 older images could no longer tell their outlines apart.
 
+## Readers of omitted values
+
+| Reader | How it gets the value |
+|---|---|
+| Apply, undo | From the stored row. If that is deleted and inserted again, it is fetched once more by its TID, so no value is held. |
+| Folding | Two changes are joined by outline. The join may carry a value that one of them omitted, so the fold says what the tag then lacks. |
+| Reads of the past | History is read forwards. An image waits for the row's next old image that has the value, or for the stored row. |
+| Restores | The archive is read backwards. A row waits for an older image. Passes are divided by the key, so that a row's images stay in one. |
+| Verification, base snapshots | They need none, since the sums are linear. Only a sketch, or a table with a new binding, asks for whole images. |
+| Rejoins, and the primary's side of a verification | They read the log without the option `omit`. |
+
+Reading the past backwards looked simpler at first. But it holds a whole image of every changed row, also in a read of one key.
+
+## Dropped values
+
+`tidemark.rows_at` before a drop must show the column. PostgreSQL only hides its values, so the standby reads them from the rows. Just before anything erases one, it
+adds the pair (row with it, row without it) to history, at the drop's own place. Every reader then sees what a logged drop would have given, and an undo leaves the pair alone.
+
+- A rewrite is met where it creates its new heap, and saves all that is left. Setting the files aside would be cheaper, but needs a new id, and only the primary gives those.
+  A `VACUUM FULL` on the standby has no primary to ask.
+- In a column with a birth value, a hidden NULL could be an old NULL or a row that was written later. The row's `xmin` would tell, until it wraps round. So later rows store the birth value there.
+- A statement can drop one column so, and then log the table for another. Those rows must still have the first column, so they are read with the descriptor from before.
+- A repair cannot know the dropped values of a row that it puts back, and a primary saves none. After either, `rows_at` refuses the time before the drop.
+
+## What it gains and costs
+
+One node on four cores that other work shared, so the times are rough. Ranges are over two runs of the old code, and three of the new.
+
+| | Before | After |
+|---|---|---|
+| Dropping one of 20 columns of 100,000 rows: WAL | 26 MiB | 3 KiB |
+| Until a sync point has it | 1.0 to 2.2 s | 0.21 to 0.37 s |
+| The same of 400,000 rows: WAL | 117 MiB | 3 KiB |
+| Until a sync point has it | 3.3 to 5.5 s | 0.22 to 0.31 s |
+| History for an update beside 20 kB | 39,412 bytes | 22 bytes |
+| Restoring 500,000 rows of 20 columns | 1.4 to 3.4 s | 3.9 to 4.4 s |
+| The command's CPU for that | 0.7 to 0.8 s | 4.6 s |
+
+That last figure was 6.8 s before elements stayed on the stack and lanes were added with AVX2. What is left is mostly BLAKE3's 2 KiB for each value. So on four cores a restore of
+narrow values can take up to three times as long, and copies, base snapshots and verifications pay the same. A restore now hashes on up to four cores for each connection.
+Half as many lanes would about halve the cost, and also the bits that a forger must match. We kept them.
+
+## What is left
+
+- A large table from before format 2, or one that got its key when it was large, has no binding until it is truncated. Converting it needs a scan under short snapshots that can outlast history.
+- Dropping or replacing a large table's key used to be free. It now holds sync points while the standby reads the table.
+- After a key was replaced by one of other columns, a restore cannot divide that table's rows with large values among passes. Their outlines are held beyond its limit on memory.
+- Repairing a damaged large value needs the row to stay unchanged between two scans.
+
 ## The chain of commits, for an exact restore
 
 This is designed, and not built. An LtHash sees neither timestamps nor the values in between, so it cannot vouch for a state between two sync points.

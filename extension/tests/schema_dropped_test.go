@@ -76,3 +76,13 @@ func TestSchemaDroppedValuesThatARepairHasLostAreNeverNull(t *testing.T) {
 	delete(w.held, before)
 	w.readAll()
 }
+
+func TestSchemaOmittedValuesAreFoundUnderASnapshotFromBeforeADrop(t *testing.T) {
+	w := startSchemaPast(t)
+	before := w.step("CREATE TABLE t (id int PRIMARY KEY, n int, gone int, a text)", "INSERT INTO t VALUES (1, 0, 1, repeat('x', 600))")
+	w.step("UPDATE t SET n = 1")
+	w.exec(w.reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+	w.exec(w.app, "ALTER TABLE t DROP gone")
+	w.ship()
+	w.expect(w.reader, fmt.Sprintf("SELECT (n, length(a)) FROM tidemark.at(NULL::s.t, %d)", before), "(0,600)")
+}
