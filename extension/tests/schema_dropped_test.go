@@ -86,3 +86,9 @@ func TestSchemaOmittedValuesAreFoundUnderASnapshotFromBeforeADrop(t *testing.T) 
 	w.ship()
 	w.expect(w.reader, fmt.Sprintf("SELECT (n, length(a)) FROM tidemark.at(NULL::s.t, %d)", before), "(0,600)")
 }
+
+func TestSchemaALargeTableIsListedAsDroppedOnce(t *testing.T) {
+	w := startSchemaPast(t)
+	w.replicates("CREATE TABLE t AS SELECT 1 AS id; CREATE TABLE u AS TABLE t", "DROP TABLE t", "ALTER TABLE u SET UNLOGGED")
+	w.expect(w.reader, `SELECT count(*) FROM tidemark.history, jsonb_array_elements(convert_from(delta, 'UTF8')::jsonb->'dropped') WHERE table_id = 0`, "2")
+}

@@ -105,12 +105,13 @@ tm_put_discarded(StringInfo json, TmChange *change)
 		{
 			int64		next = tm_clock_tick();
 
+			/* A table that is gone keeps its id for now, and is listed like any other. */
+			change->retired = lappend(change->retired, psprintf("\"" INT64_FORMAT "\"", generation->id));
 			tm_renumber(generation->id, next);
 			appendStringInfo(json, ",\"next\":\"" INT64_FORMAT "\"", next);
 		}
 		appendStringInfoString(json, lnext(change->generations, cell) ? "}" : "}]");
 		locks += generation->locks;
-		change->retired = lappend(change->retired, psprintf("\"" INT64_FORMAT "\"", generation->id));
 	}
 	return locks;
 }

@@ -39,4 +39,8 @@ func TestSyncPointsAreProvedAcrossOmittedValuesDroppedColumnsAndNewKeys(t *testi
 		t.Fatalf("it named the rows %+v", m.Rows)
 	}
 	s.repair()
+
+	s.write(`SET tidemark.small_table_size = 0; DROP TABLE shard_0000.documents`)
+	s.fresh()
+	s.expect("--deep --shard shard_0000")
 }

@@ -68,7 +68,7 @@ func (b *batch) turnSums(ctx context.Context, s change.SchemaChange) error {
 			effect.Table = after.Blank()
 		}
 	}
-	for _, id := range s.Dropped {
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(s.Dropped))) {
 		// Going back through history, this is how one learns the binding of a table that is gone, and the rows that went unlogged.
 		before := checksum.NewTable(b.state.Definitions[id].Binding)
 		if s.Discards(id) {
