@@ -27,10 +27,7 @@ func TestTransactionIdsNeverGoBackAtAHandoff(t *testing.T) {
 	}
 	// age stands for the years in which a primary uses far more ids than its twin.
 	age := func(primary string) {
-		pgtest.Eventually(t, "the primary's ids are raised", func() bool {
-			o.ask(primary, 0, "SELECT count(pg_terminate_backend(active_pid)) FROM pg_replication_slots WHERE slot_type = 'logical'")
-			return o.ask(primary, 0, "SELECT cardinality(tidemark.raise_xid_epoch((tidemark.unused_xid_epoch() + 40)::int))") == 0
-		})
+		o.raiseXidEpoch(primary, "(tidemark.unused_xid_epoch() + 40)::int")
 		write(primary)
 	}
 
@@ -89,10 +86,7 @@ func TestASwitchoverIsRefusedWhileAnotherDatabaseKeepsTheStandbysIdsDown(t *test
 	})
 	pgtest.Must(t, trial.Exec(ctx, other, "BEGIN; PREPARE TRANSACTION 'orphan'"))
 	o.insist("failover --dry-run") // no raise is due yet
-	pgtest.Eventually(t, "the primary's ids are raised", func() bool {
-		o.ask("east", 0, "SELECT count(pg_terminate_backend(active_pid)) FROM pg_replication_slots WHERE slot_type = 'logical'")
-		return o.ask("east", 0, "SELECT cardinality(tidemark.raise_xid_epoch(40))") == 0
-	})
+	o.raiseXidEpoch("east", "40")
 	// On a busy machine it can first be refused for another reason.
 	pgtest.Eventually(t, "the refusal names the transaction", func() bool {
 		_, err := o.Output(ctx, "switchover", "--yes", "--dry-run")
@@ -106,4 +100,19 @@ func TestASwitchoverIsRefusedWhileAnotherDatabaseKeepsTheStandbysIdsDown(t *test
 	if epoch := o.ask("west", 0, "SELECT txid_current() >> 32"); epoch <= 40 {
 		t.Errorf("the new primary's ids are in epoch %d", epoch)
 	}
+}
+
+// raiseXidEpoch ages a running primary, which Tidemark itself never does. That needs an instant without snapshots, and the WAL sender and
+// the sessions that wait for commits always have one. So it ends whoever is in the way.
+func (o operator) raiseXidEpoch(primary, epoch string) {
+	o.t.Helper()
+	ctx := o.t.Context()
+	conn, err := pgx.Connect(ctx, o.Leaders(primary)[0].AdminConninfo) // they are back sooner than a new connection would be made
+	pgtest.Must(o.t, err)
+	defer conn.Close(ctx)
+	pgtest.Eventually(o.t, "the primary's ids are raised", func() bool {
+		var ended int
+		pgtest.Must(o.t, conn.QueryRow(ctx, "SELECT count(pg_terminate_backend(busy)) FROM unnest(tidemark.raise_xid_epoch("+epoch+")) busy").Scan(&ended))
+		return ended == 0
+	})
 }
