@@ -14,7 +14,8 @@ func soloScenarios() []Scenario {
 	return []Scenario{{
 		Name: "solo-standby", Summary: "sync points go on while a standby's replica or leader is away, and a stale replica is promoted before a failover",
 		Full: Extent{Faults: 24}, Short: Extent{Faults: 6}, Setup: withReplicas,
-		Play: inTurn(soloSuccessor(rig.Frozen), absentReplica, staleReplica(rig.Killed), failoverInStep, soloSuccessor(rig.Killed), staleReplica(rig.Frozen)),
+		Play: inTurn(soloSuccessor(rig.Frozen), absentReplica, staleReplicaAmidFailover,
+			staleReplica(rig.Killed), failoverInStep, soloSuccessor(rig.Killed), staleReplica(rig.Frozen)),
 	}}
 }
 
@@ -71,6 +72,26 @@ func (r *Run) promoteStale(ctx context.Context, leader rig.Server, how rig.Depar
 		return err
 	}
 	return r.Capture(ctx, missed)
+}
+
+// staleReplicaAmidFailover loses the primary's region together with a leader that has been solo. The failover must need no consent.
+func staleReplicaAmidFailover(ctx context.Context, r *Run) error {
+	leader := r.pickLeader(r.Standby())
+	r.Fault("kill", "replica:"+placeOf(leader))
+	if err := errors.Join(r.Lab.Kill(ctx, "replica:"+placeOf(leader)), r.keepPublishing(ctx, 3*time.Second)); err != nil {
+		return err
+	}
+	defer r.HoldReads()()
+	r.Fault("region-loss", r.Primary())
+	r.Fault("stale-replica-kill", leader.Name)
+	if err := errors.Join(r.Lab.Kill(ctx, r.Primary()), r.Lab.MoveLeader(ctx, placeOf(leader), rig.Move{How: rig.Killed, Stale: true})); err != nil {
+		return err
+	}
+	failover, err := r.Handoff(ctx, "failover")
+	if err != nil {
+		return err
+	}
+	return r.Rejoin(ctx, failover)
 }
 
 func aimStaleReplica(_ context.Context, p *pairRound) (strike, error) {
