@@ -51,6 +51,9 @@ type Copies struct {
 	own      *shelf // nil until it is open
 	ownErr   error  // why it is not being filled
 	partners []contact
+	// ownCut is the newest cut of own, and ownMovedAt when that last changed, or lacked nothing.
+	ownCut     fleet.Timestamp
+	ownMovedAt time.Time
 }
 
 // contact is a candidate's last answer.
@@ -204,8 +207,14 @@ func (c *Copies) ownKept() (own Kept) {
 	if c.own != nil {
 		own = c.own.kept()
 	}
+	if c.ownMovedAt.IsZero() || own.Received != c.ownCut || own.Received >= c.first.Holding().Received {
+		c.ownCut, c.ownMovedAt = own.Received, time.Now()
+	}
 	if c.ownErr != nil {
 		own.Trouble = c.ownErr.Error()
+	} else if own.Trouble == "" && time.Since(c.ownMovedAt) > stalledAfter {
+		// A batch that is larger than the node's spool is dropped as it is applied, perhaps before it has been copied.
+		own.Trouble = hasMissed
 	}
 	return own
 }
@@ -249,10 +258,12 @@ func (c *Copies) Standing() Standing {
 	return s
 }
 
-// Has reports whether a partner has received the commits just up to u.
-func (s Standing) Has(u fleet.Timestamp) bool { return s.Partners.After(u-1).Received >= u }
+// Has reports whether a partner has come as far as u. It may have begun later, but no wait would change that.
+func (s Standing) Has(u fleet.Timestamp) bool {
+	return slices.ContainsFunc(s.Partners, func(p Source) bool { return p.Received >= u })
+}
 
-// HasDurably reports whether a partner has synced them.
+// HasDurably reports whether a partner has synced the commits just up to u.
 func (s Standing) HasDurably(u fleet.Timestamp) bool {
 	return slices.ContainsFunc(s.Partners, func(p Source) bool { return p.Starts < u && u <= p.Durable })
 }

@@ -38,8 +38,11 @@ type Kept struct {
 	StandingIn bool
 }
 
-// isFull is the Trouble of a spool that has reached its limit.
-const isFull = "it is full"
+// These are the Trouble of a spool that has reached its limit, and of one whose next frames cannot be had.
+const (
+	isFull    = "it is full"
+	hasMissed = "it has missed some commits"
+)
 
 // Continues reports whether it has the commits that follow u.
 func (k Kept) Continues(u fleet.Timestamp) bool { return k.Starts <= u && u < k.Received }

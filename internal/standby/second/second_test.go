@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -80,6 +81,21 @@ func TestAPartnerIsDroppedOnlyWhenAnEarlierOneHasAllThatItHas(t *testing.T) {
 			t.Errorf("when the first %s, the second is told to %v", name, got.Order)
 		}
 	}
+}
+
+func TestNoBatchWaitsForFramesThatCannotBeCopied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, err := openShelf(t.TempDir(), "n0", 1<<20)
+		pgtest.Must(t, errors.Join(err, first.trim(1, 20, Need{})))
+		own, err := openShelf(t.TempDir(), "n0", 1<<20)
+		pgtest.Must(t, errors.Join(err, own.trim(1, 10, Need{})))
+		copies := &Copies{keeper: &Keeper{}, role: fleet.Role{Reign: 1}, first: first.frames, own: own, partners: []contact{{}}}
+		pgtest.Must(t, copies.Standing().Trouble)
+		time.Sleep(2 * stalledAfter)
+		if copies.Standing().Trouble == nil {
+			t.Error("the batch would wait for ever")
+		}
+	})
 }
 
 func TestAPartnerCanNeitherReadNorAlterWhatItKeeps(t *testing.T) {

@@ -78,7 +78,7 @@ func (s *shelf) kept() Kept {
 	case h.Full:
 		k.Trouble = "its disk is full"
 	case s.gap:
-		k.Trouble = "it has missed some commits"
+		k.Trouble = hasMissed
 	}
 	return k
 }
