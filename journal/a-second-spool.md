@@ -43,6 +43,8 @@ tables of the node: an old disk, a promoted replica, or a restore.
   address in the configuration. No agent accepts a segment from a caller.
 - Without a partner, we at first allowed a node one unarchived batch at a time, and deleted the bounds on the log. `full-spool` stopped for good: a full `state_dir` stops both the second spool and the archiver.
 - The leader at first named only partners that were grounded. A machine that died within 100 ms of its first base snapshot then had nobody who might stand in.
+- The report of unapplied changes read only a node's own spool. After a failover with `--accept-loss` past a dead machine, it lacked all that the partner had secured.
+- A row that was larger than the spool's disk stopped sync points for good. Its frames were dropped before the leader had copied them, and the seal waited for a partner that lacked nothing it had been offered.
 - A salvage on a new machine waited for an archive that it could read, because it could not write its mark there.
 
 ## Numbers

@@ -63,7 +63,6 @@ func (o unarchivedSite) expectPaid(rows int64) {
 	o.ask("west", 0, "INSERT INTO public.paid DEFAULT VALUES RETURNING id")
 	o.bucket.Set(objectstore.Well)
 	o.awaitCompleteArchive()
-	pgtest.Eventually(o.t, "the second spools are cleared away", func() bool { return len(o.secondSpoolFiles("*")) == 0 })
 }
 
 func TestAFailoverKeepsWhatWasSecuredForAMachineThatNeverReturns(t *testing.T) {
@@ -96,7 +95,9 @@ func TestANodeThatIsPromotedWithoutItsMachineOpensAtAPointThatTheArchiveLacks(t 
 	o.payAndSecure()
 	o.awaitPoint("east")
 
-	pgtest.Must(t, o.Kill(ctx, "east", "west-n0"))
+	pgtest.Must(t, o.Kill(ctx, "west-n0"))
+	o.payAndSecure()
+	pgtest.Must(t, o.Kill(ctx, "east"))
 	o.expectError("(unfinished)", "failover --yes --to west --deadline 1s --accept-loss")
 	pgtest.Eventually(t, "the roles are swapped", func() bool {
 		role, _ := o.store.Role(ctx)
@@ -105,6 +106,15 @@ func TestANodeThatIsPromotedWithoutItsMachineOpensAtAPointThatTheArchiveLacks(t 
 	pgtest.Must(t, o.EmptyDisk(ctx, "west-n0"))
 	o.expect("west", 2, "failover --yes --to west --deadline 2m")
 	o.expectPaid(2)
+
+	report := filepath.Join(t.TempDir(), "unapplied")
+	pgtest.Eventually(t, "there is a report", func() bool {
+		_, err := o.Output(ctx, "unapplied", "--out", report)
+		return err == nil
+	})
+	if text, _ := os.ReadFile(report); !strings.Contains(string(text), `"id":"3"`) {
+		t.Errorf("the report lacks the commit that only the partner had received: %s", text)
+	}
 }
 
 func TestANewMachineIsRefilledWithoutACopy(t *testing.T) {
@@ -124,6 +134,7 @@ func TestANewMachineIsRefilledWithoutACopy(t *testing.T) {
 	pgtest.Must(t, err)
 	o.expect("west", 2, "switchover --yes")
 	o.expectPaid(3)
+	pgtest.Eventually(t, "the second spools are cleared away", func() bool { return len(o.secondSpoolFiles("*")) == 0 })
 }
 
 func TestAnAgentThatHasLostItsSpoolReceivesWithoutACoordinator(t *testing.T) {

@@ -78,6 +78,8 @@ func ReportUnapplied(ctx context.Context, cfg *config.Config, server config.Serv
 	batch, found, err := history.Newest(ctx, conn, after)
 	if found {
 		contents, err = history.ContentsAt(ctx, conn, batch.U)
+	} else if state, unread := database.ReadState(ctx, conn); err == nil && (unread != nil || state.Reign < role.Reign) && cfg.Archive.URL != "" {
+		err = errors.New("the report of unapplied changes waits for the node's refill, which brings the names of its tables")
 	}
 	database.Close(conn)
 	if err != nil {

@@ -30,6 +30,8 @@ const (
 	tidyEvery = time.Second
 	// strayFor is how long a spool is kept for a node whose neighbours have changed. Its new partner needs seconds.
 	strayFor = 10 * time.Minute
+	// KeptForReport is how long a node that a failover has opened can still fetch the commits that were left out.
+	KeptForReport = 30 * time.Second
 )
 
 // Env is what a process lends this package.
@@ -165,7 +167,7 @@ func (k *Keeper) tidy(ctx context.Context, role fleet.Role, w *ward) error {
 		}
 	case role.Primary == k.Cluster:
 		opened, err := k.Store.Reports(ctx, role.Epoch, store.Opened)
-		if report, reported := opened[w.node]; err != nil || !reported || report.Obstacle != nil {
+		if err != nil || len(opened.Missing([]fleet.NodeName{w.node})) > 0 || role.Diverged && supervise.Pause(ctx, KeptForReport) != nil {
 			return nil
 		}
 	default:

@@ -19,8 +19,7 @@ func SalvageOrigin(ctx context.Context, env Env, conn *pgx.Conn, role fleet.Role
 	if way == nil {
 		return false, nil
 	}
-	before := fleet.Role{Reign: way.sources[0].Reign, Primary: role.Standby, Standby: role.Primary}
-	s := &session{Env: env, role: before, conn: conn, head: role.Origin(), seconds: way.sources}
+	s := &session{Env: env, role: roleBefore(role, way.sources[0].Reign), conn: conn, head: role.Origin(), seconds: way.sources}
 	if s.term, err = history.TakeTerm(ctx, conn); err != nil {
 		return true, err
 	}
@@ -35,6 +34,11 @@ func SalvageOrigin(ctx context.Context, env Env, conn *pgx.Conn, role fleet.Role
 		return true, err
 	}
 	return true, initcopy.ForgetSalvage(ctx, conn, s.term)
+}
+
+// roleBefore gives the sides as they were in an earlier reign, in which the present primary was the standby.
+func roleBefore(role fleet.Role, reign fleet.Epoch) fleet.Role {
+	return fleet.Role{Reign: reign, Primary: role.Standby, Standby: role.Primary}
 }
 
 // salvageWay leads from the archive's last sync point to a later one.

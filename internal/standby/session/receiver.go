@@ -87,6 +87,7 @@ func (r *Receiver) Keeper() *second.Keeper { return r.keeper }
 
 // Serve receives under one role record until ctx ends. It returns at once if that record leaves it nothing to receive.
 func (r *Receiver) Serve(ctx context.Context, role fleet.Role) error {
+	r.gatherUnapplied(ctx, role)
 	if err := r.enterReign(role); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/standby/second"
+	"github.com/tidemark-db/tidemark/internal/standby/spool"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -21,6 +24,28 @@ func UnappliedSpool(cfg *config.Config, server config.Server, reign fleet.Epoch)
 // UnappliedReport is the file that lists what a server had received above the point from which a reign began.
 func UnappliedReport(cfg *config.Config, server config.Server, reign fleet.Epoch) string {
 	return filepath.Join(cfg.StateDir, string(server.Name), fmt.Sprintf("unapplied-%d.jsonl", reign))
+}
+
+// gatherUnapplied is for a node that a failover has promoted while it was away. Its partner has received for it, and the report must list
+// those commits too.
+func (r *Receiver) gatherUnapplied(ctx context.Context, role fleet.Role) {
+	_, noSpool := os.Stat(UnappliedSpool(r.config, r.server, role.Reign))
+	_, noReport := os.Stat(UnappliedReport(r.config, r.server, role.Reign))
+	if !role.Diverged || role.Primary != r.server.Cluster || role.Course != fleet.Across || noSpool == nil || noReport == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, second.KeptForReport)
+	defer cancel()
+	sources := r.keeper.Survey(ctx, role).During(role.Reign - 1)
+	if first := sources.After(role.Base.U); first.Reign != 0 && r.spool.Holding().Reign == 0 {
+		r.spool.Release(spool.Lineage{Reign: first.Reign}, fleet.Position{U: role.Base.U})
+	}
+	held := r.spool.Holding()
+	if source := sources.After(held.Received); source.Reign != 0 && source.Reign == held.Reign && held.Received >= held.Copy && !held.Full {
+		if err := r.keeper.Fetch(ctx, roleBefore(role, source.Reign), source, r.spool.Begin()); err != nil {
+			r.logFailedFetch(ctx, source.Name, err)
+		}
+	}
 }
 
 // Unapplied implements wire.SpoolServer.
