@@ -44,7 +44,7 @@ Lanes cannot see each other's rows, so rows are dealt by key, a thousand consecu
 as always, so a guess that ends without an error is right. In a run of `large-transactions`, whose 210 transactions are made to be awkward, guesses were given up for a schema change (18), a rollback or a new stream (17),
 a savepoint (16), a row or a unique value that was not as expected (18), and a lock (7).
 
-The standby's slot is advanced every second, and each advance reads the log from the oldest open transaction. It now rests nine times as long as it worked.
+The standby's slot is advanced every second, and each advance reads the log from the oldest open transaction. During a guess it rests nine times as long as it worked.
 
 ## Results
 

@@ -60,6 +60,13 @@ func (a *Applier) showApplied(redefined bool) {
 	e.moved = make(chan struct{})
 }
 
+// IsApplyingEarly is safe to call at any time.
+func (a *Applier) IsApplyingEarly() bool {
+	a.early.mu.Lock()
+	defer a.early.mu.Unlock()
+	return len(a.early.guesses) > 0
+}
+
 // guess is the early apply of one transaction.
 type guess struct {
 	*Applier

@@ -181,11 +181,11 @@ func (b *books) storeProposals(ctx context.Context) error {
 	}
 }
 
-// skipRest is the inverse of the share of its time that tidy may spend on the slot.
+// skipRest is the inverse of the share of its time that tidy may spend on the slot, while a transaction is applied early.
 const skipRest = 10
 
 // tidy saves checkpoints, prunes history, and keeps the standby's own slot from holding WAL.
-func (b *books) tidy(ctx context.Context) error {
+func (b *books) tidy(ctx context.Context, isApplyingEarly func() bool) error {
 	conn, err := database.ConnectUnsynced(ctx, b.Server, "tidy")
 	if err != nil {
 		return err
@@ -214,7 +214,7 @@ func (b *books) tidy(ctx context.Context) error {
 		b.Receiver.withHoldback(func(h *holdback) { h.holdRules = rules })
 		// Each advance reads the log from the oldest open transaction on, which is far while a large one is applied early.
 		began := time.Now()
-		if began.Before(nextSkip) {
+		if began.Before(nextSkip) && isApplyingEarly() {
 			return nil
 		}
 		defer func() { nextSkip = began.Add(skipRest * time.Since(began)) }()

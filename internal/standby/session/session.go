@@ -394,7 +394,7 @@ func (s *session) follow(ctx context.Context) error {
 	group.Go(func() error { return s.applyEarly(ctx, applier, frames.Reader) })
 	group.Go(func() error { return books.storeMarkers(ctx) })
 	group.Go(func() error { return books.storeProposals(ctx) })
-	group.Go(func() error { return books.tidy(ctx) })
+	group.Go(func() error { return books.tidy(ctx, applier.IsApplyingEarly) })
 	group.Go(func() error { return s.announceSolo(ctx) })
 	group.Go(func() error { return s.keepXidsAhead(ctx, applier.UnusedXidEpoch) })
 	return group.Wait()
