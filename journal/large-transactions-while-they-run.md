@@ -33,7 +33,7 @@ a second time for that. The same option keeps pieces out of the part of a stream
   provoke a misread row, and do not want to: such a transaction is sent again whole if it commits.
 - A subtransaction that was read back from disk is not flagged as streamed, so its abort is not reported. The plugin sets the flag.
 - Each block overwrites the transaction's origin, which says whether a commit has a timestamp. The plugin reads the commit record.
-- A WAL sender polls its client before every record, which took as long as decoding. It now decodes 128 between two polls (`decode/read_ahead.c`).
+- A WAL sender polls its client before every record, which took as long as decoding in the earlier attempt. It now decodes 128 between two polls (`decode/read_ahead.c`).
 
 ## Applying
 
@@ -56,5 +56,14 @@ and the highest age of the secured watermark, in seconds.
 | Insert | 6.8, 5.3, 4.7 | 5.6, 3.0, 0.34 | 6.7, 0.8, 0.30 |
 | Update | 7.3, 6.3, 4.8 | 6.8, 6.0, 0.24 | 8.5, 2.0, 0.39 |
 | Rewrite | 2.4, 10.2, 8.3 | 2.5, 8.0, 1.3 | 4.1, 9.5, 3.0 |
+| Delete | not measured | 0.8, 3.4, 1.1 | 1.4, 4.2, 2.3 |
+| `VACUUM FULL` | 1.5, 0.14, 0.14 | 1.7, 0.17, 0.17 | 2.0, 0.14, 0.14 |
+
+The only run on 5 million rows shared its cores with the whole test suite, at a load average of 200. The insert gave 21, 0.6 and 0.5; the update 29, 12.9 and 5.2; the rewrite 8, 44 and 6.5; and the delete 5.6, 23 and 6.8.
+
+**The aims are missed** by the rewrite and the delete at both sizes, and by the update of 5 million rows. For the delete, applying early made the watermark worse. We suppose that the standby's lanes took the cores of the one WAL sender, which
+separate machines would not show, but have no profile to prove it. A rewrite changes the schema, so it is not applied early at all.
+
+100,000 subtransactions of 1.5 kB each (U6) gave 1.5, 1.1 and 0.6. Refreshing a view of 3 million rows (Q16) kept age at 63 ms.
 
 **Tests.** `TestRowsPluginStreamsWhatItWouldSendAtTheCommit`, `TestAnOpenTransactionCountsWhatWasNotRolledBack`, `TestNoFaultRepeatsOrLosesACommit`, `TestALargeTransactionIsAppliedWhileItRuns`, and the scenario `large-transactions`.
