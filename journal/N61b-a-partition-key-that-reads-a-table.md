@@ -24,3 +24,6 @@ and not by its words. It is done for a new key, in `init`, and for the caller's 
 **The rest is mended in the copy.** No check on the primary can see every way in which a key comes to read a table. The flaw of the `CASE` was that PostgreSQL derived the key's type and collation from it.
 Now the second try analyses each expression itself, and hands PostgreSQL a placeholder node that has exactly that type and collation (`copy/partition_keys.c`). The expression and its dependencies are stored afterwards.
 `TestACopyTakesAPartitionKeyThatLooksUpAConstant` compares the catalogs with those of a table that needed no second try, for keys of the type `name`, of a domain, and with `COLLATE`. A key of a domain's type has its row in `pg_depend` twice, which changes nothing.
+
+The refill's test then failed now and then. A key that gives text has each loaded row tested against its bounds, and if the table that it reads was still empty, the partition was noted as holding
+misplaced rows, which kept the node from opening. A copy and a restore now look at the noted partitions again at their end.

@@ -14,3 +14,5 @@
 
 The first draft of that test was wrong in two ways. A condition that NULLs can pass must not be used beside an outer join, and a column that is younger than the sync point shows as NULL.
 
+**What is missed.** Creating 18,000 tables with a serial key, and a row in each, still takes age to 19.5 s, after 29.5 s without the changes to the decoder and the samples. The standby needs about as long for
+such a statement as the primary does, and each batch with a schema change also writes a summary of all tables.

@@ -30,3 +30,16 @@ statement that added a constraint of that name failed on the standby. Bounds tha
 A spare that calls an application's function is also retired by any statement that could replace the function. Each new session retires all, so undo and promotion never meet one, and the build starts again.
 
 The price is that the statement takes longer on the primary, by the time that the twin starts later and the trip back. Builds under 0.1 s do not wait.
+
+## Figures
+
+One node, a round trip of 80 ms, 300 updates a second on the table. Each is one run on a busy machine, in ms. The age leaves out the trip to etcd's quorum.
+
+| Statement | Rows | Before: its time; highest age | After |
+|---|---|---|---|
+| `CREATE UNIQUE INDEX CONCURRENTLY` | 1 million | 1,198; 863 | 2,041; 164 |
+| | 4 million | 4,273; 5,246 | 6,462; 130 |
+| A foreign key and `SET NOT NULL` | 1 million | 1,406; 1,544 | 1,188; 121 |
+| | 4 million | 6,763; 7,144 | 3,486; 130 |
+
+`REINDEX`, plain or concurrent, and `VACUUM FULL` kept age at 81 to 120 ms at both sizes, and needed nothing.

@@ -38,3 +38,20 @@ CREATE TABLE tidemark.misplaced (table_id bigint NOT NULL, noted_by xid8 NOT NUL
 CREATE FUNCTION tidemark.misplaced_rows(id bigint, first_page bigint, pages bigint) RETURNS bigint
     LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_misplaced_rows';
 REVOKE ALL ON FUNCTION tidemark.misplaced_rows FROM PUBLIC;
+
+-- A copy and a restore fill tables in no order, so a key's function may have missed a row that it looks up. They call this when all is there.
+CREATE FUNCTION tidemark.recheck_misplaced() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    noted record;
+BEGIN
+    FOR noted IN SELECT id, pg_relation_size(relid) / current_setting('block_size')::int AS pages FROM tidemark.tables
+                 WHERE id IN (SELECT table_id FROM tidemark.misplaced) AND (SELECT relispartition FROM pg_class WHERE oid = relid) LOOP
+        BEGIN
+            IF tidemark.misplaced_rows(noted.id, 0, noted.pages) = 0 THEN
+                DELETE FROM tidemark.misplaced WHERE table_id = noted.id;
+            END IF;
+        EXCEPTION WHEN OTHERS OR assert_failure THEN -- The function still fails, so the note stays.
+        END;
+    END LOOP;
+END $$;
+REVOKE ALL ON FUNCTION tidemark.recheck_misplaced FROM PUBLIC;

@@ -101,6 +101,7 @@ func TestACopyTakesAPartitionKeyThatLooksUpAConstant(t *testing.T) {
 			IF to_regclass('public.settings') IS NULL OR pg_relation_size('public.settings') = 0 THEN -- so the primary sees no lookup
 				SELECT size INTO STRICT n FROM public.settings;
 			END IF;
+			ASSERT current_setting('application_name') !~ '^tidemark' OR pg_relation_size(to_regclass('public.size_rest')) > 0; -- as if settings came last
 			RETURN n;
 		END $$;`+strings.ReplaceAll(tables, "#", "size")+strings.ReplaceAll(tables, "#", "fixed"))
 	w.finish()
@@ -114,5 +115,8 @@ func TestACopyTakesAPartitionKeyThatLooksUpAConstant(t *testing.T) {
 	}
 	if got := w.ask(`SELECT note FROM public.size_payments WHERE id / public.size() = 0`); got != "low" {
 		t.Errorf("the copy finds %s", got)
+	}
+	if got := w.ask(`SELECT count(*)::text FROM tidemark.misplaced`); got != "0" {
+		t.Errorf("%s partitions are noted as holding rows of others", got)
 	}
 }

@@ -147,6 +147,9 @@ func (c *copier) runSteps(ctx context.Context, stage string, beforeRows bool) er
 		}
 		steps = steps[n:]
 	}
+	if err == nil && !beforeRows {
+		_, err = c.Conn.Exec(ctx, `SELECT tidemark.recheck_misplaced()`)
+	}
 	return err
 }
 

@@ -48,6 +48,9 @@ func Reload(ctx context.Context, cfg *config.Config, server config.Server, conn 
 	if err := n.loadRows(ctx, scanner); err != nil {
 		return err
 	}
+	if _, err := conn.Exec(ctx, `SELECT tidemark.recheck_misplaced()`); err != nil {
+		return err
+	}
 	log.Info("restored some tables from the archive", "tables", len(tables), "point", point.Number, "archive_bytes", n.result.ArchiveBytes)
 	return n.forgetLoads(ctx)
 }

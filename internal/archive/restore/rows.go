@@ -148,7 +148,7 @@ type index struct {
 func (n *node) indexesOff(ctx context.Context) ([]index, error) {
 	rows, _ := n.conn.Query(ctx, `
 		SELECT id, indexrelid::regclass::text, `+callsFunctions+` FROM tidemark.tables JOIN pg_index ON indrelid = relid
-		WHERE NOT indisready ORDER BY pg_relation_size(relid) DESC`)
+		WHERE NOT indisready AND indislive ORDER BY pg_relation_size(relid) DESC`)
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[index])
 }
 

@@ -23,7 +23,13 @@ func BuildSpares(ctx context.Context, env Env, role fleet.Role) error {
 	var group errgroup.Group
 	group.Go(func() error { return builder.Run(ctx) })
 	group.Go(func() error {
-		return supervise.Retry(ctx, env.Log, "following the twin's index builds", func(ctx context.Context) error { return followBuilds(ctx, env, role, builder) })
+		return supervise.Retry(ctx, env.Log, "following the twin's index builds", func(ctx context.Context) error {
+			err := followBuilds(ctx, env, role, builder)
+			if supervise.Pause(ctx, askEvery) != nil || env.Monitor.Progress().Stage != Streaming {
+				return nil // the stream reports what is wrong with the twin
+			}
+			return err
+		})
 	})
 	return group.Wait()
 }
