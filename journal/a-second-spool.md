@@ -49,7 +49,14 @@ tables of the node: an old disk, a promoted replica, or a restore.
 
 ## Numbers
 
-In the short form of `dead-machine-failover`, at 1,000 transfers a second on an overloaded machine, the watermark's age reached 0.87 s, and the failover lost 44 ms of commits.
+Each is one run at 1,000 transfers a second, with two nodes and no replica, on four cores of an overloaded machine. Nothing was compared by alternating runs.
+
+| `dead-machine-failover`, after a change of partner | Highest age of the watermark | The failover lost | From the empty machine's start to its end |
+|---|---|---|---|
+| The machine is dead for 4 s | 0.87 s | 44 ms | 11 s |
+| For 60 s | 0.76 s | 14 ms | 8.5 s |
+
+The cost while all is well was not measured. The compressed stream is encrypted once, written twice more and sent once within the region, and each cut takes one call.
 
 ## What is left
 
