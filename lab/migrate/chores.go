@@ -57,6 +57,7 @@ var chores = []struct{ name, sql string }{
 	{"truncate", `TRUNCATE {s}.month{k}; ` + fillMonth},
 	{"truncate", `TRUNCATE {s}.events`},
 	{"attach", `CREATE TABLE {s}.month{k} (LIKE {s}.events); ` + fillMonth + `; ALTER TABLE {s}.events ATTACH PARTITION {s}.month{k} FOR VALUES IN ({k})`},
+	{"attach", `CREATE TABLE {s}.month{k} PARTITION OF {s}.events FOR VALUES IN ({k}); ` + fillMonth}, // which has its key, and so a binding, from the start
 	{"detach", `ALTER TABLE {s}.events DETACH PARTITION {s}.month{k}`},
 	{"drop_partition", `DROP TABLE {s}.month{k}`},
 	{"index", `CREATE INDEX CONCURRENTLY by_n{k} ON {s}.items (n)`},
