@@ -6,14 +6,17 @@ import (
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
-// The rejoin asks for consent unless its log explains every row, and the log has none of the dropped values.
-func TestARejoinAccountsForALostDropOfAColumn(t *testing.T) {
+// The rejoin asks for consent unless its log explains every row, and the log has neither the dropped values nor the documents.
+func TestARejoinAccountsForALostDropOfAColumnAndANewKey(t *testing.T) {
 	o := withNotes(t, 1)
 	o.run("east", 0, "CREATE TABLE public.wide (id int PRIMARY KEY, n int, gone int, body text)",
-		"INSERT INTO public.wide SELECT i, 0, i, repeat('x', 600) FROM generate_series(1, 2000) i")
+		"INSERT INTO public.wide SELECT i, 0, i, repeat('x', 600) FROM generate_series(1, 2000) i",
+		"UPDATE public.wide SET body = (SELECT string_agg(md5(id || '.' || j), '') FROM generate_series(1, 300) j) WHERE id < 9")
 	o.awaitPoint("east")
 	pgtest.Must(t, o.Kill(t.Context(), "agent:east"))
-	o.awaitWrite("east", 0, `UPDATE public.wide SET gone = 0 WHERE id < 5; ALTER TABLE public.wide DROP gone; UPDATE public.wide SET n = 1 WHERE id < 9`)
+	o.awaitWrite("east", 0, `UPDATE public.wide SET gone = 0 WHERE id < 5; ALTER TABLE public.wide DROP gone; UPDATE public.wide SET n = 1 WHERE id < 9;
+		UPDATE public.wide SET n = id; ALTER TABLE public.wide DROP CONSTRAINT wide_pkey, ADD PRIMARY KEY (n);
+		UPDATE public.wide SET id = -id WHERE n < 9; UPDATE public.wide SET id = 0 WHERE n < 5; DELETE FROM public.wide WHERE n = 1`)
 	o.loseEast()
 	pgtest.Must(t, o.Start(t.Context(), "east"))
 	o.must("rejoin --yes")

@@ -83,9 +83,7 @@ func (f *follower) compare(ctx context.Context, base history.State) error {
 		expected[id] = atBase.Ignoring(dropped)
 		expected[id].Add(atBase)
 	}
-	var id change.TableID
-	rows, _ := f.conn.Query(ctx, `SELECT table_id, tidemark.pieces(delta) FROM tidemark.history WHERE u > $1 AND table_id <> 0`, int64(floor))
-	if err := database.EachDelta(rows, []any{(*int64)(&id)}, func(delta change.Flow) error { return expected.Of(id, nil).ApplyFlow(delta) }); err != nil {
+	if err := addLostRows(ctx, f.conn, floor, expected, lost); err != nil {
 		return err
 	}
 	for _, id := range lost.discarded {
