@@ -217,6 +217,19 @@ func TestAReplicaThatItsLeaderWentOnWithoutAppliesWhatItMissedBeforeItIsRead(t *
 	pgtest.Must(t, err)
 }
 
+func TestAReplicaThatHasFilesSetAsideGoesOnAloneOnceItIsPromoted(t *testing.T) {
+	n, ctx := startOneNode(t, 1), t.Context()
+	n.awaitPoint("east-n0-a")
+	n.exec("east-n0-a", "CREATE TABLE public.t AS SELECT 1 AS id", "SET tidemark.small_table_size = 0", "TRUNCATE public.t")
+	n.awaitPoint("east-n0-a")
+	pgtest.Eventually(t, "the replica has the table that holds the files", func() bool {
+		return n.is("west-n0-b", "EXISTS (SELECT FROM pg_class WHERE relnamespace = 'tidemark'::regnamespace AND relkind = 'r' AND relrewrite = 0)")
+	})
+	pgtest.Must(t, n.Kill(ctx, "west-n0-a"))
+	pgtest.Must(t, n.Promote(ctx, "west-n0-b"))
+	n.awaitPoint("east-n0-a")
+}
+
 func TestAnEmptyServerIsNotTakenInWhileAnotherMayHoldItsNode(t *testing.T) {
 	n := startOneNode(t, 1)
 	ctx := t.Context()
