@@ -57,6 +57,22 @@ func TestSchemaDroppedValuesOutliveWhatWouldEraseThem(t *testing.T) {
 	w.drops("DROP TYPE mood CASCADE")
 }
 
+func TestSchemaAColumnIsDroppedWhoseBirthValueNoLongerFitsItsType(t *testing.T) {
+	w := startSchemaPast(t)
+	w.step("CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t SELECT generate_series(1, 3), 0")
+	for _, c := range []struct{ column, change string }{
+		{"numeric DEFAULT 1.00", "ALTER TABLE t ALTER c TYPE float8"},
+		{"mood DEFAULT 'calm'", "ALTER TYPE mood RENAME VALUE 'calm' TO 'still'"},
+		{"text DEFAULT ''", "ALTER TABLE t ALTER c DROP DEFAULT, ALTER c TYPE uuid USING NULL"},
+		{"int DEFAULT 100000", "UPDATE t SET c = 1; ALTER TABLE t ALTER c TYPE smallint"},
+	} {
+		w.step("ALTER TABLE t ADD c " + c.column)
+		w.step(c.change)
+		w.drops("ALTER TABLE t DROP c")
+		w.step("UPDATE t SET n = n + 1 WHERE id = 1", "INSERT INTO t SELECT max(id) + 1, 0 FROM t")
+	}
+}
+
 func TestSchemaAStatementMayLogRowsAfterAnUnloggedDrop(t *testing.T) {
 	w := startSchemaPast(t)
 	w.step("CREATE TYPE pair AS (x int); CREATE TABLE t (id int PRIMARY KEY, next int NOT NULL, a int NOT NULL, b int, p pair)",

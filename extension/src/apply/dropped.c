@@ -323,15 +323,14 @@ tm_blank_dropped_values(TmSaver *saver, TmRow row)
 	}
 }
 
-/* A column may have been narrowed since it was added. */
-static bool
-holds_its_birth(TmColumn *column)
+/* A column keeps its birth value through a change of its type, or of a label.  No value may have that text any more. */
+static void
+require_birth_to_fit(void *arg)
 {
-	int64		number;
+	TmColumn   *column = arg;
 
-	if (column->type != INT2OID && column->type != INT4OID)
-		return true;
-	return tm_parse_integer(column->birth, &number) && (column->type == INT2OID ? number == (int16) number : number == (int32) number);
+	if (!tm_value_has_text(column, tm_parse_value(column, column->birth), column->birth))
+		elog(ERROR, "no value has the text of this birth value");
 }
 
 bool
@@ -340,17 +339,20 @@ tm_can_blank_dropped_values(Relation rel)
 	TmSaver    *saver = tm_begin_saving(rel);
 	TupleDesc	desc = RelationGetDescr(rel);
 	TmRow		row = {palloc0(sizeof(Datum) * desc->natts), memset(palloc(desc->natts), true, desc->natts)};
+	bool		fits = true;
 	Size		width;
 	int			level;
 
 	if (saver == NULL)
 		return true;
-	for (int i = 0; i < saver->hidden->ncolumns; i++)
-		if (saver->hidden->columns[i].birth.data != NULL && !holds_its_birth(&saver->hidden->columns[i]))
-			return false;
 	level = tm_fix_settings();
-	tm_blank_dropped_values(saver, row);
+	for (TmColumn *column = saver->hidden->columns; fits && column < saver->hidden->columns + saver->hidden->ncolumns; column++)
+		fits = column->birth.data == NULL || tm_attempt_code(require_birth_to_fit, column);
+	if (fits)
+		tm_blank_dropped_values(saver, row);
 	tm_restore_settings(level);
+	if (!fits)
+		return false;
 	if ((width = tm_raw_length(rel, row)) == 0)
 		return true;
 	for (int i = 0; i < desc->natts; i++)
