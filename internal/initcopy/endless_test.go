@@ -72,7 +72,9 @@ func TestACopyTakesRowsThatConflictOnlyUnderTheOwnersSettings(t *testing.T) {
 			w := startTwins(t, `
 				CREATE FUNCTION day(timestamptz) RETURNS date IMMUTABLE LANGUAGE sql AS 'SELECT $1::date';
 				ALTER DATABASE postgres SET TimeZone = 'UTC'; SET TimeZone = 'Asia/Tokyo';
-				CREATE TABLE days (at timestamptz PRIMARY KEY); INSERT INTO days VALUES ('2027-01-01 23:00'), ('2027-01-02 01:00');`+index)
+				CREATE TABLE days (at timestamptz PRIMARY KEY); INSERT INTO days VALUES ('2027-01-01 23:00'), ('2027-01-02 01:00')`)
+			// Enrolment refuses such an index, but a node that an earlier release has enrolled may have one.
+			w.primary.Exec(`SET tidemark.internal = on; SET TimeZone = 'Asia/Tokyo'; SET search_path = public;` + index)
 			if err := w.run(1 << 30); !problem.Has(err, initcopy.RowRefused) {
 				t.Fatalf("the first attempt should have named the conflict, and gave %v", err)
 			}

@@ -122,7 +122,7 @@ func TestAnApplicationGainsNothing(t *testing.T) {
 		   AND has_table_privilege(oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, TRIGGER, REFERENCES') ORDER BY 1`)
 	open, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	must(t, err)
-	if want := []string{"admit", "at", "at_keeps", "at_restores", "clock", "current_epoch", "decide", "enrolment_required", "last_commit_ts",
+	if want := []string{"admit", "at", "at_column", "at_keeps", "at_restores", "clock", "current_epoch", "decide", "enrolment_required", "last_commit_ts",
 		"lease_admit", "lease_alone", "lease_await_commit", "lease_await_drain", "lease_begin", "lease_disk_in_doubt",
 		"lease_end", "lease_facts", "lease_grant", "lease_life", "lease_life_end",
 		"lease_listen", "lease_monotonic", "lease_note", "lease_replayed", "lease_sees_agent", "lease_set_time", "lease_signed",

@@ -56,19 +56,22 @@ func (a *audit) confirmBindings(t *tally, definitions map[change.TableID]change.
 	return nil
 }
 
+// Overtaken is the code for a table that the primary cannot take back to the newest sync point.
+const Overtaken problem.Code = "scan_overtaken"
+
+const afterCatchingUp = `Try again when the standby has caught up. If it cannot, run "tidemark recopy" for its node.`
+
 // checkSchemaChange fails if the snapshot lacks a column or the rows that a table had at U, and the log lacks them too.
 func (c correction) checkSchemaChange(r *change.Record) error {
 	s, err := change.ParseSchemaChange(r.Schema)
 	for _, generation := range s.Discarded {
 		if wrong, _ := c.judge(r.Commit, generation.ID); wrong {
-			return problem.New(Interrupted, "could not scan the primary: it has emptied a large table since the newest sync point").
-				WithHint("Try again when the standby has caught up.")
+			return problem.New(Overtaken, "it has emptied a large table since the newest sync point").WithHint(afterCatchingUp)
 		}
 	}
 	for table := range s.UnloggedDrops {
 		if wrong, _ := c.judge(r.Commit, table); wrong {
-			return problem.New(Interrupted, "could not scan the primary: it has dropped a column that the newest sync point still has").
-				WithHint("Try again when the standby has caught up.")
+			return problem.New(Overtaken, "it has dropped a column that the newest sync point still has").WithHint(afterCatchingUp)
 		}
 	}
 	return err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 	"strings"
 
 	"github.com/tidemark-db/tidemark/internal/change"
@@ -128,10 +129,37 @@ func (a *audit) scanStandby(ctx context.Context, tables []int64, c comparison) (
 // checkStored compares what both twins store with the recorded digests.
 func (a *audit) checkStored(ctx context.Context, tables []int64) error {
 	var c comparison
+	var moved time.Time // when U last did
+	var skipped bool
 	return a.inParts(ctx, tables, func(part []int64) (err error) {
-		c, err = a.compareOnce(ctx, &wire.ScanRequest{Tables: part})
+		before := c.u
+		if c, err = a.compareOnce(ctx, &wire.ScanRequest{Tables: part}); c.u != before {
+			moved = time.Now()
+		}
+		// Damage in another table may be what stops the sync points, and must still be found.
+		if skipped = len(part) == 1 && problem.Has(err, Overtaken) && time.Since(moved) > stalledAfter; skipped {
+			a.reportOvertaken(change.TableID(part[0]), c, err)
+			return nil
+		}
 		return err
-	}, func(part []int64) error { return a.reportStored(ctx, part, c) })
+	}, func(part []int64) error {
+		if skipped {
+			return nil
+		}
+		return a.reportStored(ctx, part, c)
+	})
+}
+
+// stalledAfter is how long U may stand still before a scan stops waiting for a later one.
+const stalledAfter = 3 * time.Second
+
+// reportOvertaken judges a table by the standby's rows alone, and leaves the verification incomplete.
+func (a *audit) reportOvertaken(id change.TableID, c comparison, why error) {
+	d := c.contents.Definitions[id]
+	a.uncompared = fmt.Sprintf("table %v: %v", d, why)
+	if c.standby.sums[id].Digest() != recorded(c.contents, id) {
+		a.report(inTable(d, InStandby, "The primary no longer has its rows as they were at the newest sync point."))
+	}
 }
 
 // reportStored turns a comparison of tables into findings.

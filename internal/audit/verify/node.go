@@ -84,7 +84,7 @@ func (a *audit) inParts(ctx context.Context, tables []int64, read, then func(par
 		err := a.persist(ctx, func() error {
 			for {
 				err := read(tables[:size])
-				gaveWay := problem.Has(err, Interrupted)
+				gaveWay := problem.Has(err, Interrupted) || problem.Has(err, Overtaken)
 				// A reader that the applier has ended sees only a broken connection.
 				if err == nil || size == 1 || !gaveWay && problem.From(err) != nil {
 					return err

@@ -44,3 +44,13 @@ func TestRepairFailsIfItFindsNothingAndTheStreamStaysStuck(t *testing.T) {
 		t.Fatalf("repair ended with %v, and printed:\n%s", err, out)
 	}
 }
+
+func TestRepairMendsOneTableAfterThePrimaryHasTruncatedAnother(t *testing.T) {
+	s := startSite(t, rig.Options{})
+	s.fresh()
+	s.tamper(`UPDATE shard_0000.cold SET note = 'x' WHERE id = 7`)
+	s.write(`UPDATE shard_0000.cold SET note = 'touched' WHERE id = 7; SET tidemark.small_table_size = 0; TRUNCATE shard_0001.keyless`)
+	s.repair()
+	s.fresh()
+	s.expect("--deep")
+}
