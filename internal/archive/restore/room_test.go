@@ -17,7 +17,7 @@ func TestARehearsalLeavesRoomOnTheDisk(t *testing.T) {
 	s := startSite(t, rig.Options{}, createFees, `CREATE TABLE public.large AS SELECT repeat(md5(g::text), 50) note FROM generate_series(1, 30000) g`)
 	pgtest.Must(t, s.load.Abort())
 	point := s.pointWithAnIndexThatFails()
-	s.write(`DROP TABLE public.large`)
+	s.write(`SET tidemark.small_table_size = '1GB'; DROP TABLE public.large`) // or the standby would keep its files
 	s.archived()
 	s.locally("west", `CHECKPOINT`)
 
