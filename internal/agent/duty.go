@@ -277,6 +277,7 @@ func (d duty) startPrimary(ctx context.Context, group *errgroup.Group) {
 	}
 	gossip := func(ctx context.Context) error { return d.clocks.Run(ctx, d.role.Nodes) }
 	group.Go(func() error { return supervise.Retry(ctx, d.log, "clock gossip", gossip) })
+	group.Go(func() error { return d.clocks.ExcuseAbsent(ctx, d.nodesWithoutLease) })
 	d.startInEachPhase(ctx, group, duty.startPrimaryPhase)
 }
 

@@ -61,3 +61,27 @@ func TestCommitsStayInOrderAfterAStartWithAWrongClockWhileAnAgentIsDown(t *testi
 		})
 	}
 }
+
+// Until its clock has been compared, a server takes 0.7 s over each commit.
+func TestANodeThatStaysAwayAfterAStartOfTheWholeFleetDoesNotSlowTheOthers(t *testing.T) {
+	lab, ctx := labtest.Start(t, rig.Options{Nodes: 2, Shards: 2}), t.Context()
+	await := func(node int) {
+		pgtest.Eventually(t, "the server commits at full speed", func() bool {
+			holds, _ := trial.Ask[bool](ctx, lab.Leaders("east")[node].AdminConninfo, "SELECT writable AND tidemark.clock_compared(false) FROM tidemark.state()")
+			return holds
+		})
+	}
+	await(0)
+	await(1)
+	pgtest.Must(t, lab.Kill(ctx, "east-n0", "agent:east-n1"))
+	pgtest.Must(t, lab.Start(ctx, "east-n0"))
+	// A server whose lease is renewed without its agent takes writes, and must be waited for.
+	pgtest.Must(t, trial.Sleep(ctx, 12*time.Second))
+	if compared, _ := trial.Ask[bool](ctx, lab.Leaders("east")[0].AdminConninfo, "SELECT tidemark.clock_compared(false)"); compared {
+		t.Fatal("a node that takes writes was left out of the comparison")
+	}
+	pgtest.Must(t, lab.Kill(ctx, "server:east-n1"))
+	await(0)
+	pgtest.Must(t, lab.Start(ctx, "east-n1"))
+	await(1)
+}

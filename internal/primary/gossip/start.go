@@ -13,7 +13,7 @@ import (
 // behind them, so the server allows for the worst until its agent says that the clock has been compared. If it was ahead, all who
 // hear of it leap forward, and a node that does not hear is left behind by as much.
 
-// rollCall finds out when a new clock has been compared: once it has met one that had been, or else those of all members.
+// rollCall finds out when a new clock has been compared: once it has met one that had been, or else those of all members that take writes.
 type rollCall struct {
 	members []fleet.NodeName
 	// present are the nodes whose clocks have gone into our estimate. It is empty until our own has.
