@@ -14,6 +14,12 @@ import (
 // lookoutTimeout is short, since without an answer a command only has to watch the leases itself.
 const lookoutTimeout = 500 * time.Millisecond
 
+// A coordinator is at the command's own site if one of nearTries answers comes within nearWithin.
+const (
+	nearTries  = 3
+	nearWithin = 10 * time.Millisecond
+)
+
 // askLookouts begins to ask the standby's coordinators what they have seen of the primary, and gives what waits for the first answer.
 //
 // That only spares a command its own watch. It never shortens the command's wait for the last lease: a coordinator drives the
@@ -21,24 +27,43 @@ const lookoutTimeout = 500 * time.Millisecond
 func (p Planner) askLookouts(ctx context.Context, role fleet.Role) func() lease.Silence {
 	ctx, cancel := context.WithTimeout(ctx, lookoutTimeout)
 	coordinators := p.Config.Cluster(role.Standby).Coordinators
-	answers := make(chan []byte, len(coordinators))
+	answers := make(chan lease.Silence, len(coordinators))
 	for _, coordinator := range coordinators {
-		go func() {
-			var status *wire.ProcessStatus
-			if conn, err := p.Transport.Shared(coordinator.Address); err == nil {
-				status, _ = wire.NewStatusClient(conn).Describe(ctx, &wire.StatusRequest{})
-			}
-			answers <- status.GetSilence()
-		}()
+		go func() { answers <- p.askLookout(ctx, coordinator.Address) }()
 	}
 	return sync.OnceValue(func() lease.Silence {
 		defer cancel()
 		for range coordinators {
-			var seen lease.Silence
-			if json.Unmarshal(<-answers, &seen) == nil && seen.Role == role.Version() {
+			if seen := <-answers; seen.Role == role.Version() {
 				return seen
 			}
 		}
 		return lease.Silence{}
 	})
+}
+
+// askLookout gives the zero Silence if there is no answer. That a coordinator cannot reach the primary says nothing about a command
+// at another site, so for that Unanswered is 0.
+func (p Planner) askLookout(ctx context.Context, address string) (seen lease.Silence) {
+	conn, err := p.Transport.Shared(address)
+	if err != nil {
+		return lease.Silence{}
+	}
+	coordinator := wire.NewStatusClient(conn)
+	if status, _ := coordinator.Describe(ctx, &wire.StatusRequest{}); json.Unmarshal(status.GetSilence(), &seen) != nil {
+		return lease.Silence{}
+	}
+	if seen.Unanswered >= checkTimeout && !isNear(ctx, coordinator) {
+		seen.Unanswered = 0
+	}
+	return seen
+}
+
+func isNear(ctx context.Context, coordinator wire.StatusClient) (near bool) {
+	for tries := 0; tries < nearTries && !near; tries++ {
+		asked := time.Now()
+		_, err := coordinator.Describe(ctx, &wire.StatusRequest{})
+		near = err == nil && time.Since(asked) < nearWithin
+	}
+	return near
 }

@@ -15,8 +15,8 @@ import (
 // released, or has lost its enrolment or the library. So the primary's servers are asked. One that does not answer holds nothing up
 // beyond checkTimeout, which passes while the leases are watched.
 
-// mutePatience takes its place if a coordinator has tried in vain for that long. It covers the case that only this machine can reach
-// the primary, and is several round trips across an ocean.
+// mutePatience takes its place if a coordinator at this site has tried in vain for that long. It covers the case that only this machine
+// can reach the primary, and is several round trips across an ocean.
 const mutePatience = 400 * time.Millisecond
 
 // askForFences begins to ask the primary's servers. The channel then gives the refusal of a failover, or nil.

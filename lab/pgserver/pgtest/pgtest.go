@@ -31,6 +31,9 @@ type Server struct {
 	postmaster *exec.Cmd
 }
 
+// Signal sends one to the postmaster alone.
+func (s *Server) Signal(signal syscall.Signal) { Must(s.t, s.postmaster.Process.Signal(signal)) }
+
 // BinDir is where "make build" leaves the programs and the extension.
 func BinDir() string {
 	_, file, _, _ := runtime.Caller(0)

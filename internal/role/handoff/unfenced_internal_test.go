@@ -1,0 +1,72 @@
+package handoff
+
+import (
+	"context"
+	"encoding/json"
+	"net"
+	"syscall"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/lease"
+	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/wire"
+	"github.com/tidemark-db/tidemark/lab/pgserver"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+var eastIsPrimary = fleet.Role{Primary: "east", Standby: "west", Nodes: []fleet.NodeName{"n0"}}
+
+// cutOffCoordinator has not heard of the primary for a minute.
+type cutOffCoordinator struct {
+	wire.UnimplementedStatusServer
+	roundTrip time.Duration
+}
+
+func (c cutOffCoordinator) Describe(context.Context, *wire.StatusRequest) (*wire.ProcessStatus, error) {
+	time.Sleep(c.roundTrip)
+	silence, err := json.Marshal(lease.Silence{Role: eastIsPrimary.Version(), Unanswered: time.Minute})
+	return &wire.ProcessStatus{Silence: silence}, err
+}
+
+func plannerAt(t *testing.T, roundTrip time.Duration, primary string) Planner {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	pgtest.Must(t, err)
+	server := grpc.NewServer()
+	wire.RegisterStatusServer(server, cutOffCoordinator{roundTrip: roundTrip})
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	cfg := &config.Config{Clusters: []config.Cluster{
+		{Name: "east", Nodes: []config.Node{{Name: "n0", Servers: []config.Server{{Name: "east-n0", Conninfo: primary}}}}},
+		{Name: "west", Coordinators: []config.Coordinator{{Endpoint: config.Endpoint{Address: listener.Addr().String()}}}},
+	}}
+	cfg.TLS.Disabled = true
+	dialler, err := transport.New(cfg, "")
+	pgtest.Must(t, err)
+	t.Cleanup(dialler.Close)
+	return Planner{Config: cfg, Transport: dialler}
+}
+
+func TestOnlyACommandBesideACoordinatorTakesItsWordThatThePrimaryIsOutOfReach(t *testing.T) {
+	t.Parallel()
+	released, ctx := pgtest.Start(t), t.Context()
+	released.Exec(`CREATE TABLE payments ()`)
+
+	near := plannerAt(t, 0, "")
+	pgtest.Eventually(t, "a command in the standby's region takes the word", func() bool { return near.askLookouts(ctx, eastIsPrimary)().Unanswered == time.Minute })
+
+	// The server's first byte comes as late as after one lost packet.
+	far := plannerAt(t, 40*time.Millisecond, released.Conninfo(pgserver.Superuser))
+	far.lookouts = far.askLookouts(ctx, eastIsPrimary)
+	released.Signal(syscall.SIGSTOP)
+	refusal := far.askForFences(ctx, eastIsPrimary)
+	time.Sleep(time.Second)
+	released.Signal(syscall.SIGCONT)
+	if <-refusal == nil {
+		t.Error("a server that takes writes with no lease did not stop the failover")
+	}
+}
