@@ -7,8 +7,8 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"hash"
 	"net"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -43,7 +43,14 @@ type lineID [lineIDSize]byte
 // line belongs to one attendance. Its key begins with its id.
 type line struct {
 	key   []byte
+	mac   hash.Hash
 	notes *notebook
+}
+
+func (l *line) sign(text []byte) []byte {
+	l.mac.Reset()
+	l.mac.Write(text)
+	return l.mac.Sum(nil)
 }
 
 // switchboard holds a process's lines, by their ids.
@@ -52,7 +59,7 @@ type switchboard struct{ lines sync.Map }
 func (b *switchboard) connect(notes *notebook) *line {
 	key := make([]byte, lineIDSize+sha256.Size)
 	rand.Read(key)
-	l := &line{key: key, notes: notes}
+	l := &line{key: key, mac: hmac.New(sha256.New, key), notes: notes}
 	b.lines.Store(lineID(key), l)
 	return l
 }
@@ -71,7 +78,7 @@ func (b *switchboard) answer(question []byte) []byte {
 		return nil
 	}
 	l := found.(*line)
-	mac := sha256.Sum256(slices.Concat(l.key, question[:signedSize]))
+	mac := l.sign(question[:signedSize])
 	note := Note{Reign: field(atReign), Life: field(atLife), Through: field(atThrough), Signature: field(atSignature)}
 	if !hmac.Equal(mac[:halfMAC], question[signedSize:]) || !l.notes.extend(note) || clock() >= field(atLeaseEnd) {
 		return nil

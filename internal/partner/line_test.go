@@ -2,12 +2,12 @@ package partner
 
 import (
 	"context"
+	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"math"
-	"slices"
 	"testing"
 	"time"
 
@@ -84,8 +84,9 @@ func FuzzOnlyASignedNoteOfThePresentLifeIsKept(f *testing.F) {
 		l.notes.take(want)
 		question, _ := binary.Append(nil, binary.BigEndian, []int64{lineFormat, 0, 0, math.MaxInt64, 1, life, through, 0})
 		copy(question[atLine:], l.key[:lineIDSize])
-		mac := sha256.Sum256(slices.Concat(l.key, question))
-		question = append(question, mac[:halfMAC]...)
+		mac := hmac.New(sha256.New, l.key)
+		mac.Write(question)
+		question = append(question, mac.Sum(nil)[:halfMAC]...)
 		place := int(at) % len(question)
 		question[place] ^= damage
 		sound := damage == 0 && life == want.Life

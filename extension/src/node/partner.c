@@ -18,7 +18,7 @@
 
 #include "access/xlog.h"
 #include "catalog/pg_control.h"
-#include "common/cryptohash.h"
+#include "common/hmac.h"
 #include "common/sha2.h"
 #include "fmgr.h"
 #include "libpq/pqformat.h"
@@ -35,28 +35,24 @@
 /* The call holds a snapshot, so it returns after this long even if nothing is committed. */
 #define LONGEST_CALL_MS	200
 
-/*
- * The SHA-256 of a key and a text.  That is a sound MAC only because all texts of a
- * key have one length; OpenSSL's HMAC would cost each commit 20 microseconds.  Making
- * a context costs more than using it, so ours belongs to no transaction.
- */
+/* HMAC-SHA-256.  It is used after a commit, so its context belongs to no transaction. */
 bool
 tm_mac(const void *key, size_t key_size, const void *text, size_t size, uint8 mac[TM_MAC_SIZE])
 {
-	static pg_cryptohash_ctx *hash;
+	static pg_hmac_ctx *hmac;
 
-	if (hash == NULL)
+	if (hmac == NULL)
 	{
 		ResourceOwner owner = CurrentResourceOwner;
 		MemoryContext context = MemoryContextSwitchTo(TopMemoryContext);
 
 		CurrentResourceOwner = ResourceOwnerCreate(NULL, "tidemark MAC");
-		hash = pg_cryptohash_create(PG_SHA256);
+		hmac = pg_hmac_create(PG_SHA256);
 		CurrentResourceOwner = owner;
 		MemoryContextSwitchTo(context);
 	}
-	return pg_cryptohash_init(hash) == 0 && pg_cryptohash_update(hash, key, key_size) == 0 &&
-		pg_cryptohash_update(hash, text, size) == 0 && pg_cryptohash_final(hash, mac, TM_MAC_SIZE) == 0;
+	return pg_hmac_init(hmac, key, key_size) == 0 && pg_hmac_update(hmac, text, size) == 0 &&
+		pg_hmac_final(hmac, mac, TM_MAC_SIZE) == 0;
 }
 
 /*
