@@ -235,6 +235,10 @@ tm_lease_after_commit(bool granted)
 	{
 		Assert(LWLockHeldByMeInMode(tm_shared->lock, LW_EXCLUSIVE));
 
+		/* Nodes that start do not wait for one whose lease has run out.  With no agent, we have not met their clocks since. */
+		if (raw_clock() >= tm_get(&tm_shared->lease_raw_until) && tm_clock_is_unwatched())
+			tm_shared->clock_compared = false;
+
 		/*
 		 * Grants from two agents can overtake each other.  The wall clock may
 		 * have gone back, so its end is that of the later lease, not the highest.

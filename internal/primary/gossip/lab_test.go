@@ -17,7 +17,11 @@ func TestCommitsStayInOrderAfterAStartWithAWrongClockWhileAnAgentIsDown(t *testi
 	for name, c := range map[string]struct {
 		nodes  int
 		offset time.Duration
-	}{"ahead": {2, 80 * time.Millisecond}, "behind": {2, -80 * time.Millisecond}, "ahead and followed": {3, 80 * time.Millisecond}} {
+		lapses bool // the silent node has no lease until the roll call is over
+	}{
+		"ahead": {2, 80 * time.Millisecond, false}, "behind": {2, -80 * time.Millisecond, false},
+		"ahead and followed": {3, 80 * time.Millisecond, false}, "excused": {2, 80 * time.Millisecond, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			lab, ctx := labtest.Start(t, rig.Options{Nodes: c.nodes, Shards: c.nodes, FakeClocks: true}), t.Context()
 			leaders := lab.Leaders("east")
@@ -31,11 +35,19 @@ func TestCommitsStayInOrderAfterAStartWithAWrongClockWhileAnAgentIsDown(t *testi
 				await(node, "tidemark.clock_compared(false)")
 			}
 			pgtest.Must(t, lab.Kill(ctx, "agent:east-n1"))
+			if c.lapses {
+				pgtest.Must(t, lab.Pause(ctx, "server:east-n1"))
+			}
 			pgtest.Must(t, lab.SetClock(ctx, c.offset, "server:east-n0"))
 			pgtest.Must(t, lab.Kill(ctx, "east-n0"))      // with its agent, which would remember the time
 			pgtest.Must(t, trial.Sleep(ctx, time.Second)) // and until its ceiling has passed
 			pgtest.Must(t, lab.Start(ctx, "east-n0"))
 			await(0, "writable FROM tidemark.state()")
+			if c.lapses {
+				await(0, "tidemark.clock_compared(false)")
+				pgtest.Must(t, lab.Resume(ctx, "server:east-n1"))
+				await(1, "writable FROM tidemark.state()")
+			}
 
 			var conns []*pgx.Conn
 			for _, leader := range leaders {
