@@ -34,3 +34,15 @@ and sets `tidemark.order_delay = 0`. Withholding the lease would have been simpl
 Take two runs. In one, the machine of node B is paused for 80 ms with all its clocks, just before a client's write arrives. In the other it is not paused, and the write comes 80 ms sooner, from another client.
 B reads the same clocks and has had the same messages, so it gives the same timestamp. In the first run that client has meanwhile committed on A, which cannot know of the pause, and has a timestamp up to 80 ms higher.
 No fixed wait covers this, since a pause can be longer. The only way out is to ask another machine for the time *before* each timestamp, with the transaction's locks held, and it fails if both are paused. The script now shows this case.
+
+## An independent review
+
+**One absent node slowed the whole fleet.** After a failover or a loss of power all clocks are new. If one node then stayed away, every commit on the others took 0.7 s for as long as it did, half of that with its locks held.
+The roll call now excuses a node that has not renewed for a whole lease, while the agent's own node has (`gossip/absent.go`).
+
+The first version of that was wrong. A server that had only been paused came back with its old clock and no agent, and a commit fell four intervals out of order. So a server whose lease has lapsed while its agent is silent counts as new again.
+
+Two things are left. A node that takes writes without its agent is still waited for. And a node that returns with its agent is unguarded until that has met the others, as a rule for one round; no script shows this.
+
+**The proof above is narrower than the script.** It covers the first commit after the pause. The script found the 202nd out of order, although each of those had exchanged a message with the partner, whose clock had run on.
+A server could learn of the pause from that, and doubt its clock. That part is open, and not inherent.

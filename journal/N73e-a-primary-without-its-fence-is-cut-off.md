@@ -39,3 +39,7 @@ The standby sees the same whether the primary's region was destroyed or cut off,
 - *A release by hand,* or any other way in which a superuser takes our code out of a session. None of Tidemark's code then decides anything.
 - *An image from before `init`, on a machine that lacks the file.* It is, bit for bit, a server on which the library has just been installed, and that one must take writes. The only way out is that installing stops payments until the first lease,
   which an operator gets by not giving the waiver.
+
+## An independent review
+
+With a folder that it may not write to, a server starts, takes writes under its lease, and warns. It then lacks the file, and `doctor` does not say so. A container loses the file unless the folder is on a volume. The proof holds.

@@ -25,3 +25,7 @@ A client and an agent now often meet at one part, so the client waits for the ag
 One run of each, of `week` at 1,500 a second on four overloaded cores: p99 age fell from 2,022 to 814 ms, that of the secured watermark from 1,292 to 366, and the time over 1 s from 4 s to none.
 
 **What is left.** A part still holds the marks while its own agent or its home is down, and for a second if it names a home that does not exist. In a large fleet most questions need a new connection to the home, which was not measured.
+
+## An independent review
+
+The promise and the late `COMMIT PREPARED` were read against a slow replica, a restart and the lease's hand-back, with no finding. `paused-clients` at 500 transfers a second had 14 faults and no violation.

@@ -36,3 +36,9 @@ The gain shrinks as the rate rises, since one exchange then serves several commi
 **The first version** showed no clear gain in three alternating runs of two builds: 491, 895 and 442 µs against 649, 622 and 467 at 2,000 a second, and it lost two runs of three at 6,000. Two things changed after that.
 Its two HMACs took 20 µs a commit, and are now one SHA-256 each over a key and a text of fixed length. And the partner read through Go's poller; with that, the median in the test above was 662, 815 and 537 µs.
 It now has a thread in a blocking read. That difference is within the noise.
+
+## An independent review
+
+Both MACs are the library's HMAC again. A hash of a key and a text stops being sound as soon as somebody adds a text of another length. In a loop one took 3 µs, and a commit makes two. The table was not measured again.
+
+By reading: a replayed question cannot take a note back, an answer fits only its nonce, and a stolen partner has no key but its own line's, and cannot sign a note. The test with a port where nobody listens passes.

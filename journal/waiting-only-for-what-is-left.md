@@ -45,3 +45,12 @@ We had expected the lookout to do it all. But the plan made some fifteen reads i
 That wait is now 400 ms for a server's first byte, if no coordinator's connection has been answered for 3 s. A server that only the command's machine can reach, and that is slower than that, is no longer asked.
 
 **What is left.** A standby's agent that is away still gets a whole lease to report, and the plan waits for a standby's server that is silent.
+
+## An independent review
+
+- **The short wait let a failover pass a server with no fence.** A command far from the coordinators gave up on one whose first byte took a second, as after one lost packet. It now waits the whole 3 s, unless the coordinator answers it within 10 ms.
+  From the standby's site the command took 1.5 s. There, a server that only the command's machine can reach still has only 400 ms.
+- `model/succession.pml` also holds with four lives, in 9.4 million states and two minutes. The test keeps three.
+- `shortened-waits` at 500 transfers a second had 8 faults and no violation.
+- No login was refused or took over a second, with the replica paused or dead, or the partner and every renewer paused. While a replica is away, each login and each question for the primary takes a renewal, which was 0.2 s.
+- The hand-back, the lookout and the streams that outlast an announcement were read against late renewals and stalled watches, with no finding.
