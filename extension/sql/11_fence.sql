@@ -108,6 +108,8 @@ BEGIN
     IF changes AND side = 'primary' THEN
         PERFORM tidemark.retire_spares();
     END IF;
+    -- A primary saves no dropped values, and may have dropped their types. The undo of its lost writes must not look for them.
+    UPDATE tidemark.dropped_columns SET state = 'l' WHERE n.side = 'primary' AND take_side.side = 'standby';
     UPDATE tidemark.node SET side = take_side.side, reign = take_side.reign, armed = armed OR changes;
     PERFORM tidemark.void_lease(changes);
 

@@ -25,3 +25,24 @@ func TestARejoinAccountsForALostDropOfAColumnAndANewKey(t *testing.T) {
 		t.Fatalf("the values add up to %d", sum)
 	}
 }
+
+// A node notes how to read a dropped column's values while it is the standby. Nothing keeps that note true once it is the primary.
+func TestARejoinNeedsNoTypeOfAColumnThatWasDroppedBeforeTheNodesReign(t *testing.T) {
+	o := withNotes(t, 1)
+	o.run("east", 0, "CREATE TYPE public.mood AS ENUM ('calm')", "CREATE TABLE public.t (id int PRIMARY KEY, n int, m public.mood)",
+		"INSERT INTO public.t VALUES (1, 7, 'calm')", "SET tidemark.small_table_size = 0; ALTER TABLE public.t DROP m")
+	o.awaitPoint("east")
+	o.insist("switchover --yes --to west")
+	o.awaitWrite("west", 0, "DROP TYPE IF EXISTS public.mood")
+	o.awaitPoint("west")
+	pgtest.Must(t, o.Kill(t.Context(), "agent:west"))
+	o.awaitWrite("west", 0, "UPDATE public.t SET n = 8")
+	pgtest.Must(t, o.Kill(t.Context(), "west"))
+	o.insist("failover --yes --to east")
+	pgtest.Must(t, o.Start(t.Context(), "west"))
+	o.must("rejoin --yes")
+	o.awaitPoint("east")
+	if n := o.ask("west", 0, "SELECT n FROM public.t"); n != 7 {
+		t.Fatalf("the lost update left %d", n)
+	}
+}
