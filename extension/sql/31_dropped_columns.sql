@@ -6,7 +6,7 @@ CREATE TABLE tidemark.dropped_columns (
     u         bigint,
     step      int,
     column_id int,
-    state     "char" NOT NULL, -- its values are (h)idden in the rows, all (s)aved in history, or (l)ost
+    state     "char" NOT NULL, -- its values are (h)idden in the rows, all (s)aved in history, saved but in (d)oubt, or (l)ost
     attnum    int    NOT NULL,
     type      oid    NOT NULL,
     birth     bytea,

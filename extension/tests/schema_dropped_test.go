@@ -93,6 +93,19 @@ func TestSchemaDroppedValuesThatARepairHasLostAreNeverNull(t *testing.T) {
 	w.readAll()
 }
 
+// A repair begins by rewriting the table, which saves the dropped values of the rows that the damage has left.
+func TestSchemaDroppedValuesThatWereSavedAfterDamageAreNeverNull(t *testing.T) {
+	w := startSchemaPast(t)
+	before := w.step("CREATE TABLE t (id int PRIMARY KEY, a int, n int, body text)", "INSERT INTO t VALUES (1, 1, NULL, NULL), (2, 2, 0, repeat('x', 600))")
+	w.step("UPDATE t SET n = 1 WHERE id = 2")
+	after := w.drops("ALTER TABLE t DROP a")
+	w.exec(w.applier, "DELETE FROM s.t WHERE id = 1", "VACUUM FULL s.t",
+		fmt.Sprintf(`SELECT tidemark.apply(%d, NULL, 0, ARRAY[id], '{"\\x0004010131"}') FROM tidemark.tables`, w.term))
+	w.fails(w.reader, fmt.Sprintf("SELECT tidemark.rows_at('s.t', %d)", before), "55000")
+	w.expect(w.reader, fmt.Sprintf("SELECT (count(*), sum(n), sum(length(body))) FROM tidemark.at(NULL::s.t, %d)", before), "(2,0,600)")
+	w.expect(w.reader, fmt.Sprintf("SELECT count(*) FROM tidemark.rows_at('s.t', %d)", after), "2")
+}
+
 func TestSchemaOmittedValuesAreFoundUnderASnapshotFromBeforeADrop(t *testing.T) {
 	w := startSchemaPast(t)
 	before := w.step("CREATE TABLE t (id int PRIMARY KEY, n int, gone int, a text)", "INSERT INTO t VALUES (1, 0, 1, repeat('x', 600))")

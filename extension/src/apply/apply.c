@@ -552,6 +552,8 @@ prepare(Applier *applier)
 	}
 	else if (applier->saver != NULL)
 		tm_blank_dropped_values(applier->saver, applier->row);
+	if (applier->loading)
+		tm_doubt_saved_values(applier->rel);
 }
 
 static void

@@ -69,6 +69,13 @@ extern void tm_note_dropped_column(Relation rel, int32 column_id, int64 u, int32
 /* Has a scan's images show the hidden values of the columns that were dropped after batch u. */
 extern void tm_show_dropped_columns(TmScan *scan, int64 u);
 
+/*
+ * Values that were saved from a damaged table may lack those of some rows.  So a repair casts doubt on them, once
+ * none is hidden any more, and a reader that would return them is then refused.
+ */
+extern void tm_doubt_saved_values(Relation rel);
+extern void tm_require_dropped_values(TmScan *scan, int64 u);
+
 /* For whoever deletes or replaces rows, under the fixed settings.  The first gives NULL if the table hides no values. */
 typedef struct TmSaver TmSaver;
 extern TmSaver *tm_begin_saving(Relation rel);

@@ -43,6 +43,7 @@ enum
 /* Where a dropped column's values are. */
 #define STATE_HIDDEN	'h'		/* some are still in the table */
 #define STATE_SAVED		's'		/* all are in history */
+#define STATE_DOUBTED	'd'		/* saved, but perhaps after damage that has since been repaired */
 #define STATE_LOST		'l'		/* the table has been written without saving them */
 
 /* A row that cannot be wider than this has room for the birth values of its dropped columns. */
@@ -140,9 +141,9 @@ read_note(Relation rel, HeapTuple tuple, TupleDesc desc)
 	return dropped;
 }
 
-/* The columns that a table has lost after batch u, oldest first, except for those whose values are all in history. */
+/* The columns that a table has lost after batch u, oldest first: those whose values are hidden, or are in the other state. */
 static List *
-read_notes(Relation rel, int64 u, Snapshot snapshot, bool with_lost)
+read_notes(Relation rel, int64 u, Snapshot snapshot, char other)
 {
 	Relation	notes = table_open(tm_own_relid("dropped_columns"), AccessShareLock);
 	Relation	index = index_open(tm_own_relid("dropped_columns_pkey"), AccessShareLock);
@@ -158,7 +159,7 @@ read_notes(Relation rel, int64 u, Snapshot snapshot, bool with_lost)
 	{
 		Dropped    *dropped = read_note(rel, tuple, RelationGetDescr(notes));
 
-		if (dropped->state == STATE_HIDDEN || (with_lost && dropped->state == STATE_LOST))
+		if (dropped->state == STATE_HIDDEN || dropped->state == other)
 			found = lappend(found, dropped);
 	}
 	systable_endscan_ordered(scan);
@@ -211,28 +212,41 @@ with_columns(TmLayout *layout, List *dropped)
 	return wider;
 }
 
-void
-tm_show_dropped_columns(TmScan *scan, int64 u)
+/* Gives the columns that a scan needs to show batch u, and refuses if one is in that state. */
+static List *
+hidden_unless(TmScan *scan, int64 u, char refused)
 {
 	Relation	rel = scan->desc->rs_rd;
-	List	   *dropped = read_notes(rel, u, scan->desc->rs_snapshot, true);
+	List	   *dropped = read_notes(rel, u, scan->desc->rs_snapshot, refused);
 	ListCell   *cell;
 
 	foreach(cell, dropped)
-		if (((Dropped *) lfirst(cell))->state == STATE_LOST)
+		if (((Dropped *) lfirst(cell))->state == refused)
 			ereport(ERROR,
 					(errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
 					 errmsg("cannot show \"%s\" as it was at U = " INT64_FORMAT, RelationGetRelationName(rel), u),
 					 errdetail("It has lost a column since, and has then been repaired or has been on the primary."),
 					 errhint("Read at a later sync point, or use \"tidemark restore\".")));
-	scan->layout = with_columns(scan->layout, dropped);
+	return dropped;
+}
+
+void
+tm_show_dropped_columns(TmScan *scan, int64 u)
+{
+	scan->layout = with_columns(scan->layout, hidden_unless(scan, u, STATE_LOST));
+}
+
+void
+tm_require_dropped_values(TmScan *scan, int64 u)
+{
+	(void) hidden_unless(scan, u, STATE_DOUBTED);
 }
 
 TmSaver *
 tm_begin_saving(Relation rel)
 {
 	TmLayout   *layout = tm_require_layout(rel);
-	List	   *dropped = layout->hides_nothing ? NIL : read_notes(rel, 0, NULL, false);
+	List	   *dropped = layout->hides_nothing ? NIL : read_notes(rel, 0, NULL, STATE_HIDDEN);
 	TmSaver    *saver;
 
 	/* Only a schema change can alter that, and it invalidates the layout.  So does the rollback of whatever has saved all values. */
@@ -398,5 +412,18 @@ tm_lose_dropped_values(Relation rel, TmSaver *saver)
 
 	CacheInvalidateRelcache(rel);
 	set_state(saver->dropped, STATE_LOST);
+	tm_gate_leave(gate);
+}
+
+void
+tm_doubt_saved_values(Relation rel)
+{
+	List	   *saved = read_notes(rel, 0, NULL, STATE_SAVED);
+	int			gate;
+
+	if (saved == NIL)
+		return;
+	gate = tm_gate_suspend();
+	set_state(saved, STATE_DOUBTED);
 	tm_gate_leave(gate);
 }

@@ -151,7 +151,10 @@ tidemark_former_rows(PG_FUNCTION_ARGS)
 	births = texts_of(PG_GETARG_ARRAYTYPE_P(4), nids);
 	InitMaterializedSRF(fcinfo, MAT_SRF_USE_EXPECTED_DESC);
 	if (live != NULL)
+	{
+		tm_require_dropped_values(live, PG_GETARG_INT64(1));
 		tm_show_dropped_columns(live, PG_GETARG_INT64(1));
+	}
 	past = tm_past_begin(live, exact_net(PG_GETARG_INT64(0), PG_GETARG_INT64(1), snapshot));
 
 	caller = MemoryContextSwitchTo(per_row);
