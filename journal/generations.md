@@ -28,3 +28,20 @@ can now be truncated with 100 MB free. Age has not been measured for these chang
 - A holder's row type kept a lock, so the standby needed more locks than the change had announced. Locks on new relations are now released at once.
 - A default that reads a custom setting put that value into the definition, and so into proofs. Such a column now has its rows sent.
 - Lanes took NULL and a birth value for equal when they looked for updates of a unique column.
+
+## An independent review
+
+It covered generations, birth values and [dropped values](a-checksum-that-can-lose-a-column.md#dropped-values).
+
+**What held.** With `tidemark.small_table_size` at 0 by default: the random statements and the reads of the past in `extension/tests`, and the switchovers, failovers, copy and
+restore of `lab/migrate`, with more added and dropped columns than usual. Also 33 migrations written by hand, of which the primary refused a statement in six.
+
+**What broke.** All three are in the instant `DROP COLUMN`, and are mended.
+
+| After | What happened | Now |
+|---|---|---|
+| `ADD c text DEFAULT ''`, a change to `uuid` or a renamed label, `DROP c` | The standby parsed the birth value as the new type, and the stream stopped. If it parsed but printed otherwise, as `1.00` does as a `float8`, reads of the past failed. | Unless the birth value reads back, all values are saved at the drop. Fifty random runs of such statements then passed, reading every earlier point at each point. |
+| A drop, a row lost on the standby, `repair` | `rows_at` gave NULL for that row's dropped value. The repair rewrites the table first, which saved what the damage had left, so nothing counted as lost. | A repair casts doubt on saved values too, and `rows_at` refuses. |
+| A drop, a switchover, `DROP TYPE` of that column's type, a failover back | The undo looked for the type, and the rejoin asked for `--discard-unreported`. | A primary that steps down gives up its notes of dropped values. |
+
+**What is left.** That refusal narrows P1 (N55b). The lost value is only in the archive. The table's checksum from before the drop could at least show when nothing was lost.
