@@ -32,3 +32,14 @@ With one node and frozen machines, which reset no connection, D less the previou
 **Proposals** do not wait either, or no sync point could be published. Their second machine is the coordinator, which stores each before it sends it. A stale replica's retracted proposal is adopted by a rebuild only if no coordinator, and no other of the first five nodes, has its rival.
 
 **The cost.** One more call to the server for each batch and each proposal, and at most one more read of etcd as a session starts. While a node is solo, its twin's slot keeps up to 256 MiB more.
+
+## An independent review
+
+- **Stale reads.** A promoted replica gave older rows after 10 s without an agent, and at once if it had restarted, since only shared memory knew of the promotion. `tidemark.sync_points` was never held back.
+  The agent now stores the timeline on which it compared the server with the ledger. On any other timeline a read waits for 10 s and is then refused. Only a promoted server thus depends on etcd, and only once.
+- **Nobody added up a batch that was sealed again.** A test that gave the stale replica one more row saw it seal published sync points with that row. A marker has only the fleet's checksum, so the node asks the others for their digests, and
+  compares before it seals. Keeping the digests in the coordinator would lose them at each election, and in etcd would add 2 kB to each marker of 60 nodes. If a node does not answer, the check is left out with a warning.
+- **A repair could land in the wrong batch.** Its order reached the replica, but not the batch that made it, and a session made it in its first batch, published or not. That commit now waits for the replica,
+  and a published batch gets only the repairs that it had.
+
+What held: a `TRUNCATE`, a concurrent index, a new and a dropped column and large transactions among the missed batches gave the old leader's digests and reads (`TestAStaleReplicaSealsOnlyWhatWasPublished`).

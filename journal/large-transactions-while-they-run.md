@@ -67,3 +67,9 @@ separate machines would not show, but have no profile to prove it. A rewrite cha
 100,000 subtransactions of 1.5 kB each (U6) gave 1.5, 1.1 and 0.6. Refreshing a view of 3 million rows (Q16) kept age at 63 ms.
 
 **Tests.** `TestRowsPluginStreamsWhatItWouldSendAtTheCommit`, `TestAnOpenTransactionCountsWhatWasNotRolledBack`, `TestNoFaultRepeatsOrLosesACommit`, `TestALargeTransactionIsAppliedWhileItRuns`, and the scenario `large-transactions`.
+
+## An independent review
+
+The short form of `large-transactions` passed with the race detector, beside the second spool. The values of a dropped column that a lane saves are filed under the drop's own U, so an adoption need not move them. They commit or
+roll back with the rows. Omitted values are markers inside the lane's deltas, and move with those. `TestAStaleReplicaSealsOnlyWhatWasPublished` reads the past across a large transaction with both.
+An abort in the middle of a block, and a spool that opens without its first pieces, were only read.

@@ -84,8 +84,6 @@ CREATE FUNCTION tidemark.hold_term(term bigint) RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_hold_term';
 CREATE FUNCTION tidemark.await_replica(patience_ms int, OUT flushed bigint, OUT replicated bigint)
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_await_replica';
-CREATE FUNCTION tidemark.admit_readers() RETURNS void
-    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_admit_readers';
 CREATE FUNCTION tidemark.apply(term bigint, u bigint, step int, table_ids bigint[], deltas bytea[]) RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_apply';
 -- As apply, but faster if a delta's old rows are all that its table holds. It then rewrites the table.
@@ -97,4 +95,4 @@ CREATE FUNCTION tidemark.undo(term bigint, above bigint, max_bytes bigint) RETUR
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_undo';
 
 REVOKE ALL ON FUNCTION tidemark.take_term, tidemark.hold_term, tidemark.apply, tidemark.replace_rows, tidemark.guarded_columns,
-    tidemark.undo, tidemark.await_replica, tidemark.admit_readers FROM PUBLIC;
+    tidemark.undo, tidemark.await_replica FROM PUBLIC;

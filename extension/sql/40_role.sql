@@ -17,7 +17,9 @@ CREATE TABLE tidemark.pins (
     -- The epoch in which the server's agent found its disk empty, or 0. It has forgotten all that was published until then.
     emptied_in     bigint NOT NULL DEFAULT 0,
     -- The server was a replica that lacked sync points up to this U when it was promoted. Readers wait until it has them.
-    missed_through bigint NOT NULL DEFAULT 0
+    missed_through bigint NOT NULL DEFAULT 0,
+    -- The timeline on which an agent last compared the server with the ledger, or 0. On any other, missed_through is not known yet.
+    compared_on    bigint NOT NULL DEFAULT 0
 );
 INSERT INTO tidemark.pins DEFAULT VALUES;
 

@@ -75,8 +75,10 @@ func restore(ctx context.Context, q database.Querier, term Term) error {
 
 // ApplyMends makes the mends that are changes the first step of batch u, and gives those that it applied. It is for the
 // first batch after the node has settled, which has undone any that were applied above the settled batch.
-func ApplyMends(ctx context.Context, q database.Querier, term Term, settled, u fleet.Timestamp) (applied []Mend, err error) {
-	rows, _ := q.Query(ctx, `SELECT table_id, delta, is_change FROM `+mendsOfThisReign+` AND is_change AND (u <= $1) IS NOT TRUE`, int64(settled))
+// If u has been published, it gets only the mends that it had then.
+func ApplyMends(ctx context.Context, q database.Querier, term Term, settled, u fleet.Timestamp, published bool) (applied []Mend, err error) {
+	rows, _ := q.Query(ctx, `SELECT table_id, delta, is_change FROM `+mendsOfThisReign+`
+		AND is_change AND (u <= $1) IS NOT TRUE AND (u = $2 OR NOT $3)`, int64(settled), int64(u), published)
 	mends, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (m Mend, err error) {
 		err = row.Scan((*int64)(&m.Table), (*[]byte)(&m.Delta), &m.IsChange)
 		return m, err
@@ -85,7 +87,11 @@ func ApplyMends(ctx context.Context, q database.Querier, term Term, settled, u f
 		m := mends[i]
 		statements := term.Statements()
 		statements.Queue(`SELECT tidemark.apply($1, $2, 0, ARRAY[$3::bigint], ARRAY[$4::bytea])`, int64(term), int64(u), int64(m.Table), []byte(m.Delta))
-		statements.Queue(`UPDATE tidemark.mends SET u = $2 WHERE table_id = $1`, int64(m.Table), int64(u))
+		// No stream says in which batch a mend took effect, so the replica must have that before the batch is published.
+		if !published {
+			statements.Queue(`UPDATE tidemark.mends SET u = $2 WHERE table_id = $1`, int64(m.Table), int64(u))
+			statements.Queue(`SELECT set_config('synchronous_commit', 'on', true)`)
+		}
 		if err = q.SendBatch(ctx, statements).Close(); err == nil {
 			applied = append(applied, m)
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 
 	"go.yaml.in/yaml/v3"
@@ -193,6 +194,21 @@ func TestAReplicaThatItsLeaderWentOnWithoutAppliesWhatItMissedBeforeItIsRead(t *
 	pgtest.Must(t, n.Kill(ctx, "west-n0-a"))
 	pgtest.Must(t, n.Start(ctx, "server:west-n0-b"))
 	pgtest.Must(t, n.Promote(ctx, "west-n0-b"))
+	// No agent has told it yet that it is stale, and a restart must not make it forget its promotion.
+	pgtest.Must(t, n.Kill(ctx, "server:west-n0-b"))
+	pgtest.Must(t, n.Start(ctx, "server:west-n0-b"))
+	var readers sync.WaitGroup
+	for _, read := range []string{
+		"TABLE public.t", "COPY public.t TO STDOUT", "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE public.t", "TABLE tidemark.sync_points",
+		"SELECT * FROM tidemark.at(NULL::public.t, (SELECT max(d) FROM tidemark.sync_points))",
+	} {
+		readers.Go(func() {
+			if err := trial.Exec(ctx, n.conninfo("west-n0-b"), read); err == nil || !strings.Contains(err.Error(), "sync points that it had missed") {
+				t.Errorf("with no agent, %s gave: %v", read, err)
+			}
+		})
+	}
+	readers.Wait()
 	blocker, err := pgx.Connect(ctx, n.conninfo("west-n0-b"))
 	pgtest.Must(t, err)
 	defer blocker.Close(ctx)

@@ -126,7 +126,7 @@ func TestAnApplicationGainsNothing(t *testing.T) {
 		"lease_admit", "lease_alone", "lease_await_commit", "lease_await_drain", "lease_begin", "lease_disk_in_doubt",
 		"lease_end", "lease_facts", "lease_grant", "lease_life", "lease_life_end",
 		"lease_listen", "lease_monotonic", "lease_note", "lease_replayed", "lease_sees_agent", "lease_set_time", "lease_signed",
-		"observe", "peer_decision", "peer_hear", "peer_inquire",
+		"observe", "peer_decision", "peer_digests", "peer_hear", "peer_inquire",
 		"peer_markers", "peer_resolve", "peer_settle", "setval", "shards", "sync_points", "ticket"}; !slices.Equal(open, want) {
 		t.Errorf("an application may use %v, not %v", open, want)
 	}

@@ -17,7 +17,6 @@
 #include "access/stratnum.h"
 #include "access/table.h"
 #include "access/xlog.h"
-#include "access/xlogrecovery.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_depend.h"
@@ -348,8 +347,6 @@ tm_node_load(void (*load_prepared) (void))
 	loading = false;
 
 	tm_shared->started_enrolled = node.mode != TM_UNENROLLED;
-	if (PromoteIsTriggered())
-		pg_atomic_write_u64(&tm_shared->promoted_at, tm_monotonic());
 	publish(&node, false);
 	pg_atomic_exchange_u32(&tm_shared->database, MyDatabaseId);
 	ConditionVariableBroadcast(&tm_shared->progress);

@@ -196,7 +196,6 @@ typedef struct TmShared
 	ConditionVariable renewed;	/* or the partner has answered */
 	TmHearing	hearing;
 	volatile bool admitted;		/* etcd has this life as the node's leader */
-	pg_atomic_uint64 promoted_at;	/* until its agent has compared a standby with the ledger; see past/whole.c */
 	volatile bool started_enrolled; /* see waiver.c */
 	volatile bool waiver_on_disk;
 	bool		handed_back;	/* see workers/hand_back.c */

@@ -62,7 +62,7 @@
 #define POLL_MS				2
 #define PATIENCE_MS			30000
 #define BRIEF_PATIENCE_MS	1000
-#define AGENT_PATIENCE_US	INT64CONST(10000000)
+#define CATCH_UP_PATIENCE_MS 10000
 
 static ExecutorStart_hook_type next_executor_start;
 static ProcessUtility_hook_type next_process_utility;
@@ -77,6 +77,9 @@ typedef struct Pin
 	dlist_node	link;
 	MemoryContextCallback unlink;
 } Pin;
+
+/* Tells whether a snapshot must not be read with. */
+typedef bool (*Flaw) (Snapshot snapshot);
 
 static dlist_head pins = DLIST_STATIC_INIT(pins);
 
@@ -195,41 +198,41 @@ is_being_filled(Snapshot snapshot)
 		(batch != 0 && tm_only_row_column_in(snapshot, "copy", "ready_at", &ready_at) && batch < DatumGetInt64(ready_at));
 }
 
-static void
-pause_briefly(void)
+/* Before an upgrade there is no such column. */
+static int64
+pinned(const char *column, Snapshot snapshot)
 {
-	(void) WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, POLL_MS, PG_WAIT_EXTENSION);
-	ResetLatch(MyLatch);
-	CHECK_FOR_INTERRUPTS();
+	Datum		value;
+
+	return get_attnum(tm_own_relid("pins"), column) != InvalidAttrNumber &&
+		tm_only_row_column_in(snapshot, "pins", column, &value) ? DatumGetInt64(value) : 0;
 }
 
 /*
  * A standby's leader goes on without a replica that is away.  If that replica is
  * promoted, it has earlier rows than readers have seen.  Only the ledger shows
- * this, so after any promotion they wait until the agent has looked there.  If no
- * agent does, the server in the end answers as it did while it was a replica.
+ * this, so a server on a new timeline counts as behind until its agent has looked
+ * there, and has noted how far it must come.
  */
 static bool
-lacks_sync_points(Snapshot snapshot)
+may_be_behind(Snapshot snapshot, int64 reached)
 {
-	Datum		through;
-	int64		promoted_at;
+	int64		compared_on = pinned("compared_on", snapshot);
+	bool		promoted = compared_on != 0 && !RecoveryInProgress() && compared_on != GetWALInsertionTimeLine();
 
-	while ((promoted_at = tm_get(&tm_shared->promoted_at)) != 0 && tm_monotonic() - promoted_at < AGENT_PATIENCE_US)
-		pause_briefly();
-
-	/* Before an upgrade there is no such column. */
-	return get_attnum(tm_own_relid("pins"), "missed_through") != InvalidAttrNumber &&
-		tm_only_row_column_in(SnapshotSelf, "pins", "missed_through", &through) &&
-		DatumGetInt64(through) != 0 && newest_batch(snapshot) < DatumGetInt64(through) && !keeps_lost_writes(snapshot);
+	return (promoted || reached < pinned("missed_through", snapshot)) && !keeps_lost_writes(snapshot) && !is_being_filled(snapshot);
 }
 
-PG_FUNCTION_INFO_V1(tm_admit_readers);
-Datum
-tm_admit_readers(PG_FUNCTION_ARGS)
+static bool
+lacks_batches(Snapshot snapshot)
 {
-	pg_atomic_write_u64(&tm_shared->promoted_at, 0);
-	PG_RETURN_VOID();
+	return may_be_behind(snapshot, newest_batch(snapshot));
+}
+
+static bool
+lacks_markers(Snapshot snapshot)
+{
+	return may_be_behind(snapshot, newest_u("markers", "markers_pkey", snapshot));
 }
 
 static TransactionId *
@@ -291,50 +294,79 @@ children_digest(List *tables)
 }
 
 /*
- * Moves a torn snapshot on to a whole one, if that comes in time.  A parallel
+ * Moves a snapshot on to one without a flaw, if that comes in time.  A parallel
  * query may take no new snapshot.  Our locks do not keep a partition from being
  * attached meanwhile, and the plan would lack its rows.
  */
 static void
-await_whole(Snapshot snapshot, List *tables)
+await_sound(Snapshot snapshot, List *tables, Flaw has_flaw, int patience_ms)
 {
-	int64		deadline = tm_monotonic() + (tables != NIL ? PATIENCE_MS : BRIEF_PATIENCE_MS) * INT64CONST(1000);
+	int64		deadline = tm_monotonic() + patience_ms * INT64CONST(1000);
 	int64		children = children_digest(tables);
 
 	while (!IsInParallelMode() && !is_pinned(snapshot))
 	{
 		Snapshot	fresh = RegisterSnapshot(GetLatestSnapshot());
-		bool		whole = !is_torn(fresh);
+		bool		sound = !has_flaw(fresh);
 
-		if (whole && children_digest(tables) == children)
+		if (sound && children_digest(tables) == children)
 			move_on(snapshot, fresh);
 		UnregisterSnapshot(fresh);
-		if (whole || tm_monotonic() > deadline || is_in_the_way(tables))
+		if (sound || tm_monotonic() > deadline || is_in_the_way(tables))
 			return;
-		pause_briefly();
+		(void) WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, POLL_MS, PG_WAIT_EXTENSION);
+		ResetLatch(MyLatch);
+		CHECK_FOR_INTERRUPTS();
 	}
+}
+
+/* Moves a statement's snapshot on, or else its transaction's, if nothing has been read with that yet. */
+static void
+get_past(Snapshot snapshot, List *tables, Flaw has_flaw, int patience_ms)
+{
+	if (!IsolationUsesXactSnapshot())
+	{
+		if (has_flaw(snapshot))
+			await_sound(snapshot, tables, has_flaw, patience_ms);
+	}
+	else if (!IsInParallelMode())
+	{
+		Snapshot	first = GetTransactionSnapshot();
+
+		if (settled_in != tm_local_xid(MyProc) && has_flaw(first))
+			await_sound(first, tables, has_flaw, patience_ms);
+		/* This one may have been copied from it before it was moved on. */
+		if (has_flaw(snapshot) && !TransactionIdPrecedes(first->xmax, snapshot->xmax))
+			move_on(snapshot, first);
+	}
+}
+
+static void
+require_caught_up(Snapshot snapshot, List *tables, Flaw is_behind, Oid relid)
+{
+	if (!is_behind(snapshot))
+		return;
+	get_past(snapshot, tables, is_behind, CATCH_UP_PATIENCE_MS);
+	if (is_behind(snapshot))
+		ereport(ERROR,
+				(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
+				 errmsg("could not read \"%s\", because this server has yet to apply any sync points that it had missed", get_rel_name(relid)),
+				 errhint("Try the transaction again. If this lasts, \"tidemark status\" shows what the server's agent waits for.")));
 }
 
 /* "tables" are the replicated ones that are about to be read with this snapshot. */
 static void
 make_whole(Snapshot snapshot, List *tables)
 {
-	if (!IsolationUsesXactSnapshot())
+	if (tables != NIL)
 	{
-		if (tables != NIL && is_torn(snapshot))
-			await_whole(snapshot, tables);
+		require_caught_up(snapshot, tables, lacks_batches, linitial_oid(tables));
+		get_past(snapshot, tables, is_torn, PATIENCE_MS);
 	}
-	else if (!IsInParallelMode())
-	{
-		Snapshot	first = GetTransactionSnapshot();
-
-		if (settled_in != tm_local_xid(MyProc) && is_torn(first))
-			await_whole(first, tables);
+	else if (IsolationUsesXactSnapshot())
+		get_past(snapshot, NIL, is_torn, BRIEF_PATIENCE_MS);
+	if (IsolationUsesXactSnapshot() && !IsInParallelMode())
 		settled_in = tm_local_xid(MyProc);
-		/* This one may have been copied from it before it was moved on. */
-		if (is_torn(snapshot) && !TransactionIdPrecedes(first->xmax, snapshot->xmax))
-			move_on(snapshot, first);
-	}
 	if (tables == NIL)
 		return;
 
@@ -343,12 +375,6 @@ make_whole(Snapshot snapshot, List *tables)
 				(errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
 				 errmsg("cannot read table \"%s\", because this node is being copied or restored", get_rel_name(linitial_oid(tables))),
 				 errhint("\"tidemark status\" shows how far it has got.")));
-	if (lacks_sync_points(snapshot))
-		ereport(ERROR,
-				(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
-				 errmsg("could not read table \"%s\", because this server is still applying sync points that it had missed",
-						get_rel_name(linitial_oid(tables))),
-				 errhint("Try the transaction again.")));
 	if (is_torn(snapshot))
 		ereport(ERROR,
 				(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
@@ -406,7 +432,7 @@ static void
 make_whole_for_functions(QueryDesc *query)
 {
 	if (!IsolationUsesXactSnapshot() && is_torn(query->snapshot))
-		await_whole(query->snapshot, NIL);
+		await_sound(query->snapshot, NIL, is_torn, BRIEF_PATIENCE_MS);
 	if (query->plannedstmt->parallelModeNeeded && is_torn(query->snapshot))
 		ereport(ERROR,
 				(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
@@ -422,12 +448,15 @@ on_executor_start(QueryDesc *query, int flags)
 	if (!(flags & EXEC_FLAG_EXPLAIN_ONLY) && query->snapshot != NULL && IsMVCCSnapshot(query->snapshot) && is_reader_on_standby())
 	{
 		List	   *tables = NIL;
+		Oid			listing = InvalidOid;
 		ListCell   *cell;
 
 		foreach(cell, query->plannedstmt->rtable)
 		{
 			RangeTblEntry *entry = lfirst(cell);
 
+			if (entry->relkind == RELKIND_VIEW && entry->relid == tm_own_relid("sync_points"))
+				listing = entry->relid;
 			if (entry->rtekind != RTE_RELATION || !is_replicated_table(entry->relid))
 				continue;
 			/* The scan that serves a read at a sync point is not in FROM; see planner.c. */
@@ -436,6 +465,8 @@ on_executor_start(QueryDesc *query, int flags)
 			else
 				reads_past = true;
 		}
+		if (OidIsValid(listing))
+			require_caught_up(query->snapshot, tables, lacks_markers, listing);
 		make_whole(query->snapshot, tables);
 		if (tables == NIL && (reads_past || query->plannedstmt->parallelModeNeeded) && calls_foreign_function(query->plannedstmt))
 			make_whole_for_functions(query);

@@ -55,6 +55,7 @@ type Applier struct {
 	roller      *history.Roller         // follows state from the first seal on
 	unsaved     map[change.TableID]bool // tables changed since the last Checkpoint
 	grown       []change.TableID        // see hashGrownTables
+	mended      bool                    // the corrections that were pending have been made
 	summaryDebt int                     // bytes of partial summaries since the last full one
 	fullSummary int                     // the size of that one
 
@@ -104,8 +105,8 @@ type Sealed struct {
 	Held bool
 }
 
-// Through applies and seals everything up to u.
-func (a *Applier) Through(ctx context.Context, source Source, u fleet.Timestamp) (Sealed, error) {
+// Through applies and seals everything up to u. approve is nil unless u has been published already. It may refuse the node's digest.
+func (a *Applier) Through(ctx context.Context, source Source, u fleet.Timestamp, approve func(fleet.Digest) error) (Sealed, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	b := &batch{
 		Applier: a, end: a.state.Position, expected: map[change.TableID]checksum.Tag{}, changed: checksum.Effects{}, changes: map[string]int64{},
@@ -119,27 +120,29 @@ func (a *Applier) Through(ctx context.Context, source Source, u fleet.Timestamp)
 	if err := a.hashGrownTables(ctx); err != nil {
 		return Sealed{}, b.explain(err)
 	}
-	if err := a.mend(ctx, u); err != nil {
+	if err := a.mend(ctx, u, approve != nil); err != nil {
 		return Sealed{}, b.explain(err)
 	}
 	if err := source.Read(ctx, u, func(f *wire.Frame) error { return b.addFrame(ctx, f) }); err != nil {
 		return Sealed{}, b.explain(err)
 	}
-	sealed, err := b.seal(ctx)
+	sealed, err := b.seal(ctx, approve)
 	if err == nil && !sealed.Held {
 		a.showApplied(false)
 	}
 	return sealed, b.explain(err)
 }
 
-// mend opens the first batch with the corrections that "tidemark repair" has left. They are in no log, so they move the
-// node's checksums but not the changes that are compared with the primary's. The first batch's summary is a full one.
-func (a *Applier) mend(ctx context.Context, u fleet.Timestamp) error {
-	if a.fullSummary > 0 {
+// mend opens the first new batch with the corrections that "tidemark repair" has left, and a published one with those that it had.
+// They are in no log, so they move the node's checksums but not the changes that are compared with the primary's.
+func (a *Applier) mend(ctx context.Context, u fleet.Timestamp, published bool) error {
+	if a.mended {
 		return nil
 	}
-	mends, err := history.ApplyMends(ctx, a.conn, a.term, a.state.U, u)
+	a.mended = !published
+	mends, err := history.ApplyMends(ctx, a.conn, a.term, a.state.U, u, published)
 	for _, m := range mends {
+		a.roller, a.fullSummary = nil, 0 // the seal then looks at every table
 		sum := a.state.Sum(m.Table)
 		if err := sum.Apply(m.Delta); err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/checksum"
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
@@ -20,7 +21,7 @@ const (
 	batchRowWeight = 256
 )
 
-func (b *batch) seal(ctx context.Context) (Sealed, error) {
+func (b *batch) seal(ctx context.Context, approve func(fleet.Digest) error) (Sealed, error) {
 	statements := b.term.Statements()
 	if b.chunk.bytes >= 2*laneBytes {
 		if err := b.flush(ctx); err != nil {
@@ -40,6 +41,11 @@ func (b *batch) seal(ctx context.Context) (Sealed, error) {
 		return Sealed{}, err
 	}
 	row := b.summarise()
+	if approve != nil {
+		if err := approve(row.Digest); err != nil {
+			return Sealed{}, err
+		}
+	}
 	row.Queue(statements)
 	if err := b.conn.SendBatch(ctx, statements).Close(); err != nil {
 		return Sealed{}, err

@@ -15,11 +15,11 @@ import (
 // applyAll seals one batch after another: alone at first if need be, then at the coordinator's targets. Before either, a node that has
 // come back with an older disk seals one at each sync point that it has missed, since the archive may not have them yet.
 func (s *session) applyAll(ctx context.Context, applier *apply.Applier, frames *spool.Reader, seat *seat, books *books, missed []fleet.Marker) error {
-	for _, m := range missed {
+	for m, approve := range s.withChecks(ctx, missed) {
 		if err := frames.WaitBeyond(ctx, applier.Position().U); err != nil {
 			return err
 		}
-		sealed, err := s.seal(ctx, applier, frames, m.U)
+		sealed, err := s.seal(ctx, applier, frames, m.U, approve)
 		if err == nil && sealed.Held {
 			err = applier.Release(ctx)
 		}
@@ -58,7 +58,7 @@ func (s *session) applyAll(ctx context.Context, applier *apply.Applier, frames *
 		if target < earliest {
 			continue // the coordinator will start everyone again when it hears of this
 		}
-		sealed, err := s.seal(ctx, applier, frames, target)
+		sealed, err := s.seal(ctx, applier, frames, target, nil)
 		if err == nil {
 			err = s.awaitSecondCopy(ctx, target)
 		}
@@ -92,7 +92,7 @@ func (s *session) advanceAlone(ctx context.Context, applier *apply.Applier, fram
 		}
 		var received fleet.Timestamp
 		u, received = frames.Offer(u, batchBytes)
-		sealed, err := s.seal(ctx, applier, frames, u)
+		sealed, err := s.seal(ctx, applier, frames, u, nil)
 		if err == nil && sealed.Held {
 			err = applier.Release(ctx)
 		}
@@ -113,10 +113,11 @@ func (s *session) advanceAlone(ctx context.Context, applier *apply.Applier, fram
 	return nil
 }
 
-func (s *session) seal(ctx context.Context, applier *apply.Applier, frames *spool.Reader, u fleet.Timestamp) (apply.Sealed, error) {
+func (s *session) seal(ctx context.Context, applier *apply.Applier, frames *spool.Reader, u fleet.Timestamp,
+	approve func(fleet.Digest) error) (apply.Sealed, error) {
 	s.Monitor.update(func(m *Progress) { m.BatchBegan = time.Now() })
 	before := frames.Weight()
-	sealed, err := applier.Through(ctx, frames, u)
+	sealed, err := applier.Through(ctx, frames, u, approve)
 	if err == nil {
 		err = s.awaitReplica(ctx, u)
 	}

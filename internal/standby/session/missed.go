@@ -22,15 +22,11 @@ func (s *session) lastInStep(ctx context.Context) (fleet.Timestamp, error) {
 	if err != nil || len(since) == 0 {
 		return s.head.U, err
 	}
-	points := make([]int64, len(since))
-	for i, m := range since {
-		points[i] = int64(m.U)
-	}
 	// A batch that is prepared does not show. Settling at its U commits it, and no other can follow it.
 	var lacking fleet.Timestamp
 	if err := s.conn.QueryRow(ctx, `
 		SELECT coalesce(min(point), $2) FROM unnest($1::bigint[]) point WHERE (SELECT true FROM tidemark.batches WHERE u = point) IS NULL`,
-		points, int64(s.head.U)).Scan(&lacking); err != nil || lacking == s.head.U {
+		timestampsOf(since), int64(s.head.U)).Scan(&lacking); err != nil || lacking == s.head.U {
 		return lacking, err
 	}
 	reach, err := history.ReachOf(ctx, s.conn, lacking)
@@ -47,9 +43,8 @@ func (s *session) holdBackReaders(ctx context.Context, missed []fleet.Marker) er
 		through = missed[len(missed)-1].U
 	}
 	_, err := s.conn.Exec(ctx, `
-		UPDATE tidemark.pins SET missed_through = $1 WHERE greatest(missed_through, $1) > (SELECT max(u) FROM tidemark.batches)`, int64(through))
-	if err == nil {
-		_, err = s.conn.Exec(ctx, `SELECT tidemark.admit_readers()`)
-	}
+		UPDATE tidemark.pins SET missed_through = $1, compared_on = timeline
+		FROM (SELECT ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint) present (timeline)
+		WHERE (missed_through, compared_on) <> ($1, timeline)`, int64(through))
 	return err
 }

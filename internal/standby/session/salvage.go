@@ -217,8 +217,8 @@ func (s *session) replayMissed(ctx context.Context) error {
 	}
 	defer applier.Close()
 	return s.streamAside(ctx, state.Position, func(ctx context.Context, aside *spool.Spool, frames *spool.Reader) error {
-		for _, m := range missed {
-			sealed, err := applier.Through(ctx, frames, m.U)
+		for m, approve := range s.withChecks(ctx, missed) {
+			sealed, err := applier.Through(ctx, frames, m.U, approve)
 			if err == nil && sealed.Held {
 				err = applier.Release(ctx)
 			}

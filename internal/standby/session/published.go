@@ -1,0 +1,110 @@
+package session
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark-db/tidemark/internal/checksum"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// No coordinator adds up the digests of a batch that is sealed again at a published sync point. So the node does that itself, with
+// the digests that the other nodes have stored.
+
+const (
+	partsPage    = 1000
+	partsTimeout = time.Second
+)
+
+// withChecks gives each marker with a function that judges this node's digest at it.
+func (s *session) withChecks(ctx context.Context, markers []fleet.Marker) iter.Seq2[fleet.Marker, func(fleet.Digest) error] {
+	return func(yield func(fleet.Marker, func(fleet.Digest) error) bool) {
+		for page := range slices.Chunk(markers, partsPage) {
+			others := s.askOtherParts(ctx, page)
+			for _, m := range page {
+				if !yield(m, func(own fleet.Digest) error { return others.check(m, s.Server.Node, own) }) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// otherParts has the other nodes' digests, by U.
+type otherParts map[fleet.Timestamp][]checksum.Part
+
+// check fails if a node's digest cannot be the one that went into a marker. It cannot tell if another node's is missing.
+func (p otherParts) check(m fleet.Marker, node fleet.NodeName, own fleet.Digest) error {
+	parts := append(slices.Clone(p[m.U]), checksum.Part{Name: string(node), Digest: own})
+	if p == nil || len(parts) != m.Nodes || checksum.RollUp(checksum.Fleet, parts) == m.Checksum {
+		return nil
+	}
+	return problem.New(problem.Diverged, "cannot apply sync point %d again: this node's rows would not give its published checksum", m.Number).
+		WithHint(`No sync point is published until this is mended. Make a server that has that sync point the node's leader, or run "tidemark recopy" for this node.`)
+}
+
+// askOtherParts gives nil unless every node answers promptly, since one that is away must not keep this one from catching up.
+func (s *session) askOtherParts(ctx context.Context, markers []fleet.Marker) otherParts {
+	ctx, cancel := context.WithTimeout(ctx, partsTimeout)
+	defer cancel()
+	parts := otherParts{}
+	var mu sync.Mutex
+	var asking errgroup.Group
+	for _, node := range s.role.Nodes {
+		if node == s.Server.Node {
+			continue
+		}
+		asking.Go(func() error {
+			return s.readDigests(ctx, node, markers, func(u fleet.Timestamp, digest fleet.Digest) {
+				mu.Lock()
+				defer mu.Unlock()
+				parts[u] = append(parts[u], checksum.Part{Name: string(node), Digest: digest})
+			})
+		})
+	}
+	if err := asking.Wait(); err != nil {
+		s.Log.Warn("could not ask the other nodes for their digests, so missed sync points are checked only against the primary's checksums", "error", err)
+		return nil
+	}
+	return parts
+}
+
+func (s *session) readDigests(ctx context.Context, node fleet.NodeName, markers []fleet.Marker, visit func(fleet.Timestamp, fleet.Digest)) error {
+	leader, err := s.Store.Leader(ctx, s.Server.Cluster, node)
+	if err != nil {
+		return err
+	}
+	server, err := s.Config.Server(leader.Server)
+	if err != nil {
+		return err
+	}
+	conn, err := database.Connect(ctx, server.As(database.PeerLogin), "digests")
+	if err != nil {
+		return err
+	}
+	defer database.Close(conn)
+	var u fleet.Timestamp
+	var digest []byte
+	rows, _ := conn.Query(ctx, `SELECT * FROM tidemark.peer_digests($1)`, timestampsOf(markers))
+	_, err = pgx.ForEachRow(rows, []any{&u, &digest}, func() error {
+		visit(u, fleet.DigestFrom(digest))
+		return nil
+	})
+	return err
+}
+
+func timestampsOf(markers []fleet.Marker) []int64 {
+	points := make([]int64, len(markers))
+	for i, m := range markers {
+		points[i] = int64(m.U)
+	}
+	return points
+}
