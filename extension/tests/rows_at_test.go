@@ -298,3 +298,21 @@ func TestRowsAtAcrossNewTablesAndPartitions(t *testing.T) {
 	migrate(`DROP TABLE one`)
 	w.standby.refuses("55000", at("whole", 3))
 }
+
+// PostgreSQL calls these casts immutable, though their results depend on settings.
+func TestRowsAtPrintsAValueInAConditionUnderTheReadersSettings(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "standby")
+	s.define(`CREATE TABLE t (name text, raw bytea, rate float8)`)
+	was, is := rowsDelete("old", `\x6f6c64`, "0.30000000000000004").Old, rowsDelete("new", `\x6e6577`, "1").Old
+	s.apply(10, "t", change.Pair{New: was})
+	s.publish(10)
+	s.apply(20, "t", change.Pair{Old: was, New: is})
+	s.publish(20)
+	s.run(`SET bytea_output = escape; SET extra_float_digits = 0`)
+	for _, condition := range []string{
+		`raw::text IN ('old', 'new')`, `textin(byteaout(raw)) = 'old'`, `rate::text = '0.3'`, `name = 'old'::bytea::text`,
+	} {
+		s.expect("{old}", `SELECT ARRAY(SELECT name FROM tidemark.at(NULL::t, 11) WHERE `+condition+`)::text`)
+	}
+}

@@ -90,6 +90,22 @@ take_out_parameters(Node *node, List **values)
 	return expression_tree_mutator(node, take_out_parameters, values);
 }
 
+/* The text of a bytea or a float depends on settings, though PostgreSQL calls printing it immutable. */
+static bool
+prints_a_value(Node *node, void *arg)
+{
+	if (node == NULL)
+		return false;
+	return IsA(node, CoerceViaIO) || IsA(node, XmlExpr) || (IsA(node, FuncExpr) && exprType(node) == CSTRINGOID) ||
+		expression_tree_walker(node, prints_a_value, arg);
+}
+
+static bool
+depends_on_settings(Node *node)
+{
+	return contain_mutable_functions(node) || prints_a_value(node, NULL);
+}
+
 /* History is read under fixed settings.  So the query itself must compute an operand such as now() - '1 day'. */
 static List *
 usable_parts(Node *clause, int number, bool must_be_strict, List **values)
@@ -106,9 +122,9 @@ usable_parts(Node *clause, int number, bool must_be_strict, List **values)
 		return NIL;
 	clause = copyObject(clause);
 	foreach(cell, is_opclause(clause) ? ((OpExpr *) clause)->args : IsA(clause, ScalarArrayOpExpr) ? ((ScalarArrayOpExpr *) clause)->args : NIL)
-		if (!contain_var_clause(lfirst(cell)) && contain_mutable_functions(lfirst(cell)))
+		if (!contain_var_clause(lfirst(cell)) && depends_on_settings(lfirst(cell)))
 			lfirst(cell) = take_out(lfirst(cell), &with_own);
-	if (contain_mutable_functions(clause))
+	if (depends_on_settings(clause))
 		return NIL;
 	*values = with_own;
 	return list_make1(take_out_parameters(clause, values));
