@@ -112,3 +112,20 @@ This is designed, and not built. An LtHash sees neither timestamps nor the value
 - A node's first link in a reign, and after a copy, follows its node digest at that point. A restore to a commit starts from a sync point, and checks the
   links up to the next one.
 - The chain has a field of its own, because the checksum must stay a function of the rows.
+
+## An independent review
+
+Three writers fought over 16 rows with large values, by upserts, `MERGE`, cascades, savepoints and changes of key, for about 35,000 transactions in two runs. A fourth ran large transactions and
+concurrent index builds, and in the second run added and dropped a column and replaced the key. Meanwhile came a new copy, a crash of the standby, a failover with a loss, and a rejoin.
+Reads of the past, `verify`, ten restores, the auditor's script and `amcheck` all agreed with the primary. Four reads were refused, rightly, since a column's name had passed to another.
+
+Damage was what broke:
+
+- **The agents crashed** as `verify --deep` or `repair` named the damaged rows of a table with no binding and any value of over 512 bytes. The sketch asked such a table for its key. Mended.
+- **A busy row with a damaged large value could not be repaired.** The search for rows assumed that a damaged row stops the stream when it changes. The sketch now also has each row's key and large
+  values as one item, and the mend of a row that has moved on names only those. That does not find a row whose value the damage has made small (N98), nor does it follow a damaged primary.
+
+## An independent review of conditions
+
+History is tested under fixed settings, on the assumption that an immutable expression ignores them. The casts of `bytea` and of floats to text do not. With `bytea_output = escape`,
+`WHERE raw::text IN ('old', 'new')` lost the row of the sync point and showed a later one. A part that prints a column is no longer passed on, and the query itself prints a constant.

@@ -35,3 +35,8 @@ savepoints, spills and prepared transactions need no code. The one danger is a l
 
 Another consumer of the log, such as Debezium, sees `FULL` and may rely on it, so its slot or a publication turns this off. A slot on a replica of PostgreSQL 16 or later, for a plugin that needs no
 publication, cannot be seen from the leader. It would get NULL for such an old value. `MERGE` is left out, because it can delete a row right after an update that found its row gone.
+
+## An independent review
+
+No way was found in which the list meets a delete or another row. Cascades, upserts, `MERGE`, errors, savepoints and updates that waited were [run under load](a-checksum-that-can-lose-a-column.md#an-independent-review).
+Rules, row security, inheritance, cursors and a subscription's worker were only read.

@@ -89,6 +89,9 @@ func appendTextless(im Image, kind EntryKind, id ColumnID) Image {
 	return binary.AppendUvarint(append(im, 0, byte(kind)), uint64(id))
 }
 
+// AppendOmitted adds the entry of a value that the image does not carry.
+func (im Image) AppendOmitted(id ColumnID) Image { return appendTextless(im, OmittedEntry, id) }
+
 // AppendText adds the entry of a value.
 func (im Image) AppendText(id ColumnID, text []byte) Image {
 	return append(binary.AppendUvarint(binary.AppendUvarint(im, uint64(id)), uint64(len(text))), text...)

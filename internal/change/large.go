@@ -38,7 +38,7 @@ func (im Image) has(wanted func(Entry) bool) bool {
 func (im Image) AppendOutline(outline Image) Image {
 	for e := range im.Entries() {
 		if e.IsLarge() {
-			outline = appendTextless(outline, OmittedEntry, e.ID)
+			outline = outline.AppendOmitted(e.ID)
 		} else {
 			outline = append(outline, e.Raw...)
 		}

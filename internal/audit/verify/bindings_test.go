@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/trial"
 )
 
 func TestSyncPointsAreProvedAcrossOmittedValuesDroppedColumnsAndNewKeys(t *testing.T) {
@@ -43,4 +44,24 @@ func TestSyncPointsAreProvedAcrossOmittedValuesDroppedColumnsAndNewKeys(t *testi
 	s.write(`SET tidemark.small_table_size = 0; DROP TABLE shard_0000.documents`)
 	s.fresh()
 	s.expect("--deep --shard shard_0000")
+}
+
+func TestLargeValuesAreMendedInABusyRowAndInATableWithNoBinding(t *testing.T) {
+	s := startSite(t, rig.Options{})
+	s.write(`CREATE TABLE shard_0000.bound (id int PRIMARY KEY, n int, body text); INSERT INTO shard_0000.bound VALUES (1, 0, repeat('x', 600));
+		CREATE TABLE shard_0000.unbound AS TABLE shard_0000.bound`)
+	go func() {
+		for trial.Sleep(t.Context(), 10*time.Millisecond) == nil {
+			_ = trial.Exec(t.Context(), s.Leaders("east")[0].Conninfo, `UPDATE shard_0000.bound SET n = n + 1`)
+		}
+	}()
+	before := s.fresh()
+	want := s.readAt("shard_0000.bound", before)
+	s.tamper(`UPDATE shard_0000.bound SET body = upper(body); UPDATE shard_0000.unbound SET body = upper(body)`)
+	s.repair()
+	s.fresh()
+	s.expect("--deep")
+	if s.readAt("shard_0000.bound", before) != want {
+		t.Error("the sync point from before the damage has other rows now")
+	}
 }

@@ -206,7 +206,7 @@ type difference struct {
 }
 
 // locate finds the rows in which a table differs. One scan of each twin gives their keys and another their images. The
-// two are at different sync points, which is harmless: replication changes both twins alike, or else it stops.
+// two are at different sync points, which is harmless: replication changes both twins alike, or else it stops. See steadyPart for the exception.
 func (a *audit) locate(ctx context.Context, id change.TableID) (d difference, err error) {
 	salt := []byte(rand.Text())
 	var c comparison
@@ -233,12 +233,20 @@ func (a *audit) locate(ctx context.Context, id change.TableID) (d difference, er
 		}
 	}
 
-	var extra, missing []change.Image
+	var extra, missing, movedExtra, movedMissing []change.Image
 	room := 2 * maxImageBytes
 	for key, n := range counts {
 		image := c.standby.images[key]
 		if theirs, found := c.primary.Images[key]; found {
 			image = append(change.Image{}, theirs...)
+		}
+		if image != nil && c.standby.keyFor(image) != key {
+			if n > 0 {
+				movedMissing = append(movedMissing, image)
+			} else {
+				movedExtra = append(movedExtra, image)
+			}
+			continue
 		}
 		for left := max(n, -n); image != nil && left > 0 && room > 0; left, room = left-1, room-len(image)-1 {
 			if n > 0 {
@@ -251,10 +259,17 @@ func (a *audit) locate(ctx context.Context, id change.TableID) (d difference, er
 	definition := c.contents.Definitions[id]
 	pairs := pairByKey(definition, extra, missing)
 	d = difference{Mismatch: inTable(definition, c.place(0, id), ""), u: c.u}
-	d.Differing = len(pairs)
-	for i, p := range pairs {
-		if d.delta = d.delta.Append(p); i < shownRows {
+	add := func(p, mend change.Pair) {
+		if d.delta, d.Differing = d.delta.Append(mend), d.Differing+1; d.Differing <= shownRows {
 			d.Rows = append(d.Rows, show(definition, p))
+		}
+	}
+	for _, p := range pairs {
+		add(p, p)
+	}
+	for _, p := range pairByKey(definition, movedExtra, movedMissing) {
+		if p.Old != nil && p.New != nil && d.In == InStandby {
+			add(p, steadyMend(definition.Binding, p))
 		}
 	}
 

@@ -127,8 +127,8 @@ func (t *tally) note(id change.TableID, image change.Image, n int64) {
 	if image == nil {
 		return
 	}
-	if !image.HasLarge() {
-		t.noteWhole(image, n)
+	if !image.HasLarge() || len(t.sums[id].Binding()) == 0 {
+		t.noteWhole(id, image, n)
 		return
 	}
 	row := rowKey{id, string(t.sums[id].AppendKey(nil, image))}
@@ -138,18 +138,33 @@ func (t *tally) note(id change.TableID, image change.Image, n int64) {
 		if c.image = c.image.Filled(image); c.image.Omits() {
 			t.waiting[row] = append(t.waiting[row], c)
 		} else {
-			t.noteWhole(c.image, c.times)
+			t.noteWhole(id, c.image, c.times)
 		}
 	}
 }
 
-func (t *tally) noteWhole(image change.Image, n int64) {
+func (t *tally) keyFor(image change.Image) uint64 {
 	hash := blake3.Sum256(append(append(make([]byte, 0, 256), t.salt...), image...))
-	key := keyOf(hash[:])
-	if len(t.sketch) > 0 {
-		t.sketch.add(key, n)
+	return keyOf(hash[:])
+}
+
+// noteWhole keeps a wanted image under one key only, and under that of its steady part only if the rest of the row has changed.
+func (t *tally) noteWhole(id change.TableID, image change.Image, n int64) {
+	keys := []uint64{t.keyFor(image)}
+	if binding := t.sums[id].Binding(); len(binding) > 0 && image.HasLarge() {
+		if part := steadyPart(binding, image); len(part) < len(image) {
+			keys = append(keys, t.keyFor(append(part, 0))) // no image ends so
+		}
 	}
-	if have, wanted := t.images[key]; wanted && have == nil && len(image) <= t.room {
-		t.images[key], t.room = append(change.Image{}, image...), t.room-len(image)
+	met := false
+	for _, key := range keys {
+		if len(t.sketch) > 0 {
+			t.sketch.add(key, n)
+		}
+		have, wanted := t.images[key]
+		if wanted && !met && have == nil && len(image) <= t.room {
+			t.images[key], t.room = append(change.Image{}, image...), t.room-len(image)
+		}
+		met = met || wanted
 	}
 }

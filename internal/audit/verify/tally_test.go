@@ -39,3 +39,13 @@ func TestASketchFindsTheValuesThatTheLogOmits(t *testing.T) {
 		t.Error("the corrected sketch is not that of the rows before the changes")
 	}
 }
+
+func TestASketchTakesALargeValueOfATableWithNoBinding(t *testing.T) {
+	tally := newTally(&wire.ScanRequest{Tables: []int64{1}, Salt: []byte("salt"), Cells: 64})
+	if err := tally.count(1, change.Delta{}.Append(change.Pair{New: change.Image{}.AppendText(1, bytes.Repeat([]byte("x"), 600))}), false); err != nil {
+		t.Fatal(err)
+	}
+	if rows, _ := tally.sketch.list(); len(rows) != 1 {
+		t.Errorf("the sketch lists %v", rows)
+	}
+}
