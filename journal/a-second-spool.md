@@ -64,7 +64,21 @@ Neither of the first two is impossible to mend.
 
 1. **A disk that is lost before the node's first base snapshot (U1c).** The rows of those sync points are on one disk. The copy would have to write them to the archive as they arrive, and so wait for the archive.
 2. **A node that has been promoted or retired** has the only usable copy of what it owes for 2 s, and for as long as its twin is away too. A restore would have to apply frames.
-3. While a second spool is full, a node with no replica counts its own disk alone as secured, as it always did. The other choice is to stop the watermark when the archive has been away for hours.
-4. If the node and its partner both lose their disks while the archive is away, only the primary's last 15 s of log are left. Deposits would have survived that, and not the loss of the primary's region.
+3. While a second spool is full, a node with no replica counts its own disk alone as secured, as it always did, and `status` says so. The other choice is to stop the watermark when the archive has been away for hours.
+4. If the node and its partner both lose their disks while the archive is away, the twin lacks the sync points of about 2 s, or of the time that a hanging archive takes to fail.
 5. A stolen partner can say that it has frames and throw them away. No check can tell that from a disk that fails a moment later.
 6. The time that `status` gives for a refill goes by bytes at a fixed rate.
+
+## An independent review
+
+What broke, and was mended. The tests are in `internal/role/handoff/standin_test.go`.
+
+- **A salvage gave up published sync points if the partner was away for a moment.** The twin's slot had passed them on that partner's word, the gap counted as final, and the copy made the partner throw them away. It now waits, as for the archive.
+- **Losing the node's and the partner's disks cost every sync point of an outage of the archive.** The twin now fetches a standby's segments too, while its archive fails and it has no replica.
+- **A failover said that a node had lost its spool, and asked for `--accept-loss`,** if the node had just come back and its partner had all the rest. The plan now counts that, and names a partner that is silent. The node's reported reach,
+  which was frozen after 200 ms, may now rise as far as the watermark.
+- **`--accept-loss` took a refill of over 5 s for an obstacle,** and gave up all that the partner had secured, although the node needed the same refill afterwards. This one was found by reading, and its test was not seen to fail.
+- **The report of unapplied changes could be written amid a refill,** and then lacked the names of the newest tables.
+- **`status` did not say when one disk counted as secured.** It has `secured_alone` now.
+
+What held: a leader that is paused and returns, and one that is killed, each amid an open transaction in pieces; a refill during a failover across `TRUNCATE` and `DROP COLUMN` of large tables; and such a refill with TLS off.

@@ -1132,6 +1132,8 @@ type Applying struct {
 	Spooled int64 `protobuf:"varint,31,opt,name=spooled,proto3" json:"spooled,omitempty"`
 	// About how long it would take to apply all of the spool.
 	CatchUpMs int64 `protobuf:"varint,32,opt,name=catch_up_ms,json=catchUpMs,proto3" json:"catch_up_ms,omitempty"`
+	// Why secured rests on this machine's disk alone, if it does.
+	SecuredAlone string `protobuf:"bytes,33,opt,name=secured_alone,json=securedAlone,proto3" json:"secured_alone,omitempty"`
 	// What has ended the last few batches, if the server refused them all and none has been sealed since.
 	RepeatedFailure string `protobuf:"bytes,110,opt,name=repeated_failure,json=repeatedFailure,proto3" json:"repeated_failure,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1299,6 +1301,13 @@ func (x *Applying) GetCatchUpMs() int64 {
 		return x.CatchUpMs
 	}
 	return 0
+}
+
+func (x *Applying) GetSecuredAlone() string {
+	if x != nil {
+		return x.SecuredAlone
+	}
+	return ""
 }
 
 func (x *Applying) GetRepeatedFailure() string {
@@ -1523,7 +1532,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"sent_bytes\x18\x04 \x01(\x03R\tsentBytes\x125\n" +
 	"\n" +
 	"late_marks\x18\xaa\x01 \x03(\v2\x15.tidemark.v1.LateMarkR\tlateMarks\x12.\n" +
-	"\afailure\x18( \x01(\v2\x14.tidemark.v1.FailureR\afailure\"\xdd\x05\n" +
+	"\afailure\x18( \x01(\v2\x14.tidemark.v1.FailureR\afailure\"\x82\x06\n" +
 	"\bApplying\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12.\n" +
 	"\afailure\x18\x02 \x01(\v2\x14.tidemark.v1.FailureR\afailure\x12%\n" +
@@ -1546,7 +1555,8 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\bapply_ms\x18\x10 \x01(\x03R\aapplyMs\x12\x18\n" +
 	"\asecured\x18\x1e \x01(\x03R\asecured\x12\x18\n" +
 	"\aspooled\x18\x1f \x01(\x03R\aspooled\x12\x1e\n" +
-	"\vcatch_up_ms\x18  \x01(\x03R\tcatchUpMs\x12)\n" +
+	"\vcatch_up_ms\x18  \x01(\x03R\tcatchUpMs\x12#\n" +
+	"\rsecured_alone\x18! \x01(\tR\fsecuredAlone\x12)\n" +
 	"\x10repeated_failure\x18n \x01(\tR\x0frepeatedFailure\x1a:\n" +
 	"\fChangesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

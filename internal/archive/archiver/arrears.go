@@ -23,7 +23,8 @@ import (
 )
 
 // A second spool gives sync points back only by refilling a standby. A node that has been promoted or retired is never refilled so, and may
-// still owe the archive hours of history. So its twin fetches those segments into its own outbox, and delivers them.
+// still owe the archive hours of history. So its twin fetches those segments into its own outbox, and delivers them. It does the same for
+// a standby with no replica while the archive fails it, since the second spool is in the same region and may be lost with it.
 //
 // The twin calls, at the addresses in the configuration. If it took calls, a stolen key would be enough to have false segments delivered.
 
@@ -47,19 +48,21 @@ func (a *Archiver) collectArrears(ctx context.Context, role fleet.Role) {
 	if twins == a.server.Cluster {
 		twins = role.Standby
 	}
-	for (retired || a.follows(role)) && supervise.Pause(ctx, arrearsEvery) == nil {
-		if !retired && a.Copies().Restorable >= role.Base.U {
+	servers := a.config.Cluster(twins).Node(a.server.Node).Servers
+	var fetched fleet.Timestamp // the outbox forgets what it has delivered, and the twin may not see the archive
+	for (retired || a.follows(role) || len(servers) == 1) && supervise.Pause(ctx, arrearsEvery) == nil {
+		if a.follows(role) && a.Copies().Restorable >= role.Base.U {
 			return
 		}
-		for _, twin := range a.config.Cluster(twins).Node(a.server.Node).Servers {
-			if err := a.fetchArrears(ctx, twin); err != nil {
+		for _, twin := range servers {
+			if err := a.fetchArrears(ctx, twin, &fetched); err != nil {
 				a.log.Debug("could not fetch the segments that the twin owes", "twin", twin.Name, "error", wire.FromStatus(err))
 			}
 		}
 	}
 }
 
-func (a *Archiver) fetchArrears(ctx context.Context, twin config.Server) error {
+func (a *Archiver) fetchArrears(ctx context.Context, twin config.Server, fetched *fleet.Timestamp) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if err := os.MkdirAll(a.outboxDir(), 0o700); err != nil {
@@ -74,11 +77,20 @@ func (a *Archiver) fetchArrears(ctx context.Context, twin config.Server) error {
 	if err != nil {
 		return err
 	}
-	stream, err := wire.NewArrearsClient(conn).Fetch(ctx, &wire.ArrearsRequest{After: int64(waiting.Span().To.U)})
+	stream, err := wire.NewArrearsClient(conn).Fetch(ctx, &wire.ArrearsRequest{After: int64(max(waiting.Span().To.U, *fetched))})
 	if err != nil {
 		return err
 	}
-	return storeSegments(ctx, outbox, a.server.Node, stream.Recv, a.outboxRoom(waiting))
+	through := *fetched
+	err = storeSegments(ctx, outbox, a.server.Node, func() (*wire.SegmentPiece, error) {
+		piece, err := stream.Recv()
+		through = max(through, fleet.Timestamp(piece.GetToU()))
+		return piece, err
+	}, a.outboxRoom(waiting))
+	if err == nil {
+		*fetched = through
+	}
+	return err
 }
 
 func (a *Archiver) outboxRoom(waiting *archive.Catalog) int64 {
@@ -161,7 +173,7 @@ func (a *Archiver) Register(server *grpc.Server) {
 // Fetch implements wire.ArrearsServer.
 func (d *debtor) Fetch(request *wire.ArrearsRequest, stream wire.Arrears_FetchServer) error {
 	ctx, role := stream.Context(), d.runsUnder.Load()
-	if role == nil || d.follows(*role) || !d.writing.TryLock() {
+	if role == nil || d.follows(*role) && (d.Copies().Trouble == nil || !role.Publishes()) || !d.writing.TryLock() {
 		return nil
 	}
 	defer d.writing.Unlock()

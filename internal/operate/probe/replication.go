@@ -27,7 +27,7 @@ func Applying(p session.Progress) *wire.Applying {
 	a := &wire.Applying{
 		Stage: string(p.Stage), Failure: Failure(p.Err), SilentMs: millisSince(p.Heard),
 		Received: int64(p.Received), Applied: int64(p.Applied), SpoolBytes: p.SpoolBytes, SpoolFull: p.SpoolFull,
-		Secured: int64(p.Secured), Spooled: int64(p.Spooled), CatchUpMs: p.CatchUp.Milliseconds(),
+		Secured: int64(p.Secured), SecuredAlone: p.SecuredAlone, Spooled: int64(p.Spooled), CatchUpMs: p.CatchUp.Milliseconds(),
 		BatchMs: millisSince(p.BatchBegan), LastBatchMs: p.LastBatchTook.Milliseconds(), Changes: p.Changes,
 		Sessions: p.Sessions, Batches: p.Batches, ApplyMs: p.ApplyTime.Milliseconds(), RepeatedFailure: p.RepeatedFailure(),
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -67,6 +68,9 @@ func (r *Report) printFacts(w io.Writer) {
 		fmt.Fprintf(w, "\nSecured up to %s ago: %s", span(r.SecuredAge()), r.catchUpOutlook())
 	} else if r.Point != 0 {
 		fmt.Fprintf(w, ", secured up to %s ago", span(r.SecuredAge()))
+	}
+	if alone := slices.Sorted(maps.Keys(r.SecuredAlone)); len(alone) > 0 {
+		fmt.Fprintf(w, "\nOnly one machine has what is secured for %s (%s: %s)", english.Plural(len(alone), "node", ""), alone[0], r.SecuredAlone[alone[0]])
 	}
 	if len(r.Refills) > 0 {
 		longest := slices.MaxFunc(r.Refills, func(a, b Refill) int { return cmp.Compare(a.Millis, b.Millis) })

@@ -62,6 +62,8 @@ type Report struct {
 	// catches up to it. Both are 0 while Point is.
 	Secured          fleet.Timestamp `json:"secured"`
 	SecuredAgeMillis int64           `json:"secured_age_ms"`
+	// SecuredAlone has the nodes whose part in Secured would not outlive their one machine, each with the reason.
+	SecuredAlone map[fleet.NodeName]string `json:"secured_alone,omitempty"`
 	// CostMillis is the span of commits that a failover would lose: from Secured to the primary's last renewal of a lease. Unlike
 	// SecuredAgeMillis it stops growing when the primary is lost. It is null if that renewal is not known.
 	CostMillis *int64 `json:"failover_cost_ms"`

@@ -35,6 +35,12 @@ func (d *diagnosis) describeSecured() {
 	for _, p := range d.pairs {
 		a := p.progress()
 		r.CatchUpMillis = max(r.CatchUpMillis, a.GetCatchUpMs())
+		if why := a.GetSecuredAlone(); why != "" {
+			if r.SecuredAlone == nil {
+				r.SecuredAlone = map[fleet.NodeName]string{}
+			}
+			r.SecuredAlone[p.name] = why
+		}
 		if kept, needed := d.refillOf(p); needed {
 			r.Refills = append(r.Refills, Refill{Node: p.name, Partner: kept.Name, Millis: kept.Refill.Milliseconds()})
 			r.CatchUpMillis = max(r.CatchUpMillis, kept.Refill.Milliseconds())

@@ -121,10 +121,14 @@ func (p Planner) foresee(ctx context.Context, plan *Plan) error {
 	}
 	standby := p.Config.Cluster(plan.Role.Standby)
 	plan.statuses = p.askAgents(ctx, standby)
+	advice := p.expectFetches(ctx, now, plan.statuses)
 	plan.Ways.expectRefills(standby, now, plan.statuses)
 	f := foreseeFrom(standby, now, standing.Latecomers(), plan.statuses)
 	plan.Forecast = &f
 	plan.Losses = append(plan.Losses, f.losses(plan.Role)...)
+	if advice != "" && len(f.Obstacles) > 0 {
+		plan.Losses = append(plan.Losses, advice)
+	}
 	if awaited := plan.Ways.describeAwaited(f); awaited != "" {
 		plan.Losses = append(plan.Losses, awaited)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/partner"
 	"github.com/tidemark-db/tidemark/internal/standby/second"
+	"github.com/tidemark-db/tidemark/internal/standby/session"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -26,25 +27,59 @@ func (s *scout) secondSpools(ctx context.Context, n *scouted, m fleet.Marker) (a
 			holders = append(holders, partner.Candidate{Name: string(server.Name), Address: server.Address})
 		}
 	}
+	all = s.askHolders(ctx, holders, n.node.Name)
+	if s.standby {
+		return all.Of(n.role.Reign)
+	}
+	return all.During(m.Epoch)
+}
+
+func (p Planner) askHolders(ctx context.Context, holders []partner.Candidate, node fleet.NodeName) (all second.Sources) {
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for _, holder := range holders {
 		asking.Go(func() {
-			status := s.askProcess(ctx, holder.Address)
+			status := p.askProcess(ctx, holder.Address)
 			mu.Lock()
 			defer mu.Unlock()
+			if status == nil {
+				all = append(all, second.Source{Candidate: holder, Silent: true})
+			}
 			for _, kept := range status.GetSecondSpools() {
-				if fleet.NodeName(kept.Node) == n.node.Name {
+				if fleet.NodeName(kept.Node) == node {
 					all = append(all, second.Source{Candidate: holder, Kept: second.KeptOf(kept)})
 				}
 			}
 		})
 	}
 	asking.Wait()
-	if s.standby {
-		return all.Of(n.role.Reign)
+	return all
+}
+
+// expectFetches makes the answers of the nodes that have just come back include what their partners received meanwhile, which they
+// will fetch. If that falls short while a partner is silent, it says so.
+func (p Planner) expectFetches(ctx context.Context, now store.Overview, statuses map[fleet.ServerName]*wire.ProcessStatus) (advice string) {
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, node := range now.Role.Nodes {
+		a := statuses[now.Leader(now.Role.Standby, node)].GetApplying()
+		received := fleet.Timestamp(a.GetReceived())
+		if received == 0 || max(received, now.Head.U) >= now.Secured || a.Stage == string(session.Copying) {
+			continue
+		}
+		asking.Go(func() {
+			all := p.askHolders(ctx, partner.Keepers(p.Config, now.Role, now.Role.Standby, node), node)
+			reach := all.Of(now.Role.Reign).Reach(received)
+			a.Received = int64(reach)
+			if i := slices.IndexFunc(all, func(s second.Source) bool { return s.Silent }); i >= 0 && reach < now.Secured {
+				mu.Lock()
+				defer mu.Unlock()
+				advice = fmt.Sprintf("%s may have what %s lacks in its second spool, and does not answer. Start it if you can.", all[i].Name, node)
+			}
+		})
 	}
-	return all.During(m.Epoch)
+	asking.Wait()
+	return advice
 }
 
 // askProcess gives nil if it does not answer in time.

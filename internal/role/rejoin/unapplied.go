@@ -21,6 +21,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/durable"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/standby/session"
 	"github.com/tidemark-db/tidemark/internal/standby/spool"
@@ -44,6 +45,14 @@ type UnappliedHeading struct {
 	// The report holds the node's commits above After. Up to ReceivedThrough, none is missing.
 	After           fleet.Timestamp `json:"after"`
 	ReceivedThrough fleet.Timestamp `json:"received_through"`
+}
+
+// newestSettled is history.Newest, but finds nothing amid a salvage, whose first batches may lack some tables.
+func newestSettled(ctx context.Context, q database.Querier, u fleet.Timestamp) (history.Batch, bool, error) {
+	before, errBefore := initcopy.Salvaging(ctx, q)
+	batch, found, err := history.Newest(ctx, q, u)
+	after, errAfter := initcopy.Salvaging(ctx, q)
+	return batch, found && (batch.U == u || !before && !after), errors.Join(errBefore, err, errAfter)
 }
 
 // ReportUnapplied writes out what a server of the new primary had received above the base of a reign that began with a
@@ -75,7 +84,7 @@ func ReportUnapplied(ctx context.Context, cfg *config.Config, server config.Serv
 	}
 	after := max(last.U, frames.Holding().Final)
 	contents := history.NewContents()
-	batch, found, err := history.Newest(ctx, conn, after)
+	batch, found, err := newestSettled(ctx, conn, after)
 	if found {
 		contents, err = history.ContentsAt(ctx, conn, batch.U)
 	} else if state, unread := database.ReadState(ctx, conn); err == nil && (unread != nil || state.Reign < role.Reign) && cfg.Archive.URL != "" {

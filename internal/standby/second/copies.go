@@ -237,7 +237,7 @@ type Standing struct {
 func (c *Copies) Standing() Standing {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	own := contact{Source: Source{partner.Candidate{Name: c.keeper.Name}, c.ownKept()}}
+	own := contact{Source: Source{Candidate: partner.Candidate{Name: c.keeper.Name}, Kept: c.ownKept()}}
 	s := Standing{Sources: Sources{own.Source}, Changed: c.changed}
 	for _, p := range c.partners {
 		if s.Partners = append(s.Partners, p.Source); p.err == nil {

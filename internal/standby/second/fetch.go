@@ -20,6 +20,8 @@ import (
 type Source struct {
 	partner.Candidate
 	Kept
+	// Silent says that its process did not answer a Survey, so that it may have any frames.
+	Silent bool
 }
 
 // Sources may overlap.
@@ -59,18 +61,18 @@ func (all Sources) During(epoch fleet.Epoch) Sources {
 	return all.Of(reign)
 }
 
-// Survey asks for the second spools of this agent's node. It passes over the processes that do not answer.
+// Survey asks for the second spools of this agent's node.
 func (k *Keeper) Survey(ctx context.Context, role fleet.Role) Sources {
 	candidates := partner.Keepers(k.config(), role, k.Cluster, k.Node)
 	all := make(Sources, 1+len(candidates))
 	if own, _, _ := k.find(ctx, k.Node); own != nil {
-		all[0] = Source{partner.Candidate{Name: k.Name}, own.kept()}
+		all[0] = Source{Candidate: partner.Candidate{Name: k.Name}, Kept: own.kept()}
 	}
 	var asking sync.WaitGroup
 	for i, c := range candidates {
 		asking.Go(func() {
-			kept, _ := k.call(ctx, c, streamTimeout, &wire.TendRequest{})
-			all[1+i] = Source{c, kept}
+			kept, err := k.call(ctx, c, streamTimeout, &wire.TendRequest{})
+			all[1+i] = Source{Candidate: c, Kept: kept, Silent: err != nil}
 		})
 	}
 	asking.Wait()
@@ -93,6 +95,9 @@ func (k *Keeper) sealer() (word.Sealer, error) {
 	keys, err := identity.NodeKeys(k.Config, config.Server{Name: fleet.ServerName(k.Name), Node: k.Node})
 	return word.NewSealer(keys), err
 }
+
+// ErrSilent ends a Fetch from a source that has stopped answering.
+var ErrSilent = errors.New("it does not send the frames that it was said to hold")
 
 // Fetch brings all that a source has said it holds into a spool of this agent. A partner may be stolen, so each frame needs the word
 // of the twin in role's reign.
@@ -124,7 +129,7 @@ func (k *Keeper) Fetch(ctx context.Context, role fleet.Role, from Source, into *
 func (k *Keeper) read(ctx context.Context, from Source, after fleet.Timestamp, visit func(context.Context, *wire.Frame) error) error {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	silence := time.AfterFunc(streamTimeout, func() { end(errors.New("it does not send the frames that it was said to hold")) })
+	silence := time.AfterFunc(streamTimeout, func() { end(ErrSilent) })
 	defer silence.Stop()
 	heard := func(ctx context.Context, frame *wire.Frame) error {
 		silence.Stop() // the spool may be full for long

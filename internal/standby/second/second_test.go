@@ -138,7 +138,7 @@ func TestAPartnerCanNeitherReadNorAlterWhatItKeeps(t *testing.T) {
 		own, err := spool.Open(t.TempDir(), 1<<20)
 		pgtest.Must(t, err)
 		own.Release(spool.Lineage{Reign: 1}, fleet.Position{U: 10})
-		err = k.Fetch(t.Context(), fleet.Role{Primary: "east", Reign: 1}, Source{partner.Candidate{Name: "west"}, w.kept()}, own.Begin())
+		err = k.Fetch(t.Context(), fleet.Role{Primary: "east", Reign: 1}, Source{Candidate: partner.Candidate{Name: "west"}, Kept: w.kept()}, own.Begin())
 		if taken := own.Holding().Received >= 30; taken != (name == "nothing") || taken != (err == nil) {
 			t.Errorf("with %s, the node has received up to %d (%v)", name, own.Holding().Received, err)
 		}

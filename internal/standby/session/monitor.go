@@ -54,6 +54,8 @@ type Progress struct {
 	CopyErr error
 	// Gap says why the node is copied again, if a gap in the stream is the reason. It too is cleared by the next seal.
 	Gap string
+	// SecuredAlone says why Secured would not outlive this machine, or is empty.
+	SecuredAlone string
 	// MostSecured is the highest Secured that this process has told a coordinator.
 	MostSecured fleet.Timestamp
 	// Deputies are the partners that it has ever allowed to do that in its place.
@@ -104,15 +106,17 @@ const (
 func (m *Monitor) Progress() Progress {
 	var held spool.Holding
 	var secured fleet.Timestamp
+	var alone string
 	if m.receiver != nil {
 		held = m.receiver.usable()
-		secured = m.receiver.secured(held)
+		secured, alone = m.receiver.secured(held), m.receiver.securedAlone()
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	p := m.progress
 	p.Changes = maps.Clone(p.Changes)
 	p.Received, p.Spooled, p.Secured, p.SpoolBytes, p.SpoolFull = held.Received, held.Durable, secured, held.Bytes, held.Full
+	p.SecuredAlone = alone
 	p.CatchUp = time.Duration(float64(held.Weight) / cmp.Or(m.rate, assumedRate) * float64(time.Second))
 	if p.Stage == Connecting && m.streaming {
 		p.Stage = Streaming
@@ -142,7 +146,7 @@ func (m *Monitor) obstacle() string {
 	case p.Stage == FindingCoordinator:
 		return "it has no coordinator"
 	case p.Stage == Copying && p.Copy.Stage == initcopy.StageSalvage:
-		return "it is being refilled from the archive"
+		return "" // a refill is how it catches up, and it would need one for an earlier sync point too
 	case p.Stage == Copying || p.Stage == FindingTwin:
 		return "it has no complete copy"
 	}

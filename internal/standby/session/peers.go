@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/standby/second"
 	"github.com/tidemark-db/tidemark/internal/standby/spool"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/word"
@@ -95,9 +96,6 @@ func (r *Receiver) peerAhead(own spool.Holding) (name fleet.ServerName, durable 
 
 // secured is how far the node holds its changes durably: on this server, and on a replica's or a partner's machine too. Only the leader
 // knows; elsewhere it is 0.
-//
-// A node with no replica has to rest on its own disk while a second spool would be of no use, for lack of a base snapshot, or has no room.
-// A partner's mere silence is no such reason.
 func (r *Receiver) secured(own spool.Holding) fleet.Timestamp {
 	_, elsewhere := r.peerAhead(own)
 	r.mu.Lock()
@@ -108,10 +106,31 @@ func (r *Receiver) secured(own spool.Holding) fleet.Timestamp {
 		return 0
 	case r.paused:
 		return own.Final
-	case len(r.peers) == 0 && (r.copies == nil || seconds.Refused || len(seconds.Partners) > 0 && seconds.Secured() == 0):
+	case r.whyAlone(seconds) != "":
 		return own.Durable
 	}
 	return max(own.Final, min(own.Durable, max(elsewhere, seconds.Secured())))
+}
+
+// whyAlone says why the leader's disk has to count by itself, or is empty. That is so for a node with no replica while a second spool would be
+// of no use, or takes nothing. A partner's mere silence is no such reason. It is called with the lock held.
+func (r *Receiver) whyAlone(seconds second.Standing) string {
+	switch {
+	case r.leader != r.server.Name || len(r.peers) > 0:
+	case r.copies == nil:
+		return "there is no archive"
+	case seconds.Refused:
+		return seconds.Trouble.Error()
+	case len(seconds.Partners) > 0 && seconds.Secured() == 0:
+		return "no base snapshot is known to lead to its second spool"
+	}
+	return ""
+}
+
+func (r *Receiver) securedAlone() string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.whyAlone(r.standing())
 }
 
 // Relay implements wire.SpoolServer.

@@ -34,7 +34,7 @@ import (
 // It then follows as before. It is copied only if the salvage fails, or if the archive lacked its secrets, as one from before version 2.0 does.
 //
 // The whole fleet's sync points wait for the node meanwhile, so a salvage that cannot succeed is given up. One that only lacks the archive
-// waits for that, since the copy would destroy what it needs. An operator can end the wait.
+// or a partner waits for that, since the copy would destroy what it needs. An operator can end the wait.
 
 const (
 	// salvageAttempts is how often one agent lets a salvage fail for another reason than a peer that is away.
@@ -58,6 +58,12 @@ func (s *session) salvage(ctx context.Context) (salvaged bool, err error) {
 	s.Receiver.setRefilling(true)
 	if s.Monitor.failedSalvages() < salvageAttempts {
 		err = s.trySalvage(ctx)
+	}
+	// The twin's slot passes what a partner has. A copy would make that partner throw it away.
+	if problem.Has(err, problem.StreamGap) && s.silentKeeper != "" {
+		s.Monitor.update(func(p *Progress) { p.Copy = initcopy.Progress{} })
+		return false, problem.New(archiver.Awaited, "cannot salvage the sync points that the archive lacks yet: %s may have them, and does not answer", s.silentKeeper).
+			WithHint(`Start it, with an empty disk if its own is lost. To give those sync points up and copy the node now, run "tidemark recopy --node %s --accept-unarchived".`, s.Server.Node)
 	}
 	final := isFinal(err)
 	if problem.Has(err, archive.Unavailable) && !final {
@@ -95,7 +101,11 @@ func (s *session) trySalvage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.seconds = s.Receiver.keeper.Survey(ctx, s.role).Of(s.role.Reign)
+	surveyed := s.Receiver.keeper.Survey(ctx, s.role)
+	s.seconds, s.silentKeeper = surveyed.Of(s.role.Reign), ""
+	if i := slices.IndexFunc(surveyed, func(source second.Source) bool { return source.Silent }); i >= 0 {
+		s.silentKeeper = surveyed[i].Name
+	}
 	if restored {
 		s.head, err = s.lastHead(ctx)
 	} else {
@@ -280,6 +290,9 @@ func (s *session) fillAside(ctx context.Context, aside *spool.Spool, through fle
 			_ = supervise.Pause(ctx, drainEvery)
 		} else if err != nil {
 			s.Receiver.logFailedFetch(ctx, source.Name, err)
+			if wire.Unanswered(err) || errors.Is(err, second.ErrSilent) {
+				s.silentKeeper = source.Name
+			}
 			left = slices.DeleteFunc(left, func(other second.Source) bool { return other.Name == source.Name })
 		}
 	}

@@ -60,8 +60,13 @@ func (r *Receiver) reportSecured(ctx context.Context, cfg *config.Config, role f
 // reportHolding tells a failover how far the node can catch up, and whether it is stuck.
 //
 // The reach is not raised later: a primary that is still alive keeps sending cuts, and the failover needs a goal that stands
-// still. It is lowered if the spool turns out to be damaged.
+// still. It does rise as far as the watermark, which is frozen, since the partner that has those frames may answer late. It is lowered
+// if the spool turns out to be damaged.
 func (r *Receiver) reportHolding(ctx context.Context, role fleet.Role) error {
+	watermark, err := r.store.Secured(ctx)
+	if err != nil {
+		return err
+	}
 	var told store.Report
 	applyingAt := time.Now()
 	return supervise.Every(ctx, holdingEvery, func(ctx context.Context) error {
@@ -73,7 +78,7 @@ func (r *Receiver) reportHolding(ctx context.Context, role fleet.Role) error {
 			report.Reach = r.refillReach()
 		}
 		if told.Reach != 0 {
-			report.Reach = min(report.Reach, told.Reach)
+			report.Reach = min(report.Reach, max(told.Reach, watermark.Through))
 		}
 		obstacle := r.monitor.obstacle()
 		if obstacle == "" {

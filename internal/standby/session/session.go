@@ -88,8 +88,9 @@ type session struct {
 	// refusal has kept a salvage from beginning. It holds for this session's copy even if its cause goes, so that the salvage comes first.
 	refusal error
 
-	// seconds are the second spools that a salvage has found.
-	seconds second.Sources
+	// seconds are the second spools that a salvage has found. silentKeeper is a process that may have another, or has broken off.
+	seconds      second.Sources
+	silentKeeper string
 
 	// Set by settle.
 	head    fleet.Marker
