@@ -50,3 +50,6 @@ One plain read in 2,601 was torn, with seed 14101, as `recopy` began on a node t
 
 An older case, H2, found the opposite mistake. A rejoin saves the lost writes as history before it undoes anything, so a former primary looked torn. When the rejoin then stopped and advised `pg_dump`, every read
 failed. The stages before the undo, and the one that asks, are now exempt. If the undo itself had failed half way, that read is of a part, which is still better than none.
+
+With seed 15108 a read found a table empty, half a second after a copy had ended. That copy had two snapshots, with a `TRUNCATE` between them. Its own batch is at 0, which was taken for
+no batch at all, so reads were admitted until the stream's first one. The two are now told apart.

@@ -140,6 +140,10 @@ func TestANodeThatIsBeingCopiedAnswersNoPlainRead(t *testing.T) {
 	reader.refuses("55000", wholeSums)
 	s.publish(300)
 	reader.expect("-5/5", wholeSums)
+
+	// A copy that the stream has not touched yet has one batch, at 0.
+	s.run(`DELETE FROM tidemark.history; DELETE FROM tidemark.batches WHERE u < 300; UPDATE tidemark.batches SET u = 0`)
+	reader.refuses("55000", wholeSums)
 }
 
 // A stable function shares its caller's snapshot. If that moved on under a read at a sync point, the read would see later rows.

@@ -192,10 +192,11 @@ static bool
 is_being_filled(Snapshot snapshot)
 {
 	Datum		ready_at;
-	int64		batch = newest_batch(snapshot);
+	Datum		batch;			/* a copy's own is at 0 */
 
 	return is_unfinished("copy", snapshot) || is_unfinished("restore", snapshot) ||
-		(batch != 0 && tm_only_row_column_in(snapshot, "copy", "ready_at", &ready_at) && batch < DatumGetInt64(ready_at));
+		(newest_value("batches", "batches_pkey", "u", snapshot, &batch) &&
+		 tm_only_row_column_in(snapshot, "copy", "ready_at", &ready_at) && DatumGetInt64(batch) < DatumGetInt64(ready_at));
 }
 
 /* Before an upgrade there is no such column. */
