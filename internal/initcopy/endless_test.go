@@ -19,7 +19,7 @@ func TestACopyEndsTheReadersInItsWay(t *testing.T) {
 	w := startTwins(t, `CREATE TABLE t AS SELECT 1 n`)
 	w.finish()
 	// A new copy empties the history, and then drops the table. The third session is in the way of neither.
-	for _, sql := range []string{`BEGIN; SELECT FROM tidemark.history`, `BEGIN; SELECT FROM t`} {
+	for _, sql := range []string{`BEGIN; SELECT FROM tidemark.history`, `SET tidemark.internal = on; BEGIN; SELECT FROM t; RESET tidemark.internal`} {
 		_, err := w.standby.Connect(pgserver.Superuser).Exec(t.Context(), sql)
 		pgtest.Must(t, err)
 	}

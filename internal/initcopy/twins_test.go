@@ -150,7 +150,11 @@ func (w *twins) mustBeEqual() {
 	ctx := w.t.Context()
 	var sides [2][]string
 	for i, s := range []*pgtest.Server{w.primary, w.standby} {
-		lines, err := migrate.Describe(ctx, s.Connect(pgserver.Superuser), "", "Local", `"Local"`)
+		// No stream follows these copies, so an ordinary session may not read them.
+		conn := s.Connect(pgserver.Superuser)
+		_, err := conn.Exec(ctx, `SET tidemark.internal = on`)
+		pgtest.Must(w.t, err)
+		lines, err := migrate.Describe(ctx, conn, "", "Local", `"Local"`)
 		pgtest.Must(w.t, err)
 		roles, err := s.Install.Command("pg_dumpall", "--roles-only", "-d", s.Conninfo(pgserver.Superuser)).Output()
 		pgtest.Must(w.t, err)
