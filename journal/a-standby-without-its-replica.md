@@ -43,3 +43,8 @@ With one node and frozen machines, which reset no connection, D less the previou
   and a published batch gets only the repairs that it had.
 
 What held: a `TRUNCATE`, a concurrent index, a new and a dropped column and large transactions among the missed batches gave the old leader's digests and reads (`TestAStaleReplicaSealsOnlyWhatWasPublished`).
+
+## Two promotions to one timeline
+
+A promoted replica now publishes at once. If it died before the node's other replica had followed it, that one got the same timeline number, lacked the ledger's head, and was refused for good, even with
+a synchronous replica. The rule for equal timelines now excuses the batches that were applied solo, as the rule for a later timeline does.

@@ -87,17 +87,23 @@ func requireNotStale(ctx context.Context, env Env, q database.Querier, role flee
 	if err != nil || held || applied >= head.U {
 		return err
 	}
-	solo, err := env.Store.Solo(ctx, env.Server.Cluster, env.Server.Node)
+	leftBehind, err := wasLeftBehind(ctx, env, role, applied)
 	if err != nil {
 		return err
 	}
 	others := askOthers(ctx, env)
 	// If it is followed, the failover tool has settled on it.
-	if followed || solo.Reign == role.Reign && applied >= solo.From {
+	if followed || leftBehind {
 		others = slices.DeleteFunc(others, func(o other) bool { return !o.answers })
 	}
 	// A leader counts whatever it shows, since its newest batch may be prepared and so not yet be visible.
 	return requireNoneHolds(env.Server.Name, stale, others, func(o other) bool { return o.applied >= head.U || o.applied > 0 && !o.replica && !followed })
+}
+
+// wasLeftBehind reports whether a standby's server that has applied so far is the replica without which its leader went on.
+func wasLeftBehind(ctx context.Context, env Env, role fleet.Role, applied fleet.Timestamp) (bool, error) {
+	solo, err := env.Store.Solo(ctx, env.Server.Cluster, env.Server.Node)
+	return solo.Reign == role.Reign && applied >= solo.From, err
 }
 
 // What is wrong with a server that another may be better than.
@@ -129,7 +135,7 @@ type succession struct {
 	// commits says that the candidate has the synchronous replica that it needs.
 	commits bool
 	// sound says, of a primary's server, that it is not the leader whom the incumbent replaced. Its disk is judged as any
-	// other is. Of a standby's, it says that it holds the ledger's head.
+	// other is. Of a standby's, it says that it holds the ledger's head, or lacks only what was applied without it.
 	sound bool
 }
 
@@ -164,6 +170,9 @@ func askSuccession(ctx context.Context, env Env, q database.Querier, role fleet.
 		return s, err
 	}
 	reach, err := history.ReachOf(ctx, q, head.U)
-	s.sound = reach.U == head.U
+	if s.sound = reach.U == head.U; err != nil || s.sound || reach.U == 0 {
+		return s, err
+	}
+	s.sound, err = wasLeftBehind(ctx, env, role, reach.U)
 	return s, err
 }
