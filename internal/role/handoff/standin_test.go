@@ -71,6 +71,10 @@ func TestAFailoverWaitsForAPartnerThatReturnsAfterItsNode(t *testing.T) {
 		return strings.Contains(string(out), "west-n1-a may have what n0 lacks")
 	})
 	pgtest.Must(t, o.Start(ctx, "agent:west-n1"))
+	pgtest.Eventually(t, "the partner's agent listens", func() bool { // Start waits only for servers
+		out, _ := o.Tidemark(ctx, "failover", "--dry-run").CombinedOutput()
+		return strings.Contains(string(out), "Failover from east") && !strings.Contains(string(out), "the agent of n1 does not answer")
+	})
 	o.expect("west", 2, "failover --yes --to west --deadline 1m")
 	o.expectPaid(2)
 }
