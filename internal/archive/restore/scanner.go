@@ -1,16 +1,17 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"runtime"
 	"sync"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/checksum"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/history"
 )
 
@@ -68,13 +69,7 @@ func startScanner(contents history.Contents, jobs int) *scanner {
 		s.hashers.Go(func() {
 			for rows := range s.unhashed {
 				sum := s.contents.BlankSum(rows.Table)
-				err := sum.Apply(rows.delta)
-				s.mu.Lock()
-				rows.sum.Add(sum)
-				if rows.bytes += int64(len(rows.delta)); err != nil {
-					rows.err = err
-				}
-				s.mu.Unlock()
+				s.add(rows.scan, sum, int64(len(rows.delta)), sum.Apply(rows.delta))
 				recycle(s.spent, rows.delta)
 			}
 		})
@@ -112,13 +107,27 @@ func (s *scanner) keepOnly(keep func(change.TableID) bool) {
 	maps.DeleteFunc(s.scans, func(id change.TableID, _ *scan) bool { return !keep(id) })
 }
 
+func (s *scanner) add(to *scan, sum *checksum.Table, bytes int64, malformed error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	to.sum.Add(sum)
+	to.bytes, to.err = to.bytes+bytes, cmp.Or(malformed, to.err)
+}
+
+// read hands a span's rows to the hashers. One row can be larger than an agent's memory, so a long delta is hashed here, as it arrives.
 func (s *scanner) read(ctx context.Context, conn *pgx.Conn, p span) error {
-	var delta pgtype.DriverBytes
-	rows, _ := conn.Query(ctx, `SELECT tidemark.page_images($1, $2, $3)`, int64(p.Table), p.first, p.pages)
-	_, err := pgx.ForEachRow(rows, []any{&delta}, func() error {
-		return send(ctx, s.unhashed, scanned{p.scan, append(reuse(s.spent, loadBytes), delta...)})
+	var size int64
+	rows, _ := conn.Query(ctx, `SELECT octet_length(d), tidemark.pieces(d) FROM (SELECT tidemark.page_images($1, $2, $3) d) deltas`,
+		int64(p.Table), p.first, p.pages)
+	return database.EachDelta(rows, []any{&size}, func(delta change.Flow) error {
+		if delta.Rest == nil {
+			return send(ctx, s.unhashed, scanned{p.scan, append(reuse(s.spent, loadBytes), delta.Head...)})
+		}
+		sum := s.contents.BlankSum(p.Table)
+		err := sum.ApplyFlow(delta)
+		s.add(p.scan, sum, size, err)
+		return err
 	})
-	return err
 }
 
 // scanChores scans each table as soon as it is full. Nothing can change its rows afterwards: the fence keeps all others out,
