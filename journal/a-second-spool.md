@@ -82,3 +82,16 @@ What broke, and was mended. The tests are in `internal/role/handoff/standin_test
 - **`status` did not say when one disk counted as secured.** It has `secured_alone` now.
 
 What held: a leader that is paused and returns, and one that is killed, each amid an open transaction in pieces; a refill during a failover across `TRUNCATE` and `DROP COLUMN` of large tables; and such a refill with TLS off.
+
+## A promoted cluster secured for the primary that it had deposed
+
+`etcd-before-failover` failed once, because a sync point fell between its snapshot of etcd and its kill. An agent of the old primary then knew more than the restored etcd, and `status` rightly advised
+`rebuild` where the scenario waits for `unfence`. With the kill first, four runs of four broke `lost-secured` instead. The first guess was that `status` had mixed an old role record with the rebuilt ledger's head. The record
+showed otherwise: in the restored etcd itself the watermark rose, by 20 or 40 ms in three runs, and in the fourth along with the clock, for ten seconds.
+
+Once the restored etcd's revisions had caught up, the promoted cluster's watches gave it the old role record. Each duty refused it, since the server's pins are later. But receiving needs no server, on purpose, and
+the second spools are kept for 30 s after a failover. So leaders fetched their frames back, partners stood in for leaders that seemed silent, and both reported. No commit was at stake, since the old primary was fenced. After an `unfence`
+on a false word there would have been.
+
+Asking the server would not do: it may be down, and a coordinator that keeps a spool has none. Having the coordinator ask the standby's agents would add 1.5 s to each election in which a machine is dead. So each
+process stores the newest reign that it has heard of, and reports nothing under an earlier one. That is one small synced write for each handoff.

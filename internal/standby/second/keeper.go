@@ -59,6 +59,7 @@ type Keeper struct {
 	Env
 	opened chan struct{} // closed once the spools of the process before have been read
 	added  chan struct{} // holds a token when there is a new ward
+	reigns *reignMemory
 
 	mu    sync.Mutex
 	role  fleet.Role
@@ -67,7 +68,8 @@ type Keeper struct {
 
 // NewKeeper gives a Keeper that answers nobody until Run.
 func NewKeeper(env Env) *Keeper {
-	return &Keeper{Env: env, opened: make(chan struct{}), added: make(chan struct{}, 1), wards: map[fleet.NodeName]*ward{}}
+	return &Keeper{Env: env, opened: make(chan struct{}), added: make(chan struct{}, 1), wards: map[fleet.NodeName]*ward{},
+		reigns: recallReign(filepath.Join(env.Config.StateDir, env.Name, "reign"))}
 }
 
 // Register adds the SecondSpool service to a gRPC server.
@@ -95,7 +97,7 @@ func (k *Keeper) open(node fleet.NodeName) (*ward, error) {
 		if err != nil {
 			return nil, err
 		}
-		k.wards[node] = &ward{shelf: s, env: k.Env, tendedAt: time.Now()}
+		k.wards[node] = &ward{shelf: s, env: k.Env, reigns: k.reigns, tendedAt: time.Now()}
 		select {
 		case k.added <- struct{}{}:
 		default:
@@ -124,6 +126,9 @@ func (k *Keeper) all() []*ward {
 
 // serve works under one role record.
 func (k *Keeper) serve(ctx context.Context, role fleet.Role) error {
+	if err := k.reigns.note(role); err != nil {
+		k.Log.Warn("could not store the newest reign", "error", err)
+	}
 	k.mu.Lock()
 	k.role = role
 	k.mu.Unlock()

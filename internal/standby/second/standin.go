@@ -18,6 +18,10 @@ import (
 
 // standIn receives from the twin in the leader's place, and tells the coordinator what that secures.
 func (w *ward) standIn(ctx context.Context, role fleet.Role) error {
+	if w.reigns.isOver(role) {
+		<-ctx.Done()
+		return context.Cause(ctx)
+	}
 	return supervise.Follow(ctx, w.env.Store.WatchLeader(ctx, role.Primary, w.node), func(ctx context.Context, twin store.Leader) error {
 		return w.receive(ctx, role, twin.Server)
 	})

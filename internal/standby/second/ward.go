@@ -25,6 +25,7 @@ const (
 type ward struct {
 	*shelf
 	env         Env
+	reigns      *reignMemory
 	mostSecured atomic.Int64 // the highest claim
 
 	news     sync.Mutex

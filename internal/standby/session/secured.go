@@ -50,6 +50,9 @@ func (r *Receiver) claim() (through, earliest fleet.Timestamp) {
 
 // reportSecured keeps the elected coordinator told how far the node holds its changes durably.
 func (r *Receiver) reportSecured(ctx context.Context, cfg *config.Config, role fleet.Role) error {
+	if r.keeper.SawEndOf(role) {
+		return nil
+	}
 	return coordinator.Reporter{Config: cfg, Store: r.store, Transport: r.transport, Log: r.log}.Run(ctx, role, func() *wire.Secured {
 		through, earliest := r.claim()
 		r.monitor.update(func(p *Progress) { p.MostSecured = max(p.MostSecured, through) })

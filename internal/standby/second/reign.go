@@ -1,0 +1,66 @@
+package second
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/tidemark-db/tidemark/internal/durable"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/release"
+)
+
+// An etcd that is restored from before a failover calls the promoted cluster the standby again. Its servers refuse that record, but spools
+// are filled without a server. No failover could apply what they received then, so none of it may be reported as secured.
+
+// reignMemory is the newest reign that a process has heard of. It outlives a restart.
+type reignMemory struct {
+	path string
+
+	mu     sync.Mutex
+	newest storedReign
+}
+
+type storedReign struct {
+	Format   int         `json:"format"`
+	Identity string      `json:"identity"` // of the etcd that counted it, since a new deployment counts from 1 again
+	Reign    fleet.Epoch `json:"reign"`
+}
+
+func recallReign(path string) *reignMemory {
+	m := &reignMemory{path: path}
+	var stored storedReign
+	text, _ := os.ReadFile(path) // a new disk has no spool to continue either
+	if json.Unmarshal(text, &stored) == nil && stored.Format == release.Format {
+		m.newest = stored
+	}
+	return m
+}
+
+// note takes effect in this process even if the file cannot be written.
+func (m *reignMemory) note(role fleet.Role) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if role.Reign == 0 || role.Identity.ID == m.newest.Identity && role.Reign <= m.newest.Reign {
+		return nil
+	}
+	m.newest = storedReign{Format: release.Format, Identity: role.Identity.ID, Reign: role.Reign}
+	text, err := json.Marshal(m.newest)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(m.path), 0o700); err != nil {
+		return err
+	}
+	return durable.WriteFile(m.path, text, 0o600)
+}
+
+func (m *reignMemory) isOver(role fleet.Role) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return role.Identity.ID == m.newest.Identity && role.Reign < m.newest.Reign
+}
+
+// SawEndOf reports whether this process has heard of a later reign than the record's, so that etcd must have gone back.
+func (k *Keeper) SawEndOf(role fleet.Role) bool { return k.reigns.isOver(role) }
