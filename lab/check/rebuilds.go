@@ -258,7 +258,8 @@ func (r *Run) noticeAndRebuild(ctx context.Context) error {
 // etcdBeforeFailover gives the deposed primary an etcd that still names it, first with no way to the new primary.
 func etcdBeforeFailover(ctx context.Context, r *Run) error {
 	old := r.Primary()
-	if err := errors.Join(r.Lab.SnapshotEtcd(ctx), r.Lab.Kill(ctx, old)); err != nil {
+	// In this order, since an agent that had seen a later sync point would know at once that etcd went back.
+	if err := errors.Join(r.Lab.Kill(ctx, old), r.Lab.SnapshotEtcd(ctx)); err != nil {
 		return err
 	}
 	failover, err := r.Handoff(ctx, "failover")
