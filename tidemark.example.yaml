@@ -67,6 +67,12 @@ hooks:
   fence: ""   # stops the cluster or server in $TIDEMARK_FENCE, before a command relies on your word that it is down
   timeout: 1m # then a hook is killed, and counts as failed
 
+# Optional. The standby's coordinator can begin a failover by itself. Read docs/automatic-failover.md first.
+failover:
+  automatic: false # true gives up the commits that had not crossed the link, without asking anybody
+  after: 7s        # for so long no node of the primary has renewed its lease; at least the lease
+  max_loss: 1s     # it leaves the decision to you if the secured watermark lies further before the last renewal
+
 # etcd decides who may write. It needs a member at a third site: two regions alone cannot tell a loss from a cut link.
 etcd:
   - name: etcd-east

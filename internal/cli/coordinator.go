@@ -13,27 +13,27 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/operate/metrics"
 	"github.com/tidemark-db/tidemark/internal/operate/probe"
+	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/standby/second"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
 	"github.com/tidemark-db/tidemark/internal/transport"
-	"github.com/tidemark-db/tidemark/internal/truetime"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // showCoordinator gives a coordinator its Status service and its metrics. It must come before the coordinator runs, and that must
 // wait until recalled is closed.
 func (d *deployment) showCoordinator(ctx context.Context, group *errgroup.Group, server *grpc.Server, self config.Coordinator, c *coordinator.Coordinator,
-	keeper *second.Keeper, clock *truetime.Clock, leases *lease.Memory, log *slog.Logger) (recalled <-chan struct{}) {
+	keeper *second.Keeper, automatic *handoff.Automatic, log *slog.Logger) (recalled <-chan struct{}) {
 	var newest atomic.Pointer[wire.Marker]
 	var service *probe.Service
 	service = probe.New(d.transport, func(_ context.Context, status *wire.ProcessStatus) {
 		status.Publishing, status.Point = c.Publishing(), newest.Load()
 		status.SlowPoints = c.SlowPoints()
-		status.Silence, _ = json.Marshal(leases.Silence()) // it holds only numbers and text
-		probe.DescribeTime(clock, status)
+		status.Silence, _ = json.Marshal(automatic.Leases.Silence()) // these hold only numbers and text
+		status.AutomaticFailover, _ = json.Marshal(automatic.State())
+		probe.DescribeTime(automatic.Clock, status)
 		status.Secured = int64(c.Secured(service.Role().Reign))
 		status.MostSecured = int64(c.MostSecured())
 		status.SecondSpools = keeper.Describe()

@@ -256,7 +256,7 @@ func describePlan(w io.Writer, kind fleet.HandoffKind, plan handoff.Plan, holdFo
 				"last renewal, and those are lost too.\n", role.Primary, role.Lease)
 		}
 		if cost, known := plan.Cost(); known {
-			fmt.Fprintf(w, "This loses about %v of commits: those between the secured watermark and the last renewal.\n", cost.Round(time.Millisecond))
+			fmt.Fprintf(w, "This loses about %v of commits: those between the secured watermark and the last renewal. Any after that renewal are lost too.\n", cost.Round(time.Millisecond))
 		}
 		fmt.Fprintf(w, "The last sync point so far is %d, with the commits up to %s (%v ago).\n",
 			plan.Head.Number, plan.Head.TrueU().Format(milliseconds), max(now.Sub(plan.Head.TrueU()), 0).Round(time.Millisecond))

@@ -156,7 +156,9 @@ func coordinatorCommand(o *options) *cobra.Command {
 		formatHolds := d.store.WhileFormatHolds(ctx)
 		group, ctx := errgroup.WithContext(formatHolds)
 		leases := lease.Env{Config: cfg, Store: d.store, Time: clock, Transport: d.transport, Log: o.log, Memory: new(lease.Memory)}
-		recalled := d.showCoordinator(ctx, group, server, self, c, keeper, clock, leases.Memory, o.log)
+		planner := handoff.Planner{Config: cfg, Store: d.store, Transport: d.transport}
+		automatic := &handoff.Automatic{Planner: planner, Leases: leases.Memory, Clock: clock, Publishing: c.Publishing, Name: name, Log: o.log}
+		recalled := d.showCoordinator(ctx, group, server, self, c, keeper, automatic, o.log)
 		group.Go(func() error { return keeper.Run(ctx) })
 		group.Go(func() error { return transport.Serve(ctx, server, self.Listen) })
 		group.Go(func() error { return clock.Run(ctx) })
@@ -168,9 +170,9 @@ func coordinatorCommand(o *options) *cobra.Command {
 			return c.Run(ctx)
 		})
 		group.Go(func() error { return c.WatchRivals(ctx, cfg.Cluster(self.Cluster).Coordinators) })
-		planner := handoff.Planner{Config: cfg, Store: d.store, Transport: d.transport}
 		group.Go(func() error { return handoff.Assist(ctx, planner, leases.Memory, name, o.log) })
-		group.Go(func() error { return lease.KeepLookout(ctx, leases, self.Cluster) })
+		group.Go(func() error { return lease.KeepLookout(ctx, leases, self.Cluster, automatic.Enabled) })
+		group.Go(func() error { return automatic.Run(ctx) })
 		group.Go(func() error { return lease.BackUp(ctx, leases, lease.WardsOfCoordinator) })
 		group.Go(func() error { return lease.KeepVigil(ctx, leases, name) })
 		return firstCause(formatHolds, group.Wait())

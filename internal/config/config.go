@@ -28,6 +28,7 @@ type Config struct {
 	Verify         Verify        `yaml:"verify,omitempty"`
 	TLS            TLS           `yaml:"tls,omitempty"`
 	Hooks          Hooks         `yaml:"hooks,omitempty"`
+	Failover       Failover      `yaml:"failover,omitempty"`
 	Waive          []Waiver      `yaml:"waive,omitempty"`
 	Etcd           []EtcdMember  `yaml:"etcd"`
 	Clusters       []Cluster     `yaml:"clusters"`

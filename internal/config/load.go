@@ -63,6 +63,7 @@ func Parse(text []byte) (*Config, error) {
 		Verify:    Verify{Every: time.Hour, RateMiB: 8},
 		Hooks:     Hooks{Timeout: time.Minute},
 		TLS:       TLS{Dir: "/etc/tidemark/tls"},
+		Failover:  DefaultFailover(),
 	}
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	decoder.KnownFields(true)
@@ -153,6 +154,7 @@ func (c *Config) check() error {
 	k.require(c.Verify.Every >= time.Second && c.Verify.RateMiB >= 1, "verify.every must be at least 1s, and verify.rate_mib at least 1")
 	k.require(c.Hooks.Timeout > 0, "hooks.timeout must be above 0")
 	c.checkWaivers(&k)
+	c.checkFailover(&k)
 	k.require(len(c.Etcd) > 0, "etcd lists no members")
 	for _, member := range c.Etcd {
 		k.process("etcd member", member.Name)

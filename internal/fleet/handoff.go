@@ -37,6 +37,8 @@ type Handoff struct {
 	// Deadline is how long a switchover may take, or how long the standby may catch up in a failover.
 	Deadline time.Duration `json:"deadline_ns,omitempty"`
 	Consent
+	// Automatic says that a coordinator began this failover, and no operator.
+	Automatic bool `json:"automatic,omitempty"`
 	// Secured is the secured watermark when a failover revoked the leases. It is noted when the catching up ends.
 	Secured Timestamp `json:"secured,omitempty"`
 	// Dropped are the nodes that a failover retired, because they were still being added.

@@ -41,13 +41,18 @@ type Silence struct {
 }
 
 // KeepLookout runs the lookout of env.Memory whenever a cluster is the standby, until ctx ends.
-func KeepLookout(ctx context.Context, env Env, cluster fleet.ClusterName) error {
+//
+// An etcd that is full, or whose disks hang, answers readings and allows no renewal. So while a failover may begin on the lookout's word alone,
+// as acts reports, each reading of an overdue primary is a write too.
+func KeepLookout(ctx context.Context, env Env, cluster fleet.ClusterName, acts func() bool) error {
 	return supervise.Follow(ctx, env.Store.WatchRole(ctx), func(ctx context.Context, role fleet.Role) error {
 		if role.Standby != cluster {
+			env.Memory.lookout.forget()
 			return nil
 		}
 		return supervise.Every(ctx, lookoutEvery, func(ctx context.Context) error {
-			if renewals, err := env.Store.Renewals(ctx, role, false); err == nil {
+			overdue := env.Memory.Silence().Quiet > role.Lease/3
+			if renewals, err := env.Store.Renewals(ctx, role, overdue && acts()); err == nil {
 				env.Memory.lookout.note(role.Version(), renewals.Newest(), steadyNow())
 			}
 			return nil
@@ -68,6 +73,12 @@ func (l *lookout) note(role fleet.RoleVersion, newest store.LastRenewal, now tim
 		l.watched += since
 	}
 	l.readAt = now
+}
+
+func (l *lookout) forget() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.role, l.readAt = fleet.RoleVersion{}, time.Time{}
 }
 
 func (l *lookout) silence(now time.Time) Silence {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"strings"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -16,6 +17,14 @@ type LastRenewal struct {
 	Revision int64
 	// Ceiling was a little above the node's clock at the time.
 	Ceiling fleet.Timestamp
+}
+
+// ceilingLead is the least by which a server keeps its ceiling ahead of its clock while it commits (extension/src/workers/keeper.c).
+const ceilingLead = 900 * time.Millisecond
+
+// Time is the node's clock at the renewal, or up to 100 ms later.
+func (r LastRenewal) Time() fleet.Timestamp {
+	return fleet.TimestampAt(r.Ceiling.Time().Add(-ceilingLead))
 }
 
 // Renewals has the last renewal of each node that has had a lease in a reign.
@@ -51,6 +60,10 @@ func (s *Store) Renewals(ctx context.Context, role fleet.Role, exact bool) (Rene
 		renewals[fleet.NodeName(strings.TrimPrefix(string(kv.Key), prefix))] = last
 	}
 	return renewals, nil
+}
+
+func (s *Store) notRenewedAfter(role fleet.Role, revision int64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(s.ceilingKey(role.Reign, role.Primary, "")), "<", revision+1).WithPrefix()
 }
 
 // WatchedRenewal is a LastRenewal as a watch decodes it. The key's value is the ceiling alone.

@@ -113,6 +113,8 @@ type ProcessStatus struct {
 	SlowPoints []*SlowPoint `protobuf:"bytes,170,rep,name=slow_points,json=slowPoints,proto3" json:"slow_points,omitempty"`
 	// The JSON of what it has seen since the primary last renewed a lease: lease.Silence.
 	Silence []byte `protobuf:"bytes,187,opt,name=silence,proto3" json:"silence,omitempty"`
+	// The JSON of its settings for the automatic failover, and of why it withholds one: handoff.AutomaticState.
+	AutomaticFailover []byte `protobuf:"bytes,240,opt,name=automatic_failover,json=automaticFailover,proto3" json:"automatic_failover,omitempty"`
 	// The last sync points that etcd has shown it, if they were asked for.
 	RecentPoints []*Marker `protobuf:"bytes,60,rep,name=recent_points,json=recentPoints,proto3" json:"recent_points,omitempty"`
 	// The last markers that it has sent to etcd, whatever became of them. They are given with recent_points.
@@ -340,6 +342,13 @@ func (x *ProcessStatus) GetSlowPoints() []*SlowPoint {
 func (x *ProcessStatus) GetSilence() []byte {
 	if x != nil {
 		return x.Silence
+	}
+	return nil
+}
+
+func (x *ProcessStatus) GetAutomaticFailover() []byte {
+	if x != nil {
+		return x.AutomaticFailover
 	}
 	return nil
 }
@@ -1416,7 +1425,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/status.proto\x12\vtidemark.v1\x1a\x1binternal/wire/barrier.proto\x1a\x1ainternal/wire/second.proto\x1a\x19internal/wire/trace.proto\"=\n" +
 	"\rStatusRequest\x12,\n" +
-	"\x12with_recent_points\x18\x01 \x01(\bR\x10withRecentPoints\"\xa0\v\n" +
+	"\x12with_recent_points\x18\x01 \x01(\bR\x10withRecentPoints\"\xd0\v\n" +
 	"\rProcessStatus\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\fR\x04role\x12#\n" +
@@ -1451,7 +1460,8 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"publishing\x128\n" +
 	"\vslow_points\x18\xaa\x01 \x03(\v2\x16.tidemark.v1.SlowPointR\n" +
 	"slowPoints\x12\x19\n" +
-	"\asilence\x18\xbb\x01 \x01(\fR\asilence\x128\n" +
+	"\asilence\x18\xbb\x01 \x01(\fR\asilence\x12.\n" +
+	"\x12automatic_failover\x18\xf0\x01 \x01(\fR\x11automaticFailover\x128\n" +
 	"\rrecent_points\x18< \x03(\v2\x13.tidemark.v1.MarkerR\frecentPoints\x12<\n" +
 	"\x0fproposed_points\x18= \x03(\v2\x13.tidemark.v1.MarkerR\x0eproposedPoints\x12<\n" +
 	"\x0foverheard_point\x18> \x01(\v2\x13.tidemark.v1.MarkerR\x0eoverheardPoint\x12\x18\n" +

@@ -95,6 +95,18 @@ func (r *Run) planFailover(ctx context.Context, plan any) error {
 	return json.Unmarshal(text, plan)
 }
 
+// awaitReadiness waits until status says that a failover is ready, or that it is not. The agents take a few seconds to notice a change.
+func (r *Run) awaitReadiness(ctx context.Context, ready bool) error {
+	return trial.Until(ctx, 2*trial.Patience, func(ctx context.Context) error {
+		var status foretold
+		err := r.Tidemark(ctx, r.Standby(), &status, "status")
+		if err == nil && status.Ready != ready {
+			err = fmt.Errorf("failover_ready should be %t, and status says %+v", ready, status)
+		}
+		return err
+	})
+}
+
 // expectForetold waits until status names just these flags, which takes a look in the background. A dry run must then agree at once.
 func (r *Run) expectForetold(ctx context.Context, flags []string) error {
 	if err := trial.Until(ctx, trial.Patience, func(ctx context.Context) error {

@@ -65,6 +65,7 @@ func Scenarios() []Scenario {
 		copyScenarios(),
 		handoffScenarios(),
 		readinessScenarios(),
+		automaticScenarios(),
 		roleScenarios(),
 		disasterScenarios(),
 		catchUpScenarios(),

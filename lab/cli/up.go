@@ -51,6 +51,7 @@ func upCommand() *cobra.Command {
 	flags.IntVar(&o.Shards, "shards", 0, "shards in all (default 40 a node)")
 	flags.IntVar(&o.Replicas, "replicas", 0, "synchronous replicas of each node")
 	flags.IntVar(&o.Reserve, "reserve", 0, "further nodes that \"fault add-node\" can add")
+	flags.BoolVar(&o.AutomaticFailover, "automatic-failover", false, "let the standby take over by itself when the primary's region is lost")
 	flags.DurationVar(&o.RTT, "rtt", 80*time.Millisecond, "round trip between east and west; the witness is half as far from each")
 	flags.Var((*byteRate)(&o.Bandwidth), "bandwidth", "cap on each direction between east and west, such as 100MB (a second)")
 	flags.StringArrayVar(&hooks, "hook", nil, "a hook for the configuration, as `NAME=COMMAND`")

@@ -95,7 +95,7 @@ func create(o Options, t *topology.Topology, host string) (*Lab, error) {
 			return nil, err
 		}
 	}
-	return l, l.writeConfigs(o.Hooks, o.Tune)
+	return l, l.writeConfigs(o)
 }
 
 func findPrograms(o Options) (string, error) {
@@ -163,17 +163,21 @@ func (l *Lab) configPaths() map[string]string {
 	return paths
 }
 
-func (l *Lab) writeConfigs(hooks config.Hooks, tune func(*config.Config)) error {
+func (l *Lab) writeConfigs(o Options) error {
 	for site := range l.configPaths() {
 		c := l.Topology.View(site)
 		c.StateDir = l.path("state")
 		c.TLS.Dir = l.TLSDir()
-		c.Hooks = hooks
+		c.Hooks = o.Hooks
+		if o.AutomaticFailover {
+			c.Failover = config.DefaultFailover()
+			c.Failover.Automatic = true
+		}
 		if c.Archive.URL == "" && l.linked() {
 			c.Archive.URL = (&url.URL{Scheme: "file", Path: l.path("archive")}).String()
 		}
-		if tune != nil {
-			tune(c)
+		if o.Tune != nil {
+			o.Tune(c)
 		}
 		if c.Archive.URL == "" { // a test's choice, or separate machines with no folder in common
 			c.Waive = append(c.Waive, config.NoArchive)

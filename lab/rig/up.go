@@ -49,6 +49,8 @@ type Options struct {
 	Settings []string
 	// Hooks go into each configuration file.
 	Hooks config.Hooks
+	// AutomaticFailover turns that on in each configuration file, with its usual limits.
+	AutomaticFailover bool
 	// Tune, if set, adjusts each configuration file before it is written.
 	Tune func(*config.Config)
 	// FakeClocks starts every server so that SetClock needs no restart.

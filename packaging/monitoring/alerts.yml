@@ -120,6 +120,17 @@ groups:
           summary: "A failover now would lose {{ $value | humanizeDuration }} of commits"
           runbook: not-secured.md
 
+      # Several objections pass by themselves, as after a switchover. One that stays would be met on the worst day.
+      - alert: TidemarkFailoverNotReady
+        expr: >-
+          max by (deployment, code) (tidemark_failover_objection)
+          unless on (deployment) ALERTS{alertname=~"Tidemark(NoStandby|HandoffStuck)", alertstate="firing"}
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A failover would be refused, or would have to wait: {{ $labels.code }}"
+          runbook: failover-not-ready.md
+
       - alert: TidemarkHeldBack
         expr: max by (deployment, node, shard, stage, code) (tidemark_holding_back{code!~"copying|primary_lost"})
         for: 15s

@@ -49,6 +49,18 @@ tests:
           - exp_labels: {severity: critical, deployment: full}
             exp_annotations: {summary: A failover now would lose 1m 0s of commits, runbook: not-secured.md}
 
+  - name: an objection to a failover is raised only if it stays
+    interval: 15s
+    input_series:
+      - {series: 'tidemark_failover_objection{deployment="d",code="no_replica"}', values: 1x30}
+      - {series: 'tidemark_failover_objection{deployment="d",code="unseen"}', values: _x20 1x10}
+    alert_rule_test:
+      - alertname: TidemarkFailoverNotReady
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, deployment: d, code: no_replica}
+            exp_annotations: {summary: "A failover would be refused, or would have to wait: no_replica", runbook: failover-not-ready.md}
+
   - name: a lost primary and a cut link each lead to their own runbook, and not to that of a stall
     interval: 15s
     input_series:

@@ -54,7 +54,7 @@ func (s scrape) deployment(r *status.Report) {
 		s.gauge("tidemark_sync_point", "The number of the newest sync point.", float64(r.Point))
 		s.gauge("tidemark_sync_point_age_seconds", "How old its U is.", r.Age().Seconds())
 		s.gauge("tidemark_secured_age_seconds", "How old the secured watermark is: while the primary is alive, the work that a failover would lose.", r.SecuredAge().Seconds())
-		s.flag("tidemark_failover_ready", "Whether a failover would go ahead with no consent, if the primary were lost now.", r.FailoverReady)
+		s.failover(r)
 		s.gauge("tidemark_catch_up_seconds", "About how long a failover would spend applying the spools.", float64(r.CatchUpMillis)/1000)
 	}
 	named := 0
@@ -88,5 +88,19 @@ func (s scrape) deployment(r *status.Report) {
 	}
 	for code, n := range warnings {
 		s.gauge("tidemark_warnings", "How many processes or shards have each kind of warning.", float64(n), "code", code)
+	}
+}
+
+func (s scrape) failover(r *status.Report) {
+	s.flag("tidemark_failover_ready", "Whether a failover would go ahead with no consent, if the primary were lost now.", r.FailoverReady)
+	for _, o := range r.Objections {
+		s.gauge("tidemark_failover_objection", "1 for each reason why it would not.", 1, "code", o.Code)
+	}
+	if r.CostMillis != nil {
+		s.gauge("tidemark_failover_cost_seconds", "How far the secured watermark lies before the primary's last renewal of a lease.", float64(*r.CostMillis)/1000)
+	}
+	s.flag("tidemark_automatic_failover", "Whether the automatic failover is on.", r.Automatic.Enabled)
+	for _, o := range r.Automatic.Withheld {
+		s.gauge("tidemark_automatic_failover_withheld", "1 for each reason why it has not begun, although the primary renews no lease.", 1, "code", o.Code)
 	}
 }

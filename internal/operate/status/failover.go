@@ -39,6 +39,7 @@ func (d *diagnosis) describeFailover() {
 	r := d.report
 	r.Objections = d.Objections()
 	r.FailoverReady = len(r.Objections) == 0
+	d.describeAutomatic()
 	last := d.FinalRenewal
 	if d.Pulse != nil {
 		last = &d.Pulse.Last
@@ -58,7 +59,7 @@ func (d *diagnosis) describeFailover() {
 func (r *Report) printFailover(w io.Writer, all bool) {
 	var parts, flags []string
 	if r.CostMillis != nil && r.PrimaryState == PrimaryLost {
-		parts = append(parts, fmt.Sprintf("loses about the last %s of commits", span(millis(*r.CostMillis))))
+		parts = append(parts, fmt.Sprintf("loses about %s of commits before the last renewal, and any after it", span(millis(*r.CostMillis))))
 	}
 	for _, o := range r.Objections {
 		if o.Flag != "" && !slices.Contains(flags, o.Flag) {
@@ -79,8 +80,12 @@ func (r *Report) printFailover(w io.Writer, all bool) {
 	}
 	fmt.Fprintln(w)
 	if all {
-		for _, o := range r.Objections {
-			fmt.Fprintf(w, "  %s [%s]\n  hint:  %s\n", o.Reason, o.Code, o.Hint)
-		}
+		printObjections(w, r.Objections)
+	}
+}
+
+func printObjections(w io.Writer, all handoff.Objections) {
+	for _, o := range all {
+		fmt.Fprintf(w, "  %s [%s]\n  hint:  %s\n", o.Reason, o.Code, o.Hint)
 	}
 }

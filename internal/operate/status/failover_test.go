@@ -79,13 +79,35 @@ func TestTheCostOfAFailoverEndsAtThePrimarysLastRenewal(t *testing.T) {
 	if r := Diagnose(s); r.CostMillis == nil || *r.CostMillis != 39_000 {
 		t.Errorf("beside a primary that is alive the cost is %v", r.CostMillis)
 	}
-	s.Pulse = &lease.Pulse{Watched: time.Minute, Last: store.LastRenewal{Ceiling: fleet.Timestamp(ago(38700 * time.Millisecond))}}
+	const renewed, ceilingLead = 38700 * time.Millisecond, 900 * time.Millisecond
+	s.Pulse = &lease.Pulse{Watched: time.Minute, Last: store.LastRenewal{Ceiling: fleet.Timestamp(ago(renewed - ceilingLead))}}
 	if r := Diagnose(s); r.CostMillis == nil || *r.CostMillis != 300 {
 		t.Errorf("once it is lost the cost is %v", r.CostMillis)
 	}
 	s.Pulse.Last.Ceiling = 1 // as after a rebuild
 	if r := Diagnose(s); r.CostMillis != nil {
 		t.Errorf("with no time of a renewal the cost is %d", *r.CostMillis)
+	}
+}
+
+func TestStatusSaysWhyAnAutomaticFailoverHasNotBegun(t *testing.T) {
+	for want, said := range map[string]*handoff.AutomaticState{
+		"max_loss":       {Enabled: true, Withheld: handoff.Objections{{Code: "max_loss", Reason: "It costs too much."}}},
+		"off":            {},
+		"no_coordinator": nil,
+	} {
+		s := inspected(time.Minute)
+		s.Config.Failover.Automatic, s.Pulse = true, &lease.Pulse{Watched: time.Minute}
+		for name, answer := range s.Coordinators {
+			if answer.Status.AutomaticFailover, _ = json.Marshal(said); said == nil {
+				s.Coordinators[name] = Answer{Err: problem.New(problem.Unreachable, "no answer")}
+			}
+		}
+		r := Diagnose(s)
+		var screen bytes.Buffer
+		if r.Print(&screen, false); len(r.Automatic.Withheld) != 1 || !strings.Contains(screen.String(), "["+want+"]") {
+			t.Errorf("it should be withheld for %s:\n%s", want, &screen)
+		}
 	}
 }
 

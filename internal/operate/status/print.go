@@ -31,6 +31,7 @@ func (r *Report) Print(w io.Writer, all bool) {
 		fmt.Fprintf(w, "%s -> %s: %s, %s\n", r.Primary, r.Standby, strings.ToUpper(string(r.Verdict)), r.Summary)
 		r.printFacts(w)
 		r.printFailover(w, all)
+		r.printAutomatic(w, all)
 	}
 	limit := func(n int) int {
 		if all {

@@ -70,6 +70,8 @@ type Report struct {
 	// FailoverReady says that a failover would go ahead with no consent, if the primary were lost now. Otherwise Objections says why not.
 	FailoverReady bool               `json:"failover_ready"`
 	Objections    handoff.Objections `json:"objections"`
+	// Automatic says whether the standby would take over by itself, and why it has not.
+	Automatic handoff.AutomaticState `json:"automatic_failover"`
 	// CatchUpMillis is about how long a failover would spend applying what is in the spools, or on the longest of the Refills.
 	CatchUpMillis int64    `json:"catch_up_ms"`
 	Refills       []Refill `json:"refills,omitempty"`

@@ -3,6 +3,7 @@ package handoff
 import (
 	"context"
 	"encoding/json"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +34,8 @@ type Findings struct {
 	// The rest is set only by an Inspector. A command has its own ways to ask for it, which also cover a node that is silent.
 
 	Reign fleet.Epoch `json:"reign"`
+	// Applied is the U of the newest batch when the inspection began.
+	Applied fleet.Timestamp `json:"applied,omitempty"`
 	// Guessed are a few of the sequences whose gap needs consent.
 	Guessed []history.ShortGap `json:"guessed,omitempty"`
 	// FirstUnbroken and UnbasedFrom are those of package archiver.
@@ -148,14 +151,30 @@ func (in *Inspector) Run(ctx context.Context, server config.Server, role fleet.R
 			rest = shortestRest
 		}
 		in.newest.Store(&inspection{text, time.Now().Add(rest + 2*took + findingsLast)})
-		if err := supervise.Pause(ctx, rest); err != nil {
+		if err := restUnlessApplyStops(ctx, conn, rest, found.Applied); err != nil {
 			return err
 		}
 	}
 }
 
+// restUnlessApplyStops cuts a rest short if the node has applied more since it was inspected, and then stands still. The primary may have been
+// lost, and an automatic failover waits for an inspection of the very rows that it would promote.
+func restUnlessApplyStops(ctx context.Context, conn *pgx.Conn, rest time.Duration, inspected fleet.Timestamp) error {
+	for last := inspected; rest > 0; rest -= time.Second {
+		if err := supervise.Pause(ctx, min(rest, time.Second)); err != nil {
+			return err
+		}
+		newest, _, err := history.Newest(ctx, conn, math.MaxInt64)
+		if err != nil || newest.U == last && last != inspected {
+			return err
+		}
+		last = newest.U
+	}
+	return nil
+}
+
 func inspectFully(ctx context.Context, conn *pgx.Conn, role fleet.Role) (Findings, error) {
-	newest, applies, err := history.Newest(ctx, conn, fleet.Timestamp(1<<63-1))
+	newest, applies, err := history.Newest(ctx, conn, math.MaxInt64)
 	if err != nil || !applies { // it is being copied
 		return Findings{}, err
 	}
@@ -163,7 +182,7 @@ func inspectFully(ctx context.Context, conn *pgx.Conn, role fleet.Role) (Finding
 	if err != nil {
 		return found, err
 	}
-	found.Reign = role.Reign
+	found.Reign, found.Applied = role.Reign, newest.U
 	if err := history.TrySequences(ctx, conn); err != nil {
 		return found, err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
 	"github.com/tidemark-db/tidemark/internal/truetime"
+	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // A snapshot of etcd may have been taken amid a handoff that has long since ended. To finish that handoff again would start the
@@ -48,8 +49,12 @@ func pinsByServers(ctx context.Context, cluster config.Cluster) map[fleet.Server
 
 // pinsByAgents is the pinsAsker of a coordinator, whose login may not read a server's records.
 func (p Planner) pinsByAgents(ctx context.Context, cluster config.Cluster) map[fleet.ServerName]database.Pins {
+	return pinsIn(p.askAgents(ctx, cluster))
+}
+
+func pinsIn(statuses map[fleet.ServerName]*wire.ProcessStatus) map[fleet.ServerName]database.Pins {
 	known := map[fleet.ServerName]database.Pins{}
-	for name, status := range p.askAgents(ctx, cluster) {
+	for name, status := range statuses {
 		said := status.GetDatabase().GetPins().Witness("", "")
 		known[name] = database.Pins{Role: said.Pinned, Point: said.Point, Led: said.Led}
 	}
@@ -119,10 +124,15 @@ func (s *scout) firstNumber(ctx context.Context, role fleet.Role) uint64 {
 	if !agreed {
 		now = time.Now()
 	}
-	asking, cancel := context.WithTimeout(context.WithoutCancel(ctx), forecastTimeout)
+	return s.numberAfterRestart(context.WithoutCancel(ctx), role, s.head, now)
+}
+
+// numberAfterRestart is above all that etcd may have lost. It is 0 if etcd has run without a restart since it published a head.
+func (p Planner) numberAfterRestart(ctx context.Context, role fleet.Role, head fleet.Marker, now time.Time) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, forecastTimeout)
 	defer cancel()
-	if s.Store.HasRunSince(asking, role, s.head, now) {
+	if p.Store.HasRunSince(ctx, role, head, now) {
 		return 0
 	}
-	return role.UnusedNumber(s.head, 0, now)
+	return role.UnusedNumber(head, 0, now)
 }

@@ -25,10 +25,12 @@ function leases(nodes, length) {
   return [el("span", { class: "gauge" }, el("i", { style: { width: `${(100 * shortest) / length}%` } })), `${span(shortest)} of ${span(length)}, at least`];
 }
 
-function failover({ point, failover_ready, failover_cost_ms, objections }) {
+function failover({ point, failover_ready, failover_cost_ms, objections, primary_state, automatic_failover: { enabled, withheld } }) {
+  const later = primary_state === "lost" ? ", and any after the last renewal" : "";
   return [
-    ["Would lose", point && failover_cost_ms !== null ? `the commits of up to ${span(failover_cost_ms)}` : unknown()],
+    ["Would lose", point && failover_cost_ms !== null ? `the commits of up to ${span(failover_cost_ms)}${later}` : unknown()],
     ["Failover", failover_ready ? el("span", { class: "good" }, "ready") : el("span", { class: "warn" }, `not ready: ${(objections ?? []).map((o) => o.code).join(", ")}`)],
+    ["Automatic", withheld ? el("span", { class: "bad" }, `withheld: ${withheld.map((o) => o.reason).join(" ")}`) : enabled ? "on" : "off"],
   ];
 }
 

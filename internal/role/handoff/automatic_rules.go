@@ -1,0 +1,86 @@
+package handoff
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/lease"
+)
+
+// A failover cannot be called off. If the primary was only stalled and a node of the standby cannot open, it turns seconds without writes
+// into hours. A person can weigh that. So beyond the table of checks, an automatic failover needs proof that the region is gone, that
+// little is lost, and that every node can open at once. These rules do no I/O.
+
+// automaticCase is all that they look at.
+type automaticCase struct {
+	Hearing
+	silence lease.Silence
+	// upgrading says that "tidemark upgrade" has sealed the primary, and waits for its restart.
+	upgrading bool
+	// firstNumber goes into the Request.
+	firstNumber uint64
+}
+
+const decideYourself = `To decide for yourself, look at "tidemark failover --dry-run".`
+
+// doubtsOfLoss are the reasons for which a span without renewals does not show that the region is lost.
+func doubtsOfLoss(silence lease.Silence, after time.Duration) (doubts Objections) {
+	if silence.Watched < after {
+		doubts = append(doubts, Objection{
+			Code:   "no_quorum",
+			Reason: fmt.Sprintf("etcd has not answered the coordinator for %v without a break, so a sound primary may have been unable to renew.", after),
+			Hint:   "The time counts from when etcd has a quorum again.",
+		})
+	}
+	// A fleet of one node renews nothing while its leader moves. A server that needs no lease answers too.
+	if silence.Unanswered < after {
+		doubts = append(doubts, Objection{
+			Code:   "primary_answers",
+			Reason: "A server of the primary answers, so its region is not lost.",
+			Hint:   "Mend what keeps the primary from renewing its leases. " + decideYourself,
+		})
+	}
+	return doubts
+}
+
+func (c automaticCase) cost() (time.Duration, bool) { return Cost(c.silence.Last, c.Secured) }
+
+// objections is empty if the failover is to begin.
+func (c automaticCase) objections() Objections {
+	settings := c.Config.Failover
+	all := slices.Concat(doubtsOfLoss(c.silence, max(settings.After, c.Role.Lease)), Outlook(c.Hearing).Objections(Wish{}))
+	object := func(code, hint, reason string, args ...any) {
+		all = append(all, Objection{Code: code, Reason: fmt.Sprintf(reason, args...), Hint: hint})
+	}
+	if c.upgrading {
+		object("upgrading", `Finish it with "tidemark upgrade". `+decideYourself, "An upgrade has stopped %s on purpose.", c.Role.Primary)
+	}
+	if c.unfit() != nil {
+		return all
+	}
+	if cost, known := c.cost(); !known {
+		object("max_loss", decideYourself, "etcd does not have the time of the last renewal, so the loss is not known.")
+	} else if cost > settings.MaxLoss {
+		object("max_loss", decideYourself, "The secured watermark is %v before the last renewal, and failover.max_loss is %v.", cost.Round(time.Millisecond), settings.MaxLoss)
+	}
+	// Nothing tells beforehand how long a change takes, or whether it fails. The standby applies just as fast before the first fence as after it.
+	forecast := foreseeFrom(c.Config.Cluster(c.Role.Standby), c.Overview, c.Records.Latecomers(), c.Agents)
+	if goal := max(c.Secured, c.Role.LostWatermark); c.Head.U < goal || forecast.Reach.Sub(c.Head.U) > unaskedLoss {
+		object("catching_up", "It begins once that is done. "+decideYourself,
+			"%s has yet to apply %v of what it has received.", c.Role.Standby, max(goal, forecast.Reach).Sub(c.Head.U).Round(time.Millisecond))
+	} else if nodes := c.uninspected(); len(nodes) > 0 {
+		object("uninspected", "It begins once that is done.", "The agent of %s has not inspected its server since the last change.", NameNodes(nodes))
+	}
+	return all
+}
+
+// uninspected lists the nodes whose findings may have been outdated by a schema change.
+func (c automaticCase) uninspected() []fleet.NodeName {
+	return slices.DeleteFunc(slices.Clone(c.Role.Nodes), func(node fleet.NodeName) bool {
+		var found Findings
+		return json.Unmarshal(c.Agents[c.Leader(c.Role.Standby, node)].GetFindings(), &found) == nil && found.Applied >= c.Head.U
+	})
+}

@@ -1,0 +1,47 @@
+package trial
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tidemark-db/tidemark/lab/oracle"
+)
+
+// AwaitTakeover waits until the standby has become the primary with nobody's help, and adds that to the record. lost is a time before the
+// primary was. It also gives how long after that every node took writes.
+func (t *Trial) AwaitTakeover(ctx context.Context, lost int64) (failover oracle.Handoff, gap time.Duration, err error) {
+	heir := t.Standby()
+	for _, server := range t.Lab.Leaders(heir) {
+		// Each stall of a busy machine starts the coordinator's count again.
+		if err := Until(ctx, 3*Patience, func(ctx context.Context) error {
+			writable, err := Ask[bool](ctx, server.AdminConninfo, "SELECT writable FROM tidemark.state()")
+			if err == nil && !writable {
+				err = fmt.Errorf("%s has not come to take writes by itself", server.Name)
+			}
+			return err
+		}); err != nil {
+			return failover, 0, err
+		}
+	}
+	gap = time.Duration(Now()-lost) * time.Microsecond
+	var record struct {
+		Epoch     int64
+		To        string
+		Automatic bool
+		Point     oracle.Point
+		Timeline  []struct{ Step string }
+	}
+	if err := Until(ctx, Patience, func(ctx context.Context) error {
+		err := t.Tidemark(ctx, heir, &record, "handoffs", "--last", "1")
+		if err == nil && (!record.Automatic || record.To != heir || record.Timeline[len(record.Timeline)-1].Step != "done") {
+			err = fmt.Errorf("the last handoff is not a finished automatic failover to %s: %+v", heir, record)
+		}
+		return err
+	}); err != nil {
+		return failover, gap, err
+	}
+	failover = oracle.Handoff{Primary: heir, Epoch: record.Epoch + 1, Point: record.Point.Number, Started: lost, Finished: Now()}
+	t.AddHandoff(failover)
+	return failover, gap, nil
+}
