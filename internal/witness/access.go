@@ -73,7 +73,7 @@ func (g guard) options() []grpc.ServerOption {
 func (g guard) admit(ctx context.Context, caller identity.Identity, method string, request any) error {
 	method = strings.TrimPrefix(method, "/etcdserverpb.")
 	changes := writes(request)
-	permitted, err := g.allows(ctx, caller, method, changes)
+	permitted, err := g.allows(ctx, caller, method, request, changes)
 	if err != nil {
 		return err
 	}
@@ -84,7 +84,8 @@ func (g guard) admit(ctx context.Context, caller identity.Identity, method strin
 		g.log.Warn("refused a request", "role", caller.Role, "name", caller.Name, "method", method, "keys", describe(changes))
 		return problem.New(problem.Forbidden, "cannot let %v do this in etcd", caller).
 			WithDetail("The request was %s, and would have written %s.", method, describe(changes)).
-			WithHint("Use an operator's certificate, with --as. An agent may write only the keys of its own node.")
+			WithHint("Use an operator's certificate, with --as. An agent may write only the keys of its own node, " +
+				"and a coordinator may begin a failover only if failover.automatic is on in this member's configuration.")
 	}
 	// A handoff's record says who began it in the writer's own words. This line rests on the certificate.
 	if caller.Role == identity.Operator && len(changes) > 0 {
@@ -93,7 +94,7 @@ func (g guard) admit(ctx context.Context, caller identity.Identity, method strin
 	return nil
 }
 
-func (g guard) allows(ctx context.Context, caller identity.Identity, method string, changes []change) (bool, error) {
+func (g guard) allows(ctx context.Context, caller identity.Identity, method string, request any, changes []change) (bool, error) {
 	if caller.Role == identity.Operator {
 		return true, nil
 	}
@@ -104,7 +105,10 @@ func (g guard) allows(ctx context.Context, caller identity.Identity, method stri
 		if caller.Role == identity.Agent && len(changes) > 0 {
 			return g.allowsAgent(ctx, caller, changes)
 		}
-		return len(changes) == 0 || caller.Role == identity.Coordinator, nil
+		if caller.Role == identity.Coordinator {
+			return g.allowsCoordinator(ctx, caller, request, changes)
+		}
+		return len(changes) == 0, nil
 	case "Lease/LeaseGrant", "Lease/LeaseKeepAlive", "Lease/LeaseRevoke", "Maintenance/MoveLeader":
 		return caller.Role == identity.Coordinator, nil
 	}
@@ -143,7 +147,9 @@ func (g guard) readRole(ctx context.Context, mayBeStale bool) (role fleet.Role, 
 	if err != nil || len(reply.Kvs) == 0 {
 		return role, err
 	}
-	return store.ParseRole(reply.Kvs[0].Value)
+	role, err = store.ParseRole(reply.Kvs[0].Value)
+	role.Revision = reply.Kvs[0].ModRevision
+	return role, err
 }
 
 // change is one write that a request may make.

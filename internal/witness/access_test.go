@@ -28,7 +28,7 @@ func startFleet(t *testing.T) (as func(name string) *clientv3.Client) {
 	}
 }
 
-func runFleetsMember(t *testing.T) *config.Config {
+func runFleetsMember(t *testing.T, changes ...func(*config.Config)) *config.Config {
 	cfg := newConfig(t)
 	cfg.Etcd, cfg.Clusters = cfg.Etcd[:1], nil
 	nodes := []fleet.NodeName{"n0", "n1", "n2"}
@@ -38,6 +38,9 @@ func runFleetsMember(t *testing.T) *config.Config {
 			cluster.Nodes = append(cluster.Nodes, config.Node{Name: node, Servers: []config.Server{{Name: fleet.ServerName(fmt.Sprint(name, "-", node))}}})
 		}
 		cfg.Clusters = append(cfg.Clusters, cluster)
+	}
+	for _, change := range changes {
+		change(cfg)
 	}
 	_, err := identity.Provide(cfg, time.Hour, false)
 	pgtest.Must(t, err)
