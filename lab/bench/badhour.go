@@ -37,7 +37,7 @@ func EventNames() (names []string) {
 	for _, e := range events(StockTimes{}) {
 		names = append(names, e.name)
 	}
-	return append(names, choresEvent)
+	return append(names, failoverEvent, choresEvent)
 }
 
 // badHour is a run, and what its seed has drawn.
@@ -75,7 +75,7 @@ func BadHour(ctx context.Context, o Options, w WeekOptions, only []string) (repo
 
 func (h *badHour) prepare(o *Options, w WeekOptions) {
 	o.compressWeek(w)
-	o.switches = true
+	o.switches, o.automaticFailover = true, true
 	o.ReplicasOf, h.bulkNode = drawReplicas(h.random, o.Nodes), h.random.IntN(o.Nodes)
 	// A dead replica's slot must outlast its absence, as an operator would see to.
 	o.Settings = append([]string{"max_slot_wal_keep_size = 16GB"}, o.Settings...)
@@ -124,6 +124,11 @@ func (h *badHour) play(ctx context.Context, report *BadHourReport) error {
 	}
 	if err := h.addFigures(ctx, report, window.Tally, securedSoFar()); err != nil {
 		return err
+	}
+	if failure == nil && h.wants(failoverEvent) {
+		var event EventReport
+		event, failure = h.loseRegion(ctx, window.Tally)
+		report.Events = append(report.Events, event)
 	}
 	report.Report, err = h.score(ctx, window, func(verdict *oracle.Verdict) { h.judgeWeek(ctx, verdict, failure) })
 	report.Workload = BadHourWorkload

@@ -40,7 +40,12 @@ func (r BadHourReport) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%v\n%-23s %16s %18s %16s %10s\n", r.WeekReport, "event", "age ms (goal)", "secured ms (goal)", "gap ms (goal)", "s over 1 s")
 	for _, e := range r.Events {
-		beside := func(figure, goal float64) string { return fmt.Sprintf("%.0f (%.0f)", figure, goal) }
+		beside := func(figure, goal float64) string {
+			if goal == 0 {
+				return "not judged"
+			}
+			return fmt.Sprintf("%.0f (%.0f)", figure, goal)
+		}
 		fmt.Fprintf(&b, "%-23s %16s %18s %16s %10.1f", e.Name, beside(e.Age, e.Goal.Age), beside(e.Secured, e.Goal.Secured), beside(e.Gap, e.Goal.Gap), e.SecondsOver1)
 		if !e.Met {
 			b.WriteString("  missed")
@@ -52,7 +57,7 @@ func (r BadHourReport) String() string {
 	fmt.Fprintf(&b, "outside   the events: age %v; commit p99 %.2f ms\n", r.Calm, r.CommitP99)
 	fmt.Fprintf(&b, "failover  not ready for %.1f s\n", r.UnreadySeconds)
 	fmt.Fprintf(&b, "bad hour  %.1f s over 1 s, of %d allowed", r.SecondsOver1, secondsAllowed)
-	if r.Seconds < ShortestBadHour.Seconds() || len(r.Events) < len(events(r.Stock)) || len(r.Chores) == 0 {
+	if r.Seconds < ShortestBadHour.Seconds() || len(r.Events) <= len(events(r.Stock)) || len(r.Chores) == 0 {
 		b.WriteString("; but this window is short or lacks events, and so has no score")
 	}
 	return b.String()
@@ -75,10 +80,7 @@ func (h *badHour) addFigures(ctx context.Context, report *BadHourReport, window 
 		age := ages.Between(e.span.From, e.span.To).Summary()
 		e.Age, e.SecondsOver1 = age.Max, age.SecondsOver1
 		e.Secured = securedAges.Between(e.span.From, e.span.To).Summary().Max
-		for _, pulse := range pulses {
-			e.Gap = max(e.Gap, measure.Milliseconds(pulse.LongestGap(e.span)))
-		}
-		e.Met = e.Age <= e.Goal.Age && e.Secured <= e.Goal.Secured && e.Gap <= e.Goal.Gap
+		e.judge(pulses)
 	}
 	for node, server := range h.Lab.Leaders(h.Primary()) {
 		size, err := trial.Ask[int64](ctx, server.AdminConninfo, `SELECT pg_database_size(current_database())`)
@@ -88,6 +90,14 @@ func (h *badHour) addFigures(ctx context.Context, report *BadHourReport, window 
 		report.Replicas, report.DataMiB = append(report.Replicas, h.ReplicasOf[node]), report.DataMiB+size>>20
 	}
 	return nil
+}
+
+// judge adds the gap, and compares the figures with their goals.
+func (e *EventReport) judge(pulses map[string]*measure.Pulse) {
+	for _, pulse := range pulses {
+		e.Gap = max(e.Gap, measure.Milliseconds(pulse.LongestGap(e.span)))
+	}
+	e.Met = e.Age <= e.Goal.Age && e.Secured <= e.Goal.Secured && e.Gap <= e.Goal.Gap
 }
 
 // pulses tells when each node acknowledged a commit, on any of its servers in either region.

@@ -76,6 +76,8 @@ type Options struct {
 
 	// switches says that either region may be the standby, so that both are watched.
 	switches bool
+	// automaticFailover is on from the start, so that every event also shows that it does not fire.
+	automaticFailover bool
 }
 
 func (o Options) standbys() []string {
@@ -103,7 +105,7 @@ func start(ctx context.Context, o Options) (*run, error) {
 		}
 	}}
 	lab.Replicas, lab.ReplicasOf = o.Replicas, o.ReplicasOf
-	lab.Populate = o.Populate
+	lab.Populate, lab.AutomaticFailover = o.Populate, o.automaticFailover
 	lab.Mode, lab.Settings = o.Peer.needs()
 	lab.Settings = append(lab.Settings, o.Settings...)
 	lab.Tune = func(c *config.Config) {

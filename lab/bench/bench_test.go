@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/lab/bench"
 	"github.com/tidemark-db/tidemark/lab/labtest"
 	"github.com/tidemark-db/tidemark/lab/payments"
@@ -52,13 +53,17 @@ func TestABadHourPlaysAndMeasuresEveryEvent(t *testing.T) {
 	labtest.TakeTurn(t)
 	o := options(t, bench.Tidemark)
 	o.For = 30 * time.Second
+	o.Tune = func(c *config.Config) { c.Failover.MaxLoss = time.Hour } // on a busy machine the watermark lags
 	report, err := bench.BadHour(t.Context(), o, bench.WeekOptions{Rows: 20_000, Stock: true}, nil)
 	pgtest.Must(t, err)
-	if wrong(report.Findings) > 0 || report.RowsChecked == 0 || len(report.Events) != 13 || len(report.Chores) != 12 ||
+	if wrong(report.Findings) > 0 || report.RowsChecked == 0 || len(report.Events) != 14 || len(report.Chores) != 12 ||
 		min(report.Stock.Move, report.Stock.BulkUpdate, report.Stock.CommitP99) == 0 {
 		t.Fatalf("%v", report)
 	}
-	for _, event := range report.Events {
+	if last := report.Events[13]; last.Name != "failover" || last.Gap < 1900 {
+		t.Errorf("the failover was not measured: %+v", last)
+	}
+	for _, event := range report.Events[:13] {
 		// No node commits between its leader's death and the promotion.
 		if event.Age < floor*0.9 || event.Secured < floor*0.9 || event.Secured > event.Age || event.Name == "primary-leader-dies" && event.Gap < 1900 {
 			t.Errorf("%s was not measured: %+v", event.Name, event)

@@ -105,6 +105,16 @@ func (t tidemark) conclude(ctx context.Context, from, to int64) error {
 	if err := t.Conclude(ctx); err != nil {
 		return err
 	}
+	if err := t.capturePoints(ctx, from, to); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Minute)
+	defer cancel()
+	return t.Verify(ctx)
+}
+
+// capturePoints reads the standby at a few sync points from all over a span.
+func (t tidemark) capturePoints(ctx context.Context, from, to int64) error {
 	from = max(from, t.Reign().Finished) // the standby has no history of the time in which it was the primary
 	next := from
 	for _, point := range t.Points.Sightings() {
@@ -115,9 +125,7 @@ func (t tidemark) conclude(ctx context.Context, from, to int64) error {
 			next = point.Seen + (to-from)/pointsRead
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Minute)
-	defer cancel()
-	return t.Verify(ctx)
+	return nil
 }
 
 type none struct{ *trial.Trial }

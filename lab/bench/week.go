@@ -114,7 +114,11 @@ func (o *Options) compressWeek(w WeekOptions) {
 	period := max(o.For/3, time.Second)
 	o.Documents = documentsPerShard
 	o.Settings = append([]string{fmt.Sprintf("checkpoint_timeout = %ds", int(max(period, 30*time.Second).Seconds()))}, o.Settings...)
+	tune := o.Tune
 	o.Tune = func(c *config.Config) {
+		if tune != nil {
+			tune(c)
+		}
 		c.Verify.Every = period
 		c.Archive.BaseEvery = period
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -47,7 +48,7 @@ type automaticStatus struct {
 // awaitUnfired waits until status shows something, and fails at once if a failover has begun.
 func (r *Run) awaitUnfired(ctx context.Context, what string, shows func(automaticStatus) bool) (told automaticStatus, err error) {
 	fired := func() bool { return told.Phase == "revoked" || told.Primary == r.Standby() }
-	err = trial.Until(ctx, 3*trial.Patience, func(ctx context.Context) error {
+	err = trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
 		told = automaticStatus{}
 		err := r.Tidemark(ctx, r.Standby(), &told, "status")
 		if err == nil && !fired() && !shows(told) {
@@ -109,7 +110,7 @@ func (r *Run) electedCoordinator(ctx context.Context) (string, error) {
 }
 
 func (r *Run) awaitHandoffTo(ctx context.Context, heir string) error {
-	return trial.Until(ctx, 3*trial.Patience, func(ctx context.Context) error {
+	return trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
 		var last struct{ To string }
 		if err := r.Tidemark(ctx, heir, &last, "handoffs", "--last", "1"); err != nil || last.To != heir {
 			return errors.Join(err, errors.New("no failover has begun"))
@@ -122,7 +123,12 @@ func takeover(ctx context.Context, r *Run) error {
 	old := r.Primary()
 	// These clients never hear of the new primary. The oracle judges what they are told.
 	loyal, err := r.StartLoad(ctx, payments.Load{Rate: 200, Workers: 4, Patience: trial.Patience, Cluster: old})
-	if err = errors.Join(err, r.awaitReadiness(ctx, true)); err != nil {
+	if err != nil {
+		return err
+	}
+	stopLoyal := sync.OnceValue(loyal.Abort)
+	defer stopLoyal()
+	if err := r.awaitReadiness(ctx, true); err != nil {
 		return err
 	}
 	how := []string{"killed", "cut-off", "frozen"}[r.Random.IntN(3)]
@@ -156,7 +162,7 @@ func takeover(ctx context.Context, r *Run) error {
 		return err
 	}
 	r.Logf("%s took writes after %.1f s, from sync point %d", failover.Primary, gap.Seconds(), failover.Point)
-	if err := errors.Join(r.Mend(ctx), r.Linger(ctx, time.Second, 2*time.Second), loyal.Abort()); err != nil {
+	if err := errors.Join(r.Mend(ctx), r.Linger(ctx, time.Second, 2*time.Second), stopLoyal()); err != nil {
 		return err
 	}
 	return r.Rejoin(ctx, failover)

@@ -47,9 +47,11 @@ func (r *Run) Handoff(ctx context.Context, command string, flags ...string) (ora
 }
 
 func (r *Run) handoffTo(ctx context.Context, to, command string, flags ...string) (oracle.Handoff, error) {
-	return r.handoffBy(ctx, func(ctx context.Context, try func(context.Context) error) error {
-		return trial.Until(ctx, trial.Patience, try)
-	}, to, command, flags...)
+	return r.handoffBy(ctx, tryPatiently, to, command, flags...)
+}
+
+func tryPatiently(ctx context.Context, try func(context.Context) error) error {
+	return trial.Until(ctx, trial.Patience, try)
 }
 
 // handoffBy leaves it to insist how often the command is tried.
@@ -133,21 +135,11 @@ func (r *Run) Rejoin(ctx context.Context, failover oracle.Handoff) error {
 	if err := r.Mend(ctx); err != nil {
 		return err
 	}
-	var told struct {
-		Point int64
-		Lost  int64 `json:"lost_transactions"`
+	lost, err := r.RejoinAfter(ctx, failover)
+	if err == nil {
+		r.Logf("%s rejoined, and had lost %d transactions", r.Standby(), lost)
 	}
-	report := fmt.Sprintf("%s/lost-writes-%d.json", r.Record, failover.Epoch)
-	if err := trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
-		return r.Tidemark(ctx, r.Primary(), &told, "rejoin", "--yes", "--lost-writes", report)
-	}); err != nil {
-		return err
-	}
-	r.Logf("%s rejoined, and had lost %d transactions", r.Standby(), told.Lost)
-	if told.Point != failover.Point {
-		return fmt.Errorf("the failover reported sync point %d, but the rejoin %d", failover.Point, told.Point)
-	}
-	return r.AddLosses(failover, int(told.Lost), report)
+	return err
 }
 
 func switchover(ctx context.Context, r *Run) error {
@@ -156,12 +148,14 @@ func switchover(ctx context.Context, r *Run) error {
 	return err
 }
 
-func regionLoss(ctx context.Context, r *Run) error {
+func regionLoss(ctx context.Context, r *Run) error { return r.loseRegion(ctx, tryPatiently) }
+
+func (r *Run) loseRegion(ctx context.Context, insist func(context.Context, func(context.Context) error) error) error {
 	r.Fault("failover", "from "+r.Primary())
 	if err := r.Lab.Kill(ctx, r.Primary()); err != nil {
 		return err
 	}
-	failover, err := r.Handoff(ctx, "failover")
+	failover, err := r.handoffBy(ctx, insist, r.Standby(), "failover")
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ func randomScenarios() []Scenario {
 		Setup: func(s *Setup) {
 			s.Layout.Nodes, s.Layout.Shards, s.Lab.Reserve, s.Lab.FakeClocks, s.Audit = 3, 60, 2, true, true
 		},
-		Play: drawAmidMigrations(slices.Concat(Faults(), leaderFaults(), soloFaults(), diskFaults(), partnerFaults(), successionFaults(), reshardFaults(), strainFaults(), ticketFaults(), settingFaults())),
+		Play: drawAmidMigrations(slices.Concat(withForetoldLoss(Faults()), leaderFaults(), soloFaults(), diskFaults(), partnerFaults(), successionFaults(), reshardFaults(), strainFaults(), ticketFaults(), settingFaults())),
 	}}
 }
 
@@ -47,6 +47,9 @@ func drawAmidMigrations(faults []Fault) func(context.Context, *Run) error {
 			}
 			if more = r.More(); err == nil && (migrating || !more) {
 				err = r.judgeMigrations(ctx, random)
+			}
+			if err == nil { // no fault may leave an objection behind
+				err = r.awaitReadiness(ctx, true)
 			}
 			if err != nil {
 				return err

@@ -97,7 +97,7 @@ func (r *Run) planFailover(ctx context.Context, plan any) error {
 
 // awaitReadiness waits until status says that a failover is ready, or that it is not. The agents take a few seconds to notice a change.
 func (r *Run) awaitReadiness(ctx context.Context, ready bool) error {
-	return trial.Until(ctx, 2*trial.Patience, func(ctx context.Context) error {
+	return trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
 		var status foretold
 		err := r.Tidemark(ctx, r.Standby(), &status, "status")
 		if err == nil && status.Ready != ready {
@@ -125,6 +125,19 @@ func (r *Run) expectForetold(ctx context.Context, flags []string) error {
 		err = fmt.Errorf("status has named %q, but a dry run says %+v, and is refused: %t", flags, plan, refused)
 	}
 	return err
+}
+
+func tryOnce(ctx context.Context, try func(context.Context) error) error { return try(ctx) }
+
+// withForetoldLoss makes the loss of a region stricter. Status has said that a failover is ready, so the first try must succeed, with no flag.
+func withForetoldLoss(faults []Fault) []Fault {
+	faults[slices.IndexFunc(faults, func(f Fault) bool { return f.Name == "failover" })].Inject = func(ctx context.Context, r *Run) error {
+		if err := r.awaitReadiness(ctx, true); err != nil {
+			return err
+		}
+		return r.loseRegion(ctx, tryOnce)
+	}
+	return faults
 }
 
 func foretoldFailover(ctx context.Context, r *Run) error {
@@ -163,8 +176,7 @@ func foretoldFailover(ctx context.Context, r *Run) error {
 		return err
 	}
 	// The first try must succeed, with just the flags that were named.
-	once := func(ctx context.Context, try func(context.Context) error) error { return try(ctx) }
-	failover, err := r.handoffBy(ctx, once, r.Standby(), "failover", flags...)
+	failover, err := r.handoffBy(ctx, tryOnce, r.Standby(), "failover", flags...)
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,7 @@ func checkCommand() *cobra.Command {
 	var name, file string
 	var length, handoffs, hold time.Duration
 	var short bool
-	var nodes, shards, replicas int
+	var nodes, shards, replicas, faults int
 	var rate int64
 	cmd := &cobra.Command{
 		Use:     "check",
@@ -53,8 +53,8 @@ func checkCommand() *cobra.Command {
 				}
 			}
 			extent := scenario.Full
-			if length > 0 {
-				extent = check.Extent{For: length}
+			if length > 0 || faults > 0 {
+				extent = check.Extent{For: length, Faults: faults}
 			} else if short {
 				extent = scenario.Short
 			}
@@ -76,6 +76,7 @@ func checkCommand() *cobra.Command {
 	judged.add(cmd)
 	cmd.Flags().StringVar(&name, "scenario", scenarios[0].Name, "what to do to the lab")
 	cmd.Flags().DurationVar(&length, "for", 0, "go on for this long (default: as far as the scenario says)")
+	cmd.Flags().IntVar(&faults, "faults", 0, "go on for this many faults (default: as far as the scenario says)")
 	cmd.Flags().IntVar(&nodes, "nodes", 0, "nodes a region (default: the scenario's)")
 	cmd.Flags().IntVar(&shards, "shards", 0, "shards in all (default: the scenario's)")
 	cmd.Flags().IntVar(&replicas, "replicas", 0, "replicas of each node (default: the scenario's)")

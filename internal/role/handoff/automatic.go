@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/lease"
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/truetime"
@@ -115,7 +116,11 @@ func (a *Automatic) attempt(ctx context.Context, p Planner) Objections {
 		err = a.begin(ctx, p.Store, c)
 	}
 	if err != nil {
-		return Objections{{Code: "unfit", Reason: fmt.Sprintf("Its coordinator %v.", err), Hint: "It tries again by itself."}}
+		failure := Objection{Code: "unfit", Reason: fmt.Sprintf("The last attempt failed: %v.", err), Hint: "It tries again by itself."}
+		if problem.Has(err, problem.Forbidden) {
+			failure.Hint = "Turn failover.automatic on in the configuration of etcd's members too."
+		}
+		return Objections{failure}
 	}
 	return nil
 }
