@@ -49,6 +49,7 @@ archive:
   url: file:///mnt/tidemark-archive
   every: 5s       # optional; each node writes a segment this often
   base_every: 24h # optional; and a snapshot of all its rows this often, from which a restore starts
+  merge_after: 3m # optional; 32 segments are merged into one object once the first is this old
   rate_mib: 64    # optional; read a second for such a snapshot
 
 # Optional. The scan of both clusters' stored rows that runs in the background.

@@ -3,7 +3,7 @@
 // Each node has base snapshots, and segments of its history from one marker to a later one. A sync point can be restored
 // if, for each node, segments lead to it from a base. Objects never change, and hold only what is published, so it does
 // no harm if two agents write the same thing, or if one dies at any moment. There is no index to keep in step: the
-// names of the objects say what they cover.
+// names of the objects say what they cover, and old segments are merged so that the names stay few.
 //
 // docs/reference/archive.md gives the layout and the bytes. Package archiver writes, and package restore reads.
 package archive
@@ -40,7 +40,7 @@ const (
 
 // Archive is one deployment's. It is safe for concurrent use.
 type Archive struct {
-	// Scratch is the folder for the local files of the objects that Expire writes. It must be set before any use, or left empty
+	// Scratch is the folder for the local files of the objects that Expire and a Merger write. It must be set before any use, or left empty
 	// for the system's.
 	Scratch string
 	// Keys sign what is written. An agent must set them before any use, unless its deployment has no TLS.
@@ -93,10 +93,19 @@ func (a *Archive) Nodes(ctx context.Context) (nodes []fleet.NodeName, err error)
 
 func (a *Archive) list(ctx context.Context, folder string) ([]bucket.Entry, error) {
 	entries, err := a.bucket.List(ctx, path.Join(a.root, folder))
+	return entries, listingError(folder, err)
+}
+
+func (a *Archive) listBetween(ctx context.Context, folder, after, before string) ([]bucket.Entry, error) {
+	entries, err := a.bucket.ListBetween(ctx, path.Join(a.root, folder), after, before)
+	return entries, listingError(folder, err)
+}
+
+func listingError(folder string, err error) error {
 	if errors.Is(err, syscall.ENOTDIR) && strings.HasPrefix(folder, "nodes/") {
-		return nil, nil // an empty stray file has passed for a node
+		return nil // an empty stray file has passed for a node
 	}
-	return entries, unavailable("list", err)
+	return unavailable("list", err)
 }
 
 // Signpost is an empty object, by which an archive that is in use differs from an empty folder. Each node has its own, because its

@@ -26,8 +26,14 @@ type Segment struct {
 	From Point          `json:"from"`
 	To   Point          `json:"to"`
 	Size int64          `json:"size"`
+	// Level is above 0 for a merged object, which has many plain segments in it: see Members.
+	Level int `json:"level,omitempty"`
 
 	markersOnly bool // the copy of an expired segment's markers; see chain.go
+	// A plain segment that Members has found in a merged object is its nth. was is where it lay before, if it has moved since.
+	in  *contents
+	nth int
+	was *Segment
 }
 
 const (
@@ -43,10 +49,18 @@ func nodeKey(node fleet.NodeName, parts ...string) string {
 // Key is the segment's object.
 func (s Segment) Key() string {
 	name := fmt.Sprintf(segmentName, s.To.Number, s.From.Number, int64(s.To.U), int64(s.From.U))
+	folder := "segments"
 	if s.markersOnly {
-		return nodeKey(s.Node, chainFolder, name)
+		folder = chainFolder
 	}
-	return nodeKey(s.Node, "segments", name)
+	if s.Level > 0 {
+		folder = fmt.Sprintf("merged/%s-%d", folder, s.Level)
+	}
+	return nodeKey(s.Node, folder, name)
+}
+
+func (s Segment) covers(other Segment) bool {
+	return s.From.Number <= other.From.Number && other.To.Number <= s.To.Number
 }
 
 // Base is a snapshot of a node at one sync point.
@@ -70,37 +84,16 @@ func (b Base) owns(key string) bool { return key == b.Key() || path.Dir(key) == 
 // Catalog is what the names of a node's objects say. Names that are not understood are ignored.
 type Catalog struct {
 	Node     fleet.NodeName
-	Segments []Segment // by To
+	Segments []Segment // by To, and then by Level
 	Bases    []Base    // oldest first
 	// Horizon is the U below which only held sync points are kept.
 	Horizon fleet.Timestamp
+
+	floor Point // what ends before it was not listed
 }
 
-// Catalog lists a node's objects.
-func (a *Archive) Catalog(ctx context.Context, node fleet.NodeName) (*Catalog, error) {
-	c := &Catalog{Node: node}
-	segments, err := a.list(ctx, nodeKey(node, "segments"))
-	if err != nil {
-		return nil, err
-	}
-	for _, e := range segments {
-		if s, ok := parseSegment(node, e.Name); ok {
-			s.Size = e.Size
-			c.Segments = append(c.Segments, s)
-		}
-	}
-	if c.Bases, err = a.bases(ctx, node, "bases"); err != nil {
-		return nil, err
-	}
-	horizons, err := a.horizons(ctx, node)
-	if len(horizons) > 0 {
-		c.Horizon = slices.Max(horizons)
-	}
-	return c, err
-}
-
-func parseSegment(node fleet.NodeName, name string) (Segment, bool) {
-	s := Segment{Node: node}
+// named gives the object of a name in s's folder.
+func (s Segment) named(name string) (Segment, bool) {
 	_, err := fmt.Sscanf(name, segmentName, &s.To.Number, &s.From.Number, (*int64)(&s.To.U), (*int64)(&s.From.U))
 	return s, err == nil && s.From.Number < s.To.Number && path.Base(s.Key()) == name
 }
@@ -133,8 +126,10 @@ func (c *Catalog) AddSegment(s Segment) {
 }
 
 // endingFrom is the index of the first segment that ends at or after a sync point.
-func (c *Catalog) endingFrom(number uint64) int {
-	return sort.Search(len(c.Segments), func(i int) bool { return c.Segments[i].To.Number >= number })
+func (c *Catalog) endingFrom(number uint64) int { return endingFrom(c.Segments, number) }
+
+func endingFrom(segments []Segment, number uint64) int {
+	return sort.Search(len(segments), func(i int) bool { return segments[i].To.Number >= number })
 }
 
 // Run is a range of sync points in which segments lead from each to all the later ones.

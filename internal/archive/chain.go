@@ -13,21 +13,14 @@ import (
 
 // An auditor ties a held sync point to the ledger by the chain of markers from it to the newest. Those markers are in segments,
 // which expire. So expiry first copies the markers of each segment that follows a hold into the node's folder "chain". Such
-// an object is named like a segment, and has only the first block of one.
+// an object is named and merged like a segment, and has only the first block of one.
 
 const chainFolder = "chain"
 
-// listChain gives the folder's objects, as a catalog of their own.
-func (a *Archive) listChain(ctx context.Context, node fleet.NodeName) (*Catalog, error) {
-	entries, err := a.list(ctx, nodeKey(node, chainFolder))
-	c := &Catalog{Node: node}
-	for _, e := range entries {
-		if s, ok := parseSegment(node, e.Name); ok {
-			s.markersOnly = true
-			c.Segments = append(c.Segments, s)
-		}
-	}
-	return c, err
+// listChain gives those that end from one sync point through another, as a catalog of their own.
+func (a *Archive) listChain(ctx context.Context, node fleet.NodeName, from, through uint64) (*Catalog, error) {
+	segments, err := a.listSegments(ctx, Segment{Node: node, markersOnly: true}, from, through)
+	return &Catalog{Node: node, Segments: segments, floor: Point{Number: from}}, err
 }
 
 // keepChain copies the markers that the holds need out of segments that are about to expire, and deletes the copies that no hold
@@ -39,23 +32,36 @@ func (a *Archive) keepChain(ctx context.Context, node fleet.NodeName, expiring [
 			oldest = min(oldest, h.Point.Number)
 		}
 	}
-	chain, err := a.listChain(ctx, node)
+	unwanted, err := a.listChain(ctx, node, 0, max(oldest, 1)-1)
 	if err != nil {
 		return err
 	}
-	for _, s := range chain.Segments[:chain.endingFrom(oldest)] {
+	for _, s := range unwanted.Segments {
 		if err := a.delete(ctx, s.Key()); err != nil {
 			return err
 		}
 	}
+	chain, err := a.listChain(ctx, node, expiring[0].From.Number, Newest)
+	if err != nil {
+		return err
+	}
 	kept := chain.Runs()
-	for _, s := range expiring {
-		covers := func(r Run) bool { return r.Has(s.From.Number) && r.Has(s.To.Number) }
-		if s.To.Number <= oldest || slices.ContainsFunc(kept, covers) {
+	needless := func(s Segment) bool {
+		return s.To.Number <= oldest || slices.ContainsFunc(kept, func(r Run) bool { return r.Has(s.From.Number) && r.Has(s.To.Number) })
+	}
+	// Another node's copy may be sound, and a damaged segment must not keep anything from expiring.
+	fatal := func(err error) bool { return err != nil && !problem.Has(err, Damaged) }
+	for _, object := range expiring {
+		if needless(object) {
 			continue
 		}
-		// Another node's copy may be sound, and a damaged segment must not keep anything from expiring.
-		if err := a.copyMarkers(ctx, s); err != nil && !problem.Has(err, Damaged) {
+		members, err := a.Members(ctx, object)
+		for _, s := range slices.DeleteFunc(members, needless) {
+			if err = a.copyMarkers(ctx, s); fatal(err) {
+				break
+			}
+		}
+		if fatal(err) {
 			return fmt.Errorf("could not keep the markers that follow a held sync point: %w", err)
 		}
 	}

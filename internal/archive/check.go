@@ -60,10 +60,8 @@ func (v *View) Check(ctx context.Context, expected Expected, published Published
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(readers)
 	for _, c := range v.Catalogs {
-		for i, s := range c.Segments {
-			group.Go(func() error {
-				return k.note(groupCtx, c, s.Key(), s.From.Number+1, s.To, k.checkSegment(groupCtx, c, i))
-			})
+		for i := range c.Segments {
+			group.Go(func() error { return k.checkSegments(groupCtx, c, i) })
 		}
 		for _, b := range c.Bases {
 			group.Go(func() error { return k.checkBase(groupCtx, c, b) })
@@ -188,9 +186,28 @@ func (k *checker) checkFork(ctx context.Context, node fleet.NodeName, number uin
 	return nil
 }
 
-func (k *checker) checkSegment(ctx context.Context, c *Catalog, i int) error {
-	s := c.Segments[i]
-	if err := k.readAll(ctx, s.Key()); err != nil {
+// checkSegments checks each plain segment of a listed object.
+func (k *checker) checkSegments(ctx context.Context, c *Catalog, i int) error {
+	object := c.Segments[i]
+	k.count(object.Size)
+	members, err := k.Members(ctx, object)
+	if err != nil {
+		return k.note(ctx, c, object.Key(), object.From.Number+1, object.To, err)
+	}
+	for _, s := range members {
+		var later []Segment // within a merged object, its contents tie each segment to the next
+		if s.To == object.To {
+			later = c.Segments[i+1:]
+		}
+		if err := k.note(ctx, c, object.Key(), s.From.Number+1, s.To, k.checkSegment(ctx, s, later)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (k *checker) checkSegment(ctx context.Context, s Segment, later []Segment) error {
+	if _, err := readToEnd(k.ReadSegment(ctx, s)); err != nil {
 		return err
 	}
 	index, err := k.Index(ctx, s)
@@ -201,9 +218,8 @@ func (k *checker) checkSegment(ctx context.Context, c *Catalog, i int) error {
 		return err
 	}
 	// Trust flows back from the ends, so a segment is judged by the one after it.
-	later := c.Segments[i+1:]
 	if j := slices.IndexFunc(later, func(next Segment) bool { return next.From.Number <= s.To.Number }); j >= 0 {
-		next, err := k.Index(ctx, later[j])
+		next, err := k.indexAt(ctx, later[j], s.To.Number)
 		if err == nil && next.Marker(s.To.Number).Hash() != index.Marker(s.To.Number).Hash() {
 			return damaged(s.Key(), "Its sync point %d is not the one that the next segment starts from.", s.To.Number)
 		} else if !problem.Has(err, Damaged) {
@@ -234,16 +250,27 @@ func (k *checker) checkBase(ctx context.Context, c *Catalog, b Base) error {
 }
 
 func (k *checker) readAll(ctx context.Context, key string) error {
-	r, err := k.Read(ctx, key)
+	bytes, err := readToEnd(k.Read(ctx, key))
+	if bytes > 0 {
+		k.count(bytes)
+	}
+	return err
+}
+
+func (k *checker) count(bytes int64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.audit.Objects, k.audit.Bytes = k.audit.Objects+1, k.audit.Bytes+bytes
+}
+
+// readToEnd checks every block of an object that has just been opened, and closes it.
+func readToEnd(r *Reader, err error) (bytes int64, _ error) {
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer r.Close()
 	for more := true; more && err == nil; {
 		more, err = r.Next(nil)
 	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.audit.Objects, k.audit.Bytes = k.audit.Objects+1, k.audit.Bytes+r.Offset()
-	return err
+	return r.Offset(), err
 }

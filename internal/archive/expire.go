@@ -21,12 +21,7 @@ const lapseGrace = time.Minute
 // All is kept from the newest base at or below the horizon, because the sync point that --at would choose for the
 // horizon lies between the two.
 func (c *Catalog) Surplus(horizon fleet.Timestamp, holds []Hold) (bases []Base, segments []Segment) {
-	var oldest uint64
-	for _, b := range c.Bases {
-		if b.At.U <= horizon {
-			oldest = b.At.Number
-		}
-	}
+	oldest := c.oldestKept(horizon)
 	var held []Run
 	for _, h := range holds {
 		// If no base is listed for a hold, the listing may be short, so all that could lead to the point is kept.
@@ -50,15 +45,37 @@ func (c *Catalog) Surplus(horizon fleet.Timestamp, holds []Hold) (bases []Base, 
 	return bases, segments
 }
 
+// oldestKept is the sync point of the newest base at or below the horizon, or 0.
+func (c *Catalog) oldestKept(horizon fleet.Timestamp) (oldest uint64) {
+	for _, b := range c.Bases {
+		if b.At.U <= horizon {
+			oldest = b.At.Number
+		}
+	}
+	return oldest
+}
+
+// catalogBelow has every base, but only the segments that could be surplus.
+func (a *Archive) catalogBelow(ctx context.Context, node fleet.NodeName, horizon fleet.Timestamp) (c *Catalog, err error) {
+	c = &Catalog{Node: node}
+	if c.Bases, err = a.bases(ctx, node, "bases"); err == nil {
+		c.Segments, err = a.listSegments(ctx, Segment{Node: node}, 0, c.oldestKept(horizon))
+	}
+	return c, err
+}
+
 // Expire deletes a node's objects that are past retention, and counts them. It can be interrupted anywhere.
 func (a *Archive) Expire(ctx context.Context, node fleet.NodeName, retention time.Duration, now time.Time) (deleted int, err error) {
-	c, err := a.Catalog(ctx, node)
+	c, err := a.CatalogFrom(ctx, node, Newest)
 	if err != nil {
 		return 0, err
 	}
 	// Either clock may have jumped ahead, so both must agree that a point is old, and that a hold has lapsed.
 	now = min(fleet.TimestampAt(now), c.Span().To.U).Time()
 	horizon := fleet.TimestampAt(now) - fleet.Timestamp(retention.Microseconds())
+	if c, err = a.catalogBelow(ctx, node, horizon); err != nil {
+		return 0, err
+	}
 	holds, err := a.liveHolds(ctx, now)
 	if err != nil {
 		return 0, err

@@ -16,6 +16,10 @@ import (
 // The archive does not list the members. A node that had not joined yet, or had left, has no route to the point; and the
 // checksum, which covers the names, shows whether those that have one are all.
 func (v *View) Fleet(ctx context.Context, m fleet.Marker) ([]*Itinerary, error) {
+	v, err := v.BackTo(ctx, m.Number)
+	if err != nil {
+		return nil, err
+	}
 	found, failures := make([]*Itinerary, len(v.Catalogs)), make([]error, len(v.Catalogs))
 	var following sync.WaitGroup
 	for i, c := range v.Catalogs {

@@ -55,7 +55,7 @@ func (h Hold) Lapsed(now time.Time) bool { return !h.Until.IsZero() && now.After
 // StartOfHold gives the time from which a hold that is placed at now must last. That is no earlier than the archive's newest sync
 // point, in case this machine's clock is behind: the agents would take the hold for one that has lapsed.
 func (a *Archive) StartOfHold(ctx context.Context, now time.Time) time.Time {
-	view, err := a.View(ctx)
+	view, err := a.Recent(ctx)
 	if err == nil && view.Span().To.U.Time().After(now) {
 		now = view.Span().To.U.Time()
 	}

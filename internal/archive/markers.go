@@ -3,89 +3,48 @@ package archive
 import (
 	"cmp"
 	"context"
-	"errors"
-	"io/fs"
 	"math"
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
-
-// View is one listing of the whole archive.
-type View struct {
-	*Archive
-	Catalogs []*Catalog                  // by node
-	forks    map[uint64][]fleet.NodeName // the records that are stored by themselves, and which nodes have each
-	chains   []*Catalog                  // by node: the markers that are kept for the sake of holds
-}
-
-// View lists every node.
-func (a *Archive) View(ctx context.Context) (*View, error) {
-	nodes, err := a.Nodes(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return a.viewOf(ctx, nodes)
-}
-
-// ViewFor is View for a node's agent. If its credentials reach no other node's objects, it lists that node alone.
-func (a *Archive) ViewFor(ctx context.Context, node fleet.NodeName) (*View, error) {
-	v, err := a.View(ctx)
-	if errors.Is(err, fs.ErrPermission) {
-		return a.viewOf(ctx, []fleet.NodeName{node})
-	}
-	return v, err
-}
-
-func (a *Archive) viewOf(ctx context.Context, nodes []fleet.NodeName) (*View, error) {
-	v := &View{Archive: a, Catalogs: make([]*Catalog, len(nodes)), forks: map[uint64][]fleet.NodeName{}, chains: make([]*Catalog, len(nodes))}
-	forks := make([][]uint64, len(nodes))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(readers)
-	for i, node := range nodes {
-		group.Go(func() (err error) {
-			v.Catalogs[i], err = a.Catalog(ctx, node)
-			return err
-		})
-		group.Go(func() (err error) {
-			forks[i], err = a.listForks(ctx, node)
-			return err
-		})
-		group.Go(func() (err error) {
-			v.chains[i], err = a.listChain(ctx, node)
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	for i, numbers := range forks {
-		for _, number := range numbers {
-			v.forks[number] = append(v.forks[number], nodes[i])
-		}
-	}
-	// A node that is being added has a folder long before it has a sync point, and must not count as one that lacks the earlier ones.
-	v.Catalogs = slices.DeleteFunc(v.Catalogs, func(c *Catalog) bool { return len(c.Segments)+len(c.Bases) == 0 && c.Horizon == 0 })
-	return v, nil
-}
 
 // Markers gives up to limit markers in a row, from the first at or after from that any node has. Every node has its own
 // copy of the ledger, so one that is damaged is passed over if another will do.
 func (v *View) Markers(ctx context.Context, from uint64, limit int) ([]fleet.Marker, error) {
 	var best []fleet.Marker
 	var failure error
-	for _, c := range slices.Concat(v.Catalogs, v.chains) {
-		markers, err := v.markersOf(ctx, c, from)
-		if err != nil {
-			failure = err
-		} else if len(markers) > 0 && (best == nil || markers[0].Number < best[0].Number) {
-			best = markers[:min(len(markers), limit)]
+	foundIn := func(catalogs []*Catalog) bool {
+		for _, c := range catalogs {
+			if c.Omits(from) {
+				continue
+			}
+			markers, err := v.markersOf(ctx, c, from)
+			if err != nil {
+				failure = err
+			} else if len(markers) > 0 && (best == nil || markers[0].Number < best[0].Number) {
+				best = markers[:min(len(markers), limit)]
+			}
+			if best != nil && best[0].IsFirstFrom(from) {
+				return true
+			}
 		}
-		if best != nil && best[0].IsFirstFrom(from) {
+		return false
+	}
+	if foundIn(v.Catalogs) {
+		return best, nil
+	}
+	if wider, err := v.BackTo(ctx, from); err != nil {
+		return nil, err
+	} else if wider != v {
+		return wider.Markers(ctx, from, limit)
+	}
+	if from <= v.Span().To.Number {
+		if chains, err := v.chainsFrom(ctx, from); err != nil {
+			return nil, err
+		} else if foundIn(chains) {
 			return best, nil
 		}
 	}
@@ -101,14 +60,18 @@ func (v *View) markersOf(ctx context.Context, c *Catalog, from uint64) ([]fleet.
 	later := c.Segments[c.endingFrom(from):]
 	i := max(0, slices.IndexFunc(later, func(s Segment) bool { return s.From.Number <= from && s.To.Number > from }))
 	if len(later) > 0 && later[i].From.Number <= from {
-		index, err := v.Index(ctx, later[i])
+		index, err := v.indexAt(ctx, later[i], from)
 		if err != nil {
 			return nil, err
 		}
 		return index.from(from), nil
 	}
+	next := uint64(Newest)
+	for _, s := range later {
+		next = min(next, s.From.Number)
+	}
 	for _, b := range c.Bases {
-		if b.At.Number >= from && (len(later) == 0 || b.At.Number < later[0].From.Number) {
+		if b.At.Number >= from && b.At.Number < next {
 			manifest, err := v.Manifest(ctx, b)
 			return []fleet.Marker{manifest.GetMarker().Value()}, err
 		}
@@ -116,7 +79,7 @@ func (v *View) markersOf(ctx context.Context, c *Catalog, from uint64) ([]fleet.
 	if len(later) == 0 {
 		return nil, nil
 	}
-	return v.markersOf(ctx, c, later[0].From.Number)
+	return v.markersOf(ctx, c, next)
 }
 
 // Marker finds one sync point.
@@ -157,20 +120,12 @@ func (v *View) Span() (span Run) {
 // such point only if the archive has the next one too.
 func (v *View) MarkerAt(ctx context.Context, t time.Time) (m fleet.Marker, certain bool, err error) {
 	u := fleet.TimestampAt(t)
-	var from uint64
-	see := func(p Point) {
-		if p.U <= u {
-			from = max(from, p.Number)
-		}
+	if v, err = v.backTo(ctx, Point{Newest, u}); err != nil {
+		return m, false, err
 	}
-	for _, c := range v.Catalogs {
-		for _, s := range c.Segments {
-			see(s.From)
-			see(s.To)
-		}
-		for _, b := range c.Bases {
-			see(b.At)
-		}
+	from, err := v.lastBoundary(ctx, u)
+	if err != nil {
+		return m, false, err
 	}
 	for next := from; next > 0; next = m.Number + 1 {
 		markers, err := v.Markers(ctx, next, MaxSegmentMarkers)
@@ -193,6 +148,36 @@ func (v *View) MarkerAt(ctx context.Context, t time.Time) (m fleet.Marker, certa
 	return m, false, problem.New(code, "cannot find a sync point for %s in the archive", t.UTC().Format(time.RFC3339Nano)).
 		WithDetail("That time is past retention.archive, or was never archived.").
 		WithHint(`"tidemark archive list" shows the times that are kept.`)
+}
+
+// lastBoundary gives a sync point at or before a U from which it is at most one segment to that U, or to a gap before it. It is 0 if there is none.
+func (v *View) lastBoundary(ctx context.Context, u fleet.Timestamp) (from uint64, err error) {
+	var around []Segment
+	see := func(segments ...Segment) {
+		for _, s := range segments {
+			if s.To.U <= u {
+				from = max(from, s.To.Number)
+			} else if s.From.U <= u {
+				from, around = max(from, s.From.Number), append(around, s)
+			}
+		}
+	}
+	for _, c := range v.Catalogs {
+		see(c.Segments...)
+		for _, b := range c.Bases {
+			if b.At.U <= u {
+				from = max(from, b.At.Number)
+			}
+		}
+	}
+	// Any node's copy will do.
+	for _, s := range around {
+		if members, err := v.Members(ctx, s); !problem.Has(err, Damaged) {
+			see(members...)
+			return from, err
+		}
+	}
+	return from, nil
 }
 
 // ClockAhead is the code for a time of day that timestamps cannot stand for.

@@ -145,16 +145,25 @@ func (w *Writer) flush() error {
 
 // Store ends the object and puts it in the archive.
 func (w *Writer) Store(ctx context.Context) error {
+	stored, err := w.finish()
+	if err != nil {
+		return err
+	}
+	return unavailable("write to", w.archive.bucket.Put(ctx, path.Join(w.archive.root, w.key), stored, w.size))
+}
+
+// finish ends the object, and gives its bytes.
+func (w *Writer) finish() (*io.SectionReader, error) {
 	if w.keys != nil {
 		// Nobody would believe the object, and it would take the name of the one that can be written with a new key.
 		if _, err := w.archive.Keys.Recheck([]*x509.Certificate{w.keys.Leaf}); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if err := errors.Join(w.flush(), w.frame(make([]byte, blockPrefix))); err != nil {
-		return err
+		return nil, err
 	}
-	return unavailable("write to", w.archive.bucket.Put(ctx, path.Join(w.archive.root, w.key), io.NewSectionReader(w.file, 0, w.size), w.size))
+	return io.NewSectionReader(w.file, 0, w.size), nil
 }
 
 // Reader reads one object, and gives out nothing that it has not checked.
@@ -170,6 +179,8 @@ type Reader struct {
 	vouched     map[chain]bool
 	unvouched   error  // why another one was refused
 	onUnvouched func() // if set, is called in place of that refusal
+	// vet, if set, is to judge the next block, which is a segment's index: see merged.go.
+	vet func(*wire.SegmentIndex) error
 
 	key     string
 	content io.ReadCloser
@@ -179,7 +190,7 @@ type Reader struct {
 	plain   []byte
 }
 
-// Read opens an object. Close must follow.
+// Read opens an object that is not a segment. Close must follow.
 func (a *Archive) Read(ctx context.Context, key string) (*Reader, error) {
 	content, err := a.bucket.Get(ctx, path.Join(a.root, key))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -187,10 +198,15 @@ func (a *Archive) Read(ctx context.Context, key string) (*Reader, error) {
 	} else if err != nil {
 		return nil, unavailable("read from", err)
 	}
-	r := &Reader{archive: a, key: key, content: content, chain: startChain(key)}
-	err = r.fill(len(header))
+	return a.readStored(key, key, content)
+}
+
+// readStored opens the bytes of the object that was written under a key. Errors call it label.
+func (a *Archive) readStored(key, label string, content io.ReadCloser) (*Reader, error) {
+	r := &Reader{archive: a, key: label, content: content, chain: startChain(key)}
+	err := r.fill(len(header))
 	if found := r.block.String(); err == nil && found != header {
-		err = damaged(key, "It does not start as an object of this release does, but with %q. A newer release may have written it.", found)
+		err = damaged(label, "It does not start as an object of this release does, but with %q. A newer release may have written it.", found)
 	}
 	if err != nil {
 		content.Close()
@@ -217,6 +233,9 @@ func (r *Reader) fill(n int) error {
 
 // Next reads a block into m, or skips it if m is nil. It is false at the end. Changes come with whole deltas.
 func (r *Reader) Next(m proto.Message) (bool, error) {
+	if r.vet != nil {
+		return r.nextVetted(m)
+	}
 	more, err := r.next(m)
 	if changes, ok := m.(*wire.ArchivedChanges); ok && more {
 		err = r.join(changes)
@@ -267,11 +286,16 @@ func (a *Archive) readBlocks(ctx context.Context, key string, blocks ...proto.Me
 		return err
 	}
 	defer r.Close()
+	return r.blocks(blocks...)
+}
+
+// blocks reads the next blocks, which must be there.
+func (r *Reader) blocks(blocks ...proto.Message) error {
 	for _, m := range blocks {
 		if more, err := r.Next(m); err != nil {
 			return err
 		} else if !more {
-			return damaged(key, "It has too few blocks.")
+			return damaged(r.key, "It has too few blocks.")
 		}
 	}
 	return nil

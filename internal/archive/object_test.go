@@ -35,10 +35,11 @@ func (s *shelf) enter() func() {
 	return s.mu.Unlock
 }
 
-func (s *shelf) Put(_ context.Context, key string, content io.ReadSeeker, _ int64) (err error) {
+func (s *shelf) Put(_ context.Context, key string, content io.Reader, _ int64) error {
+	object, err := io.ReadAll(content)
 	defer s.enter()()
-	if _, exists := s.objects[key]; !exists {
-		s.objects[key], err = io.ReadAll(content)
+	if _, exists := s.objects[key]; !exists && err == nil {
+		s.objects[key] = object
 	}
 	return err
 }
@@ -49,6 +50,19 @@ func (s *shelf) Get(_ context.Context, key string) (io.ReadCloser, error) {
 		return io.NopCloser(bytes.NewReader(content)), nil
 	}
 	return nil, fs.ErrNotExist
+}
+
+func (s *shelf) GetRange(_ context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	defer s.enter()()
+	if content, exists := s.objects[key]; exists {
+		return io.NopCloser(io.NewSectionReader(bytes.NewReader(content), offset, length)), nil
+	}
+	return nil, fs.ErrNotExist
+}
+
+func (s *shelf) ListBetween(ctx context.Context, folder, after, before string) ([]bucket.Entry, error) {
+	entries, err := s.List(ctx, folder)
+	return slices.DeleteFunc(entries, func(e bucket.Entry) bool { return e.Name <= after || e.Name >= before }), err
 }
 
 func (s *shelf) List(_ context.Context, folder string) (entries []bucket.Entry, _ error) {
@@ -173,7 +187,7 @@ func FuzzBlocks(f *testing.F) {
 func FuzzNames(f *testing.F) {
 	f.Add(path.Base(Segment{From: Point{1, 10}, To: Point{2, 20}}.Key()))
 	f.Fuzz(func(t *testing.T, name string) {
-		if s, ok := parseSegment("n", name); ok && s.Key() != "nodes/n/segments/"+name {
+		if s, ok := (Segment{Node: "n"}).named(name); ok && s.Key() != "nodes/n/segments/"+name {
 			t.Errorf("%q was read as %+v", name, s)
 		}
 	})

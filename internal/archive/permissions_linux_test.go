@@ -49,7 +49,7 @@ func (i impersonated) do(access func()) {
 	}
 }
 
-func (i impersonated) Put(ctx context.Context, key string, content io.ReadSeeker, size int64) (err error) {
+func (i impersonated) Put(ctx context.Context, key string, content io.Reader, size int64) (err error) {
 	i.do(func() { err = i.bucket.Put(ctx, key, content, size) })
 	return err
 }
@@ -57,6 +57,16 @@ func (i impersonated) Put(ctx context.Context, key string, content io.ReadSeeker
 func (i impersonated) Get(ctx context.Context, key string) (content io.ReadCloser, err error) {
 	i.do(func() { content, err = i.bucket.Get(ctx, key) })
 	return content, err
+}
+
+func (i impersonated) GetRange(ctx context.Context, key string, offset, length int64) (content io.ReadCloser, err error) {
+	i.do(func() { content, err = i.bucket.GetRange(ctx, key, offset, length) })
+	return content, err
+}
+
+func (i impersonated) ListBetween(ctx context.Context, folder, after, before string) (entries []bucket.Entry, err error) {
+	i.do(func() { entries, err = i.bucket.ListBetween(ctx, folder, after, before) })
+	return entries, err
 }
 
 func (i impersonated) List(ctx context.Context, folder string) (entries []bucket.Entry, err error) {
@@ -139,6 +149,8 @@ func TestAFoldersPermissionsKeepANodeToItsOwnObjects(t *testing.T) {
 	_, err := own.Expire(ctx, "n0", 10*time.Second, now)
 	must(t, err)
 	view, err := own.ViewFor(ctx, "n0")
+	must(t, err)
+	view, err = view.BackTo(ctx, 1)
 	must(t, err)
 	if got, want := view.Catalogs[0].Restorable(), []Run{{point(1), point(11)}, {point(51), point(61)}}; len(view.Catalogs) != 1 || !slices.Equal(got, want) {
 		t.Errorf("after expiry the node has %v", got)

@@ -21,26 +21,30 @@ type Index struct {
 	passedOver    []uint64
 }
 
-// Index reads a segment's index, and checks that its markers are one chain with the ends that its name says.
+// Index reads a plain segment's index, and checks that its markers are one chain with the ends that its name says.
 func (a *Archive) Index(ctx context.Context, s Segment) (*Index, error) {
 	var block wire.SegmentIndex
-	if err := a.readBlocks(ctx, s.Key(), &block); err != nil {
+	if err := a.segmentBlocks(ctx, s, &block); err != nil {
 		return nil, err
 	}
+	return parseIndex(s, &block)
+}
+
+func parseIndex(s Segment, block *wire.SegmentIndex) (*Index, error) {
 	index := &Index{Segment: s, SchemaChanges: block.SchemaChanges, passedOver: block.PassedOver}
 	for i, encoded := range block.Markers {
 		m := encoded.Value()
 		if i > 0 {
 			if previous := index.Markers[i-1]; m.Predecessor() != previous.Number {
-				return nil, damaged(s.Key(), "Sync point %d is missing from it.", previous.Number+1)
+				return nil, damaged(s.label(), "Sync point %d is missing from it.", previous.Number+1)
 			} else if !m.Follows(previous) {
-				return nil, damaged(s.Key(), "Its sync point %d does not follow its %d. One of them was altered.", m.Number, previous.Number)
+				return nil, damaged(s.label(), "Its sync point %d does not follow its %d. One of them was altered.", m.Number, previous.Number)
 			}
 		}
 		index.Markers = append(index.Markers, m)
 	}
 	if len(index.Markers) == 0 || PointOf(index.Markers[0]) != s.From || PointOf(index.Markers[len(index.Markers)-1]) != s.To {
-		return nil, damaged(s.Key(), "Its markers do not run from sync point %d to %d.", s.From.Number, s.To.Number)
+		return nil, damaged(s.label(), "Its markers do not run from sync point %d to %d.", s.From.Number, s.To.Number)
 	}
 	return index, nil
 }
@@ -60,11 +64,11 @@ func (i *Index) Stops(number uint64) bool { return !slices.Contains(i.passedOver
 // ContentsAt gives what the node held at a U at which the segment stops.
 func (a *Archive) ContentsAt(ctx context.Context, s Segment, u fleet.Timestamp) (history.Contents, error) {
 	var books wire.SegmentBooks
-	if err := a.readBlocks(ctx, s.Key(), nil, &books); err != nil {
+	if err := a.segmentBlocks(ctx, s, nil, &books); err != nil {
 		return history.Contents{}, err
 	}
 	end := slices.IndexFunc(books.Batches, func(b *wire.ArchivedBatch) bool { return b.U == int64(u) })
-	return addUp(s.Key(), books.Batches[:end+1])
+	return addUp(s.label(), books.Batches[:end+1])
 }
 
 // ResumeAt gives where the commits above an itinerary's sync point begin in the log of the primary that made it, or 0.
@@ -72,7 +76,7 @@ func (a *Archive) ResumeAt(ctx context.Context, it *Itinerary) (fleet.LSN, error
 	books := wire.SegmentBooks{Batches: []*wire.ArchivedBatch{it.Manifest.Batch}}
 	if len(it.Legs) > 0 {
 		books.Reset()
-		if err := a.readBlocks(ctx, it.Legs[len(it.Legs)-1].Key(), nil, &books); err != nil {
+		if err := a.segmentBlocks(ctx, it.Legs[len(it.Legs)-1].Segment, nil, &books); err != nil {
 			return 0, err
 		}
 	}

@@ -106,6 +106,17 @@ func (v *Voucher) Vouch(ctx context.Context) (objects []string, err error) {
 	if err != nil {
 		return nil, err
 	}
+	// That listing can miss a segment that is being merged.
+	segments := map[string]Segment{}
+	for _, markersOnly := range []bool{false, true} {
+		listed, err := v.Archive.listSegments(ctx, Segment{Node: v.Node, markersOnly: markersOnly}, 0, Newest)
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range listed {
+			segments[s.Key()], keys = s, append(keys, s.Key())
+		}
+	}
 	if v.seen == nil {
 		v.seen = map[string]bool{}
 	}
@@ -118,8 +129,13 @@ func (v *Voucher) Vouch(ctx context.Context) (objects []string, err error) {
 			continue
 		}
 		v.seen[key] = true
-		group.Go(func() error {
-			found, err := v.unvouchedBlocks(ctx, key)
+		group.Go(func() (err error) {
+			var found []byte
+			if s, isSegment := segments[key]; isSegment {
+				found, err = v.unvouchedInSegments(ctx, s)
+			} else {
+				found, err = v.unvouchedBlocks(v.Archive.Read(ctx, key))
+			}
 			if problem.Has(err, Damaged) {
 				err = nil // or it has expired since the listing
 			}
@@ -139,12 +155,31 @@ func (v *Voucher) Vouch(ctx context.Context) (objects []string, err error) {
 	return objects, identity.AddVouched(v.Archive.trustDir, hashes)
 }
 
-func (v *Voucher) unvouchedBlocks(ctx context.Context, key string) (hashes []byte, err error) {
-	r, err := v.Archive.Read(ctx, key)
+// unvouchedInSegments looks at each segment of a merged object, since they can have other signers than its contents.
+func (v *Voucher) unvouchedInSegments(ctx context.Context, object Segment) (hashes []byte, err error) {
+	members, err := v.Archive.Members(ctx, object)
+	if err != nil {
+		return nil, err
+	}
+	if c := members[0].in; c != nil && c.revoked != nil && v.Keys(c.revoked) {
+		hashes = append(hashes, c.block[:]...)
+	}
+	for _, s := range members {
+		found, err := v.unvouchedBlocks(v.Archive.ReadSegment(ctx, s))
+		if hashes = append(hashes, found...); err != nil && !problem.Has(err, Damaged) {
+			return hashes, err
+		}
+	}
+	return hashes, nil
+}
+
+// unvouchedBlocks reads an object that has just been opened.
+func (v *Voucher) unvouchedBlocks(r *Reader, err error) (hashes []byte, _ error) {
 	if err != nil {
 		return nil, err
 	}
 	defer r.Close()
+	r.vet = nil // only signatures matter here, and a block that is passed over would never be believed again
 	r.onUnvouched = func() {
 		if v.Keys(r.signer) {
 			hashes = append(hashes, r.chain[:]...)

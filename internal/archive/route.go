@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
@@ -76,7 +74,7 @@ func (c *Catalog) gap(number, end uint64) error {
 		WithHint(`"tidemark archive list" shows the sync points that can be restored.`)
 }
 
-// Leg is the part of a segment that a route uses: the changes above one U, through another.
+// Leg is the part of a plain segment that a route uses: the changes above one U, through another.
 type Leg struct {
 	Segment
 	Above, Through fleet.Timestamp
@@ -105,27 +103,80 @@ func (a *Archive) Follow(ctx context.Context, route Route) (*Itinerary, error) {
 	for _, c := range manifest.SchemaChanges {
 		it.SchemaChanges = append(it.SchemaChanges, c.Delta)
 	}
-	rest := route.Segments
-	err = a.eachIndex(ctx, route.Segments, func(index *Index) error {
-		end := route.Point
-		if rest = rest[1:]; len(rest) > 0 {
-			end = rest[0].From.Number
-		}
-		return it.extend(index, end)
-	})
+	err = a.travel(ctx, it)
 	if err == nil && len(it.Legs) > 0 {
 		it.Contents, err = a.ContentsAt(ctx, it.Legs[len(it.Legs)-1].Segment, it.Marker.U)
 	}
 	return it, err
 }
 
-func (it *Itinerary) extend(index *Index, end uint64) error {
-	start := it.Marker
-	if start.Number < index.From.Number || end < start.Number || end > index.To.Number {
-		return damaged(index.Key(), "It does not lead from sync point %d to %d.", start.Number, end)
+// travel makes the legs. It reads the index of a segment in a merged object only if the object's contents do not say enough.
+func (a *Archive) travel(ctx context.Context, it *Itinerary) error {
+	segments, err := a.plainSegments(ctx, it.Route)
+	if err != nil {
+		return err
 	}
-	if index.Marker(start.Number).Hash() != start.Hash() {
-		return damaged(index.Key(), "Its sync point %d is not the one in the object before it. One of them was altered.", start.Number)
+	it.Legs = make([]Leg, 0, len(segments))
+	endOf := func(i int) uint64 { return it.Route.handover(segments, i) }
+	mustRead := func(i int) bool {
+		return !segments[i].canBePassed() || i == 0 || i == len(segments)-1 || endOf(i) != segments[i].To.Number
+	}
+	var read []Segment
+	for i, s := range segments {
+		if mustRead(i) {
+			read = append(read, s)
+		}
+	}
+	at, hash := it.Base.At, it.Marker.Hash()
+	return a.eachIndex(ctx, read, func(index *Index) error {
+		for !mustRead(len(it.Legs)) {
+			s := segments[len(it.Legs)]
+			if s.From != at || s.in.hash(s.nth) != hash {
+				return s.unlinked(at.Number)
+			}
+			it.Legs = append(it.Legs, Leg{Segment: s, Above: s.From.U, Through: s.To.U})
+			at, hash = s.To, s.in.hash(s.nth+1)
+		}
+		err := it.extend(index, at, hash, endOf(len(it.Legs)))
+		at, hash = PointOf(it.Marker), it.Marker.Hash()
+		return err
+	})
+}
+
+// handover is the sync point at which the route leaves one of a row of segments.
+func (r Route) handover(segments []Segment, i int) uint64 {
+	if i+1 < len(segments) {
+		return segments[i+1].From.Number
+	}
+	return r.Point
+}
+
+// plainSegments gives the route's segments, with those that it uses of each merged object in place of that.
+func (a *Archive) plainSegments(ctx context.Context, route Route) ([]Segment, error) {
+	members, err := inParallel(ctx, route.Segments, a.Members)
+	if err != nil {
+		return nil, err
+	}
+	for i, object := range route.Segments {
+		if object.Level > 0 {
+			end := route.handover(route.Segments, i)
+			members[i] = slices.DeleteFunc(members[i], func(s Segment) bool { return s.To.Number <= route.Base.At.Number || s.From.Number >= end })
+		}
+	}
+	return slices.Concat(members...), nil
+}
+
+func (s Segment) unlinked(number uint64) error {
+	return damaged(s.label(), "Its sync point %d is not the one in the object before it. One of them was altered.", number)
+}
+
+// extend adds a leg, from the sync point that has been reached, which has a hash.
+func (it *Itinerary) extend(index *Index, start Point, hash fleet.Digest, end uint64) error {
+	if start.Number < index.From.Number || end < start.Number || end > index.To.Number {
+		return damaged(index.label(), "It does not lead from sync point %d to %d.", start.Number, end)
+	}
+	if index.Marker(start.Number).Hash() != hash {
+		return index.unlinked(start.Number)
 	}
 	if !index.Stops(start.Number) || !index.Stops(end) {
 		return problem.New(Gap, "cannot restore sync point %d: node %q had fallen back, and passed over it", it.Point, index.Node).
@@ -147,15 +198,8 @@ func (l Leg) Has(c *wire.ArchivedChange) bool { return c.U > int64(l.Above) && c
 // eachIndex visits the segments' indexes in order.
 func (a *Archive) eachIndex(ctx context.Context, segments []Segment, visit func(*Index) error) error {
 	for some := range slices.Chunk(segments, readers) {
-		indexes := make([]*Index, len(some))
-		group, ctx := errgroup.WithContext(ctx)
-		for i, s := range some {
-			group.Go(func() (err error) {
-				indexes[i], err = a.Index(ctx, s)
-				return err
-			})
-		}
-		if err := group.Wait(); err != nil {
+		indexes, err := inParallel(ctx, some, a.Index)
+		if err != nil {
 			return err
 		}
 		for _, index := range indexes {

@@ -66,7 +66,9 @@ type Archive struct {
 	URL       string        `yaml:"url,omitempty"`
 	Every     time.Duration `yaml:"every,omitempty"`      // between segments
 	BaseEvery time.Duration `yaml:"base_every,omitempty"` // between base snapshots
-	RateMiB   int           `yaml:"rate_mib,omitempty"`   // read a second for one
+	RateMiB   int           `yaml:"rate_mib,omitempty"`   // read a second for one, and for merging
+	// MergeAfter is how old the first of a run of segments must be for them to be merged into one object.
+	MergeAfter time.Duration `yaml:"merge_after,omitempty"`
 }
 
 // Verify paces the scan of stored rows that runs in the background.

@@ -59,7 +59,7 @@ func Parse(text []byte) (*Config, error) {
 		Lease:     6 * time.Second,
 		Agent:     Agent{MemoryMiB: 512, SpoolMiB: 4096, SecondSpoolMiB: 32768, ApplyWorkers: 4, CopyWorkers: 4, ReaderPatience: 2 * time.Second},
 		Retention: Retention{History: time.Hour, Archive: 35 * 24 * time.Hour},
-		Archive:   Archive{Every: 5 * time.Second, BaseEvery: 24 * time.Hour, RateMiB: 64},
+		Archive:   Archive{Every: 5 * time.Second, BaseEvery: 24 * time.Hour, RateMiB: 64, MergeAfter: 3 * time.Minute},
 		Verify:    Verify{Every: time.Hour, RateMiB: 8},
 		Hooks:     Hooks{Timeout: time.Minute},
 		TLS:       TLS{Dir: "/etc/tidemark/tls"},
@@ -150,6 +150,7 @@ func (c *Config) check() error {
 	k.require(c.Retention.Archive >= time.Second, "retention.archive must be at least 1s")
 	k.require(c.Archive.Every >= 100*time.Millisecond && c.Archive.BaseEvery >= time.Second && c.Archive.RateMiB >= 1,
 		"archive.every must be at least 100ms, archive.base_every at least 1s, and archive.rate_mib at least 1")
+	k.require(c.Archive.MergeAfter >= time.Second, "archive.merge_after must be at least 1s")
 	k.require(c.Agent.SecondSpoolMiB >= 1, "agent.second_spool_mib must be at least 1")
 	k.require(c.Verify.Every >= time.Second && c.Verify.RateMiB >= 1, "verify.every must be at least 1s, and verify.rate_mib at least 1")
 	k.require(c.Hooks.Timeout > 0, "hooks.timeout must be above 0")

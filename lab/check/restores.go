@@ -41,6 +41,14 @@ func restoreScenarios() []Scenario {
 		},
 		Play: playArchiveOutages,
 	}, {
+		Name: "merging", Summary: "standby nodes are killed while they merge segments; one is then refilled, and sync points are restored",
+		Full: Extent{Faults: 30}, Short: Extent{Faults: 3},
+		Setup: func(s *Setup) {
+			small(s)
+			s.Lab.Tune = func(c *config.Config) { c.Archive.Every, c.Archive.MergeAfter = 100*time.Millisecond, time.Second }
+		},
+		Play: playMerging,
+	}, {
 		Name: "refill", Summary: "a standby node loses its disk or falls back during a region loss, and is refilled from the archive",
 		Full: Extent{Faults: 8}, Short: Extent{Faults: 4},
 		Setup: small,

@@ -1,4 +1,4 @@
-// Package archiver copies a node's published history into the archive, takes its base snapshots, and expires its old ones.
+// Package archiver copies a node's published history into the archive, takes its base snapshots, merges its segments, and expires old objects.
 //
 // It runs beside replication, and tells it only how far history may be pruned, and how far it is archived. An archive that is
 // slow or gone delays pruning, and sync points only once the second spools are full. It keeps no progress of its own: it compares the
@@ -173,7 +173,7 @@ func (a *Archiver) Last(ctx context.Context) (fleet.Marker, fleet.LSN, error) {
 	defer cancel()
 	if err := (&shift{Archiver: a, archive: store}).requireSameArchive(answering); err != nil {
 		// One that cannot be written to will do, if it has a base snapshot.
-		if catalog, unlisted := store.Catalog(answering, a.server.Node); unlisted != nil || len(catalog.Bases) == 0 {
+		if catalog, unlisted := store.CatalogFrom(answering, a.server.Node, archive.Newest); unlisted != nil || len(catalog.Bases) == 0 {
 			return fleet.Marker{}, 0, AwaitedBySalvage(a.server.Node, err)
 		}
 	}
@@ -205,7 +205,7 @@ var errNoBase = errors.New("the archive has no base backup of the node yet")
 func (a *Archiver) newestItinerary(ctx context.Context, store *archive.Archive, u fleet.Timestamp) (*archive.Itinerary, error) {
 	ctx, cancel := context.WithTimeout(ctx, holdsPatience)
 	defer cancel()
-	catalog, err := store.Catalog(ctx, a.server.Node)
+	catalog, err := store.CatalogFrom(ctx, a.server.Node, archive.Newest)
 	if err != nil {
 		return nil, err
 	}

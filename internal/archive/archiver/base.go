@@ -161,7 +161,7 @@ func (t *baseTaker) describeFork(ctx context.Context, u fleet.Timestamp) (bool, 
 	if err != nil || first != archive.PointOf(record) {
 		return false, err
 	}
-	catalog, err := t.archive.Catalog(ctx, t.server.Node)
+	catalog, err := t.archive.CatalogFrom(ctx, t.server.Node, record.BackTo)
 	if err != nil {
 		return false, err
 	}

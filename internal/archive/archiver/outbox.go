@@ -146,7 +146,7 @@ func (a *Archiver) deliver(ctx context.Context, outbox archive.Outbox) error {
 	if err := s.requireSameArchive(ctx); err != nil {
 		return err
 	}
-	catalog, err := s.archive.Catalog(ctx, a.server.Node)
+	catalog, err := s.archive.CatalogFrom(ctx, a.server.Node, waiting.Span().From.Number)
 	if err != nil || catalog.Span().To.Number == 0 {
 		return err // an empty archive does not show yet whose ledger it will hold
 	}

@@ -170,11 +170,11 @@ func (r *round) storePart(ctx context.Context, part *wire.BaseManifestPart, tabl
 		r.sums.Of(id, sum.Binding()).Add(sum)
 	}
 	r.mu.Unlock()
-	// Between parts, when no lock is held.
-	for ; bytes > 0 && err == nil; bytes -= r.limiter.Burst() {
-		err = r.limiter.WaitN(ctx, min(bytes, r.limiter.Burst()))
+	if err != nil {
+		return err
 	}
-	return err
+	// Between parts, when no lock is held.
+	return waitFor(ctx, r.limiter, bytes)
 }
 
 func (r *round) note(failure error) {

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -25,7 +26,7 @@ const (
 )
 
 // shift is one run of the archiver, until something fails. Segments are written on its own goroutine. One chore at a
-// time, a base snapshot or an expiry, runs beside that.
+// time, a base snapshot or an expiry, runs beside that, and so does merging.
 type shift struct {
 	*Archiver
 	role    fleet.Role
@@ -33,7 +34,9 @@ type shift struct {
 	conn    *pgx.Conn
 	scratch string
 
+	// catalog is what matters to the sync points from oldest on, which was the node's first when the archive was listed.
 	catalog  *archive.Catalog
+	oldest   archive.Point
 	listedAt time.Time
 	// cursor is a stop up to which the archive has all the history that the node has. It is zero if the node has none.
 	cursor    archive.Point
@@ -48,6 +51,7 @@ type shift struct {
 	expiredAt  time.Time
 	justBased  bool // the last chore was a base snapshot, whether or not it was stored
 	gapSince   time.Time
+	merging    bool // keepMerged has been started
 
 	examinedBase, unsealedBase archive.Base // see findUnsealedBase
 	examinedBytes              int64
@@ -69,7 +73,7 @@ func (s *shift) run(ctx context.Context) error {
 	})
 }
 
-// surveyEvery paces listing and expiry, which cost a request for each thousand objects.
+// surveyEvery paces listing and expiry.
 func (s *shift) surveyEvery() time.Duration {
 	return min(max(s.config.Retention.Archive/100, s.config.Archive.Every), time.Hour)
 }
@@ -92,6 +96,9 @@ func (s *shift) step(ctx context.Context, flush bool) error {
 	due := flush || quiet || s.hurried() || time.Since(s.writtenAt) >= s.config.Archive.Every || s.cursor.Number < s.role.Base.Number
 
 	if s.collectChore() || s.relist.Swap(false) || s.catalog == nil || time.Since(s.listedAt) >= s.surveyEvery() || s.gapMayHaveClosed() {
+		if s.oldest, err = firstStop(ctx, s.conn, 0); err != nil {
+			return err
+		}
 		if err := s.survey(ctx); err != nil {
 			return err
 		}
@@ -104,6 +111,15 @@ func (s *shift) step(ctx context.Context, flush bool) error {
 			return problem.New(problem.WrongPeer, "cannot archive sync point %d: the archive holds another ledger under this deployment's name", s.cursor.Number).
 				WithHint("A deployment that was set up afresh needs an empty archive. Change archive.url, or move the old one away.")
 		}
+		if s.cursor.Number != 0 && s.catalog.Omits(s.cursor.Number) { // the node has been refilled since the listing
+			s.oldest = s.cursor
+			return s.survey(ctx)
+		}
+	}
+	// Only now is the archive known to be this ledger's.
+	if s.cursor.Number != 0 && !s.merging && s.role.SideOf(s.server.Cluster) == fleet.Standby {
+		s.merging = true
+		s.chores.Go(func() { s.keepMerged(ctx) })
 	}
 	if due && s.cursor.Number != 0 && s.cursor.Number < newest.Number {
 		s.writtenAt = time.Now()
@@ -151,7 +167,7 @@ func (s *shift) survey(ctx context.Context) (err error) {
 	}
 	s.renewNote(ctx)
 	first := s.catalog == nil
-	if s.catalog, err = s.archive.Catalog(ctx, s.server.Node); err != nil {
+	if s.catalog, err = s.archive.CatalogFrom(ctx, s.server.Node, cmp.Or(s.oldest.Number, archive.Newest)); err != nil {
 		return err
 	}
 	if bases := s.catalog.Bases; first && s.Keys != nil && len(bases) > 0 {

@@ -18,12 +18,16 @@ import (
 // Every call, and every read of an object, returns once its context has ended or the store has stalled for stallTimeout. A Put or a Delete
 // that fails so may still take effect later.
 type Bucket interface {
-	// Put stores an object, unless the key has one already. That is no error.
-	Put(ctx context.Context, key string, content io.ReadSeeker, size int64) error
+	// Put stores an object, unless the key has one already. That is no error. If content fails, nothing is stored.
+	Put(ctx context.Context, key string, content io.Reader, size int64) error
 	// Get fails with fs.ErrNotExist if there is no such object.
 	Get(ctx context.Context, key string) (io.ReadCloser, error)
+	// GetRange is Get for length bytes from an offset on. It gives fewer if the object ends before.
+	GetRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error)
 	// List gives the objects and the folders directly under a folder, sorted by name.
 	List(ctx context.Context, folder string) ([]Entry, error)
+	// ListBetween is List for the objects whose names sort after one string and before another. An empty string is no bound.
+	ListBetween(ctx context.Context, folder, after, before string) ([]Entry, error)
 	// Delete removes an object, if it is there.
 	Delete(ctx context.Context, key string) error
 }

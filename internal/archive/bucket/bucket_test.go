@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"github.com/tidemark-db/tidemark/internal/archive/bucket"
 	"github.com/tidemark-db/tidemark/lab/objectstore"
@@ -61,6 +62,39 @@ func TestAFolderAndAStoreBehaveAlike(t *testing.T) {
 				t.Errorf("a deleted object gives %v", err)
 			}
 		})
+	}
+}
+
+func TestAFolderAndAStoreGiveTheSameParts(t *testing.T) {
+	t.Parallel()
+	for name, url := range map[string]string{"folder": "file://" + t.TempDir(), "s3": objectstore.Start(t).URL} {
+		b, err := bucket.Open(url)
+		pgtest.Must(t, err)
+		for _, key := range []string{"d/1-a", "d/2-a", "d/2-b", "d/3-a"} {
+			pgtest.Must(t, b.Put(t.Context(), key, iotest.OneByteReader(strings.NewReader("abcdef")), 6))
+		}
+		entries, err := b.ListBetween(t.Context(), "d", "2", "2.")
+		if want := []bucket.Entry{{Name: "2-a", Size: 6}, {Name: "2-b", Size: 6}}; err != nil || !slices.Equal(entries, want) {
+			t.Errorf("%s lists %v, with error %v", name, entries, err)
+		}
+		for offset, want := range map[int64]string{0: "abc", 2: "cde", 4: "ef", 9: ""} {
+			r, err := b.GetRange(t.Context(), "d/1-a", offset, 3)
+			pgtest.Must(t, err)
+			if got, err := io.ReadAll(r); err != nil || string(got) != want {
+				t.Errorf("%s gives %q from byte %d, with error %v", name, got, offset, err)
+			}
+			r.Close()
+		}
+		if _, err := b.GetRange(t.Context(), "d/none", 1, 1); !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("%s gives %v for a missing object", name, err)
+		}
+		for _, size := range []int64{10, 17 << 20} {
+			failing := io.MultiReader(bytes.NewReader(make([]byte, size-1)), iotest.ErrReader(errors.New("broken")))
+			putErr := b.Put(t.Context(), "d/cut", failing, size)
+			if _, err := b.Get(t.Context(), "d/cut"); putErr == nil || !errors.Is(err, fs.ErrNotExist) {
+				t.Errorf("%s has stored %d bytes whose last failed: %v", name, size, putErr)
+			}
+		}
 	}
 }
 

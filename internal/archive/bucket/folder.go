@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path"
 	"path/filepath"
@@ -36,7 +37,7 @@ type folder struct {
 
 func (f folder) path(key string) string { return filepath.Join(f.root, filepath.FromSlash(key)) }
 
-func (f folder) Put(ctx context.Context, key string, content io.ReadSeeker, _ int64) error {
+func (f folder) Put(ctx context.Context, key string, content io.Reader, _ int64) error {
 	dog := watch(ctx, f.timeout)
 	defer dog.stop()
 	lent := &loan{content: content, dog: dog}
@@ -104,9 +105,25 @@ func (f folder) makeFolder(dir string) error {
 }
 
 func (f folder) Get(ctx context.Context, key string) (io.ReadCloser, error) {
+	return f.GetRange(ctx, key, 0, math.MaxInt64)
+}
+
+func (f folder) GetRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
 	dog := watch(ctx, f.timeout)
-	file, err := detach(dog.ctx, f.root, func() (*os.File, error) { return os.Open(f.path(key)) }, func(late *os.File) { late.Close() })
-	return dog.object(&detachedFile{ctx: dog.ctx, root: f.root, file: file}, err)
+	file, err := detach(dog.ctx, f.root, func() (*os.File, error) { return openAt(f.path(key), offset) }, func(late *os.File) { late.Close() })
+	return dog.object(&detachedFile{ctx: dog.ctx, root: f.root, file: file, rest: io.LimitReader(file, length)}, err)
+}
+
+func openAt(name string, offset int64) (*os.File, error) {
+	file, err := os.Open(name)
+	if err != nil || offset == 0 {
+		return file, err
+	}
+	if _, err := file.Seek(offset, io.SeekStart); err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
 }
 
 // detachedFile reads into a buffer of its own, because a read that was abandoned may fill it at any later time. No read follows
@@ -115,6 +132,7 @@ type detachedFile struct {
 	ctx    context.Context
 	root   string
 	file   *os.File
+	rest   io.Reader // of the file
 	buffer []byte
 }
 
@@ -124,7 +142,7 @@ func (d *detachedFile) Read(p []byte) (int, error) {
 		d.buffer = make([]byte, size)
 	}
 	buffer := d.buffer[:size]
-	n, err := detach(d.ctx, d.root, func() (int, error) { return d.file.Read(buffer) }, nil)
+	n, err := detach(d.ctx, d.root, func() (int, error) { return d.rest.Read(buffer) }, nil)
 	return copy(p, buffer[:n]), err
 }
 
@@ -135,12 +153,16 @@ func (d *detachedFile) Close() error {
 }
 
 func (f folder) List(ctx context.Context, dir string) ([]Entry, error) {
-	dog := watch(ctx, f.timeout)
-	defer dog.stop()
-	return detach(dog.ctx, f.root, func() ([]Entry, error) { return f.list(dir, dog.progress) }, nil)
+	return f.ListBetween(ctx, dir, "", "")
 }
 
-func (f folder) list(dir string, progress func()) ([]Entry, error) {
+func (f folder) ListBetween(ctx context.Context, dir, after, before string) ([]Entry, error) {
+	dog := watch(ctx, f.timeout)
+	defer dog.stop()
+	return detach(dog.ctx, f.root, func() ([]Entry, error) { return f.list(dir, after, before, dog.progress) }, nil)
+}
+
+func (f folder) list(dir, after, before string, progress func()) ([]Entry, error) {
 	found, err := os.ReadDir(f.path(dir))
 	if errors.Is(err, fs.ErrNotExist) {
 		_, err = os.Stat(f.root)
@@ -151,6 +173,9 @@ func (f folder) list(dir string, progress func()) ([]Entry, error) {
 	entries := make([]Entry, 0, len(found))
 	for _, e := range found {
 		progress()
+		if name := e.Name(); (name <= after || before != "" && name >= before) && !strings.HasPrefix(name, unfinished) {
+			continue
+		}
 		switch info, err := e.Info(); {
 		case errors.Is(err, fs.ErrNotExist):
 		case err != nil:

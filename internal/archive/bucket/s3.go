@@ -68,7 +68,7 @@ func (c completeOnce) RoundTrip(request *http.Request) (*http.Response, error) {
 	return c.RoundTripper.RoundTrip(request)
 }
 
-func (s s3) Put(ctx context.Context, key string, content io.ReadSeeker, size int64) error {
+func (s s3) Put(ctx context.Context, key string, content io.Reader, size int64) error {
 	dog := watch(ctx, s.timeout)
 	defer dog.stop()
 	// The objects carry their own checksums, so signing the payload would hash it twice.
@@ -90,25 +90,52 @@ func markDenied(err error) error {
 }
 
 func (s s3) Get(ctx context.Context, key string) (io.ReadCloser, error) {
+	return s.get(ctx, key, minio.GetObjectOptions{})
+}
+
+func (s s3) GetRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	var options minio.GetObjectOptions
+	if err := options.SetRange(offset, offset+length-1); err != nil {
+		return nil, err
+	}
+	return s.get(ctx, key, options)
+}
+
+func (s s3) get(ctx context.Context, key string, options minio.GetObjectOptions) (io.ReadCloser, error) {
 	dog := watch(ctx, s.timeout)
-	content, _, _, err := s.client.GetObject(dog.ctx, s.name, path.Join(s.prefix, key), minio.GetObjectOptions{})
+	content, _, _, err := s.client.GetObject(dog.ctx, s.name, path.Join(s.prefix, key), options)
 	if err != nil && minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		err = fmt.Errorf("%s: %w", key, fs.ErrNotExist)
+	} else if err != nil && minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+		content, err = http.NoBody, nil
 	}
 	return dog.object(content, markDenied(err))
 }
 
 func (s s3) List(ctx context.Context, dir string) ([]Entry, error) {
+	return s.ListBetween(ctx, dir, "", "")
+}
+
+func (s s3) ListBetween(ctx context.Context, dir, after, before string) ([]Entry, error) {
 	dog := watch(ctx, s.timeout)
 	defer dog.stop()
 	var entries []Entry
 	prefix := path.Join(s.prefix, dir) + "/"
-	for object := range s.client.ListObjectsIter(dog.ctx, s.name, minio.ListObjectsOptions{Prefix: prefix}) {
+	options := minio.ListObjectsOptions{Prefix: prefix}
+	if after != "" {
+		options.StartAfter = prefix + after
+	}
+	for object := range s.client.ListObjectsIter(dog.ctx, s.name, options) {
 		if object.Err != nil {
 			return nil, dog.explain(markDenied(object.Err))
 		}
 		dog.progress()
-		entries = append(entries, Entry{strings.TrimSuffix(strings.TrimPrefix(object.Key, prefix), "/"), object.Size})
+		name, isFolder := strings.CutSuffix(strings.TrimPrefix(object.Key, prefix), "/")
+		if beyond := before != "" && name >= before; beyond && !isFolder {
+			break
+		} else if !beyond && name > after {
+			entries = append(entries, Entry{name, object.Size})
+		}
 	}
 	slices.SortFunc(entries, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })
 	return entries, context.Cause(dog.ctx) // a listing that is cancelled just ends

@@ -76,7 +76,7 @@ type chooser struct {
 // retry tries again under a new listing for as long as the archive may only be late.
 func retry[T any](ctx context.Context, c *chooser, try func(context.Context, *archive.View) (T, error)) (result T, err error) {
 	for told := false; ; told = true {
-		view, err := c.Archive.View(ctx)
+		view, err := c.Archive.Recent(ctx)
 		if err != nil {
 			return result, err
 		}

@@ -27,21 +27,23 @@ type source struct {
 	size     int64
 	preamble int
 	counts   func(*wire.ArchivedChange) bool
-	tables   []int64 // all that it can have changes of, if that is known
-	scratch  string  // the folder for long images, or empty if they are to be held whole
+	tables   []int64          // all that it can have changes of, if that is known
+	scratch  string           // the folder for long images, or empty if they are to be held whole
+	segment  *archive.Segment // in place of key, since merging moves a segment
 }
 
 // sourcesOf lists a route's objects in the order in which the sieve needs them.
 func sourcesOf(it *archive.Itinerary, scratch string) (sources []source) {
-	for _, leg := range slices.Backward(it.Legs) {
-		sources = append(sources, source{leg.Key(), leg.Size, archive.SegmentPreamble, leg.Has, nil, scratch})
+	for i := range slices.Backward(it.Legs) {
+		leg := &it.Legs[i]
+		sources = append(sources, source{"", leg.Size, archive.SegmentPreamble, leg.Has, nil, scratch, &leg.Segment})
 	}
 	for _, part := range it.Manifest.Parts {
 		tables := slices.Sorted(slices.Values(part.Tables))
 		sources = append(sources, source{it.Base.PartKey(part.Name), part.Size, 0, func(c *wire.ArchivedChange) bool {
 			_, found := slices.BinarySearch(tables, c.Table)
 			return found
-		}, tables, scratch})
+		}, tables, scratch, nil})
 	}
 	return sources
 }
@@ -107,10 +109,17 @@ func send[T any](ctx context.Context, queue chan<- T, value T) error {
 	}
 }
 
+func (s source) open(ctx context.Context, a *archive.Archive) (*archive.Reader, error) {
+	if s.segment != nil {
+		return a.ReadSegment(ctx, *s.segment)
+	}
+	return a.Read(ctx, s.key)
+}
+
 func (s source) read(ctx context.Context, a *archive.Archive, blocks chan<- block) error {
 	var offset int64 // through which the blocks have been handed on
 	attempt := func() error {
-		r, err := a.Read(ctx, s.key)
+		r, err := s.open(ctx, a)
 		if err != nil {
 			return err
 		}

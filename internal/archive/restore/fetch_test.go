@@ -57,7 +57,7 @@ func TestADownloadThatBreaksOffGivesEachDeltaOnce(t *testing.T) {
 	}
 	pgtest.Must(t, w.Store(t.Context()))
 
-	pgtest.Must(t, fetch(t.Context(), a, []source{{"x", w.Size(), 1, func(*wire.ArchivedChange) bool { return true }, nil, ""}}, func(b block) error {
+	pgtest.Must(t, fetch(t.Context(), a, []source{{"x", w.Size(), 1, func(*wire.ArchivedChange) bool { return true }, nil, "", nil}}, func(b block) error {
 		for _, c := range b.changes {
 			got = append(got, c.Delta)
 		}

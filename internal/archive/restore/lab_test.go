@@ -43,6 +43,7 @@ func startSite(t *testing.T, options rig.Options, setup ...string) *site {
 	t.Parallel()
 	layout, tune := payments.Layout{Nodes: 2, Shards: 4, Accounts: 300, Seed: 1}, options.Tune
 	options.Tune = func(c *config.Config) {
+		c.Archive.MergeAfter = 24 * time.Hour // tests alter the files of segments, which must stay where they are
 		if c.Archive.Every = 500 * time.Millisecond; tune != nil {
 			tune(c)
 		}

@@ -194,7 +194,7 @@ func Reach(ctx context.Context, cfg *config.Config, name fleet.NodeName, m fleet
 	if err != nil {
 		return nil, nil, err
 	}
-	catalog, err := a.Catalog(ctx, name)
+	catalog, err := a.CatalogFrom(ctx, name, m.Number)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -118,7 +118,7 @@ func newestArchived(ctx context.Context, cfg *config.Config) []fleet.Marker {
 	if err != nil {
 		return nil
 	}
-	view, err := a.View(ctx)
+	view, err := a.Recent(ctx)
 	if err != nil {
 		return nil
 	}

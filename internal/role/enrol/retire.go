@@ -242,7 +242,7 @@ func (r Retirement) awaitArchive(ctx context.Context, keeper fleet.ClusterName, 
 	defer cancel()
 	var lacking error
 	if err := promote.Await(ctx, func() (bool, error) {
-		catalog, err := kept.Catalog(ctx, r.Node)
+		catalog, err := kept.CatalogFrom(ctx, r.Node, last.Number)
 		if err != nil {
 			return false, err
 		}

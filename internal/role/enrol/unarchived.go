@@ -71,7 +71,7 @@ func (r *Removal) checkArchive(ctx context.Context, head fleet.Marker) error {
 	}
 	catalogs := make([]*archive.Catalog, len(nodes))
 	if err := each(nodes, func(i int, node fleet.NodeName) (err error) {
-		catalogs[i], err = kept.Catalog(ctx, node)
+		catalogs[i], err = kept.CatalogFrom(ctx, node, owed.oldest(node))
 		return err
 	}); err != nil {
 		return err
@@ -103,6 +103,11 @@ func (r *Removal) findDebts(ctx context.Context, head fleet.Marker) (owed debts,
 	}
 	owed.retired, err = r.store.LastPoints(ctx, r.Role)
 	return owed, err
+}
+
+// oldest is the first sync point that check asks a node's catalog about.
+func (owed debts) oldest(node fleet.NodeName) uint64 {
+	return min(cmp.Or(owed.head.Number, archive.Newest), cmp.Or(owed.promoted[node].Number, archive.Newest), cmp.Or(owed.retired[node].Number, archive.Newest))
 }
 
 // check passes over sync points below expired, which the archive no longer has to keep.

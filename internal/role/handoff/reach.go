@@ -24,6 +24,8 @@ import (
 const (
 	// reachTimeout bounds a node's answer about an earlier point, for which it looks through the history since.
 	reachTimeout = time.Minute
+	// listingTimeout bounds a listing of the archive.
+	listingTimeout = 5 * checkTimeout
 	// archiveTimeout bounds one node's way through the archive's indexes.
 	archiveTimeout = 2 * time.Minute
 	// mostCandidates bounds the search for a common point. Each step goes back to the newest that the worst node offers, so
@@ -158,13 +160,13 @@ func (p Planner) newScout(ctx context.Context, role fleet.Role, cluster fleet.Cl
 		if p.Config.Archive.URL == "" {
 			return nil, fmt.Errorf("there is none")
 		}
-		ctx, cancel := context.WithTimeout(ctx, 5*checkTimeout)
+		ctx, cancel := context.WithTimeout(ctx, listingTimeout)
 		defer cancel()
 		a, err := archive.Open(p.Config)
 		if err != nil {
 			return nil, err
 		}
-		return a.View(ctx)
+		return a.Recent(ctx)
 	})
 	return s, nil
 }
@@ -309,6 +311,11 @@ func (s *scout) byArchive(ctx context.Context, n *scouted, w *Way, m fleet.Marke
 		return
 	}
 	view, err := s.view()
+	if err == nil {
+		listing, cancel := context.WithTimeout(ctx, listingTimeout)
+		defer cancel()
+		view, err = view.BackTo(listing, m.Number)
+	}
 	if err != nil {
 		w.Why += "; of the archive: " + err.Error()
 		return

@@ -176,7 +176,7 @@ func (e *evidence) readArchiveIfNeeded(ctx context.Context, cfg *config.Config, 
 	if err != nil {
 		return
 	}
-	if view, err := a.View(ctx); err == nil {
+	if view, err := a.Recent(ctx); err == nil {
 		markers, _ := view.Markers(ctx, view.Span().To.Number, 1)
 		e.others = append(e.others, markers...)
 	}

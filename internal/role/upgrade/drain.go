@@ -241,7 +241,7 @@ func (d *Drain) holds(ctx context.Context, standby *pgx.Conn, node fleet.NodeNam
 	if err != nil {
 		return err
 	}
-	catalog, err := kept.Catalog(ctx, node)
+	catalog, err := kept.CatalogFrom(ctx, node, number)
 	if err == nil {
 		_, err = catalog.RouteTo(number)
 	}

@@ -52,7 +52,7 @@ func (o *Older) list(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	view, err := a.View(ctx)
+	view, err := a.Recent(ctx)
 	if err == nil {
 		o.view = view
 	}
