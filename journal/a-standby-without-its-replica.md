@@ -48,3 +48,20 @@ What held: a `TRUNCATE`, a concurrent index, a new and a dropped column and larg
 
 A promoted replica now publishes at once. If it died before the node's other replica had followed it, that one got the same timeline number, lacked the ledger's head, and was refused for good, even with
 a synchronous replica. The rule for equal timelines now excuses the batches that were applied solo, as the rule for a later timeline does.
+
+## One rule for every server that may be behind
+
+The timeline in `tidemark.pins` caught a promotion, but not an old disk, which brings its own pins back. A replica that had stopped replaying and a deposed leader were not caught either.
+
+| Option | Why not, or why |
+|---|---|
+| Store the incarnation in the pins too | A replica cannot write them. And the session wrote them, so every restart would have made reads wait for a coordinator. |
+| Keep the head in shared memory, told by the agent | Chosen. No disk can bring it back. A leader costs one read of etcd for each duty, and a replica four a second. The pins only say whether an agent is to be expected, so a retired or removed node is still read. |
+| A lease for reading | See below. |
+
+**What cannot be mended (N99).** Take a running server whose agent hears nobody. In one history etcd and the rest are down, nothing is published, and its rows are the newest, which is when an operator needs them most.
+In the other it is only cut off, and sync points go on through another server of its node. It sees the same in both, so it either answers in both or refuses in both. To refuse takes a lease for reading. Every standby would then be
+unreadable whenever etcd is, and each lost replica or leader would hold the fleet's sync points back for a lease, 2 s where it is now 250 ms. A read at a given sync point is right in both histories.
+
+**Digests.** The comparison of a batch that is applied again was left out if another node took over a second. It now waits, which costs nothing: no new sync point can be published without that node either.
+It is still left out if that node answers, and has lost the digest too (N99b). Refusing there would have both nodes copied again after every loss of two leaders. What would mend it is each node's digest in the marker.

@@ -16,12 +16,16 @@ CREATE TABLE tidemark.pins (
     role           jsonb,
     -- The epoch in which the server's agent found its disk empty, or 0. It has forgotten all that was published until then.
     emptied_in     bigint NOT NULL DEFAULT 0,
-    -- The server was a replica that lacked sync points up to this U when it was promoted. Readers wait until it has them.
-    missed_through bigint NOT NULL DEFAULT 0,
-    -- The timeline on which an agent last compared the server with the ledger, or 0. On any other, missed_through is not known yet.
-    compared_on    bigint NOT NULL DEFAULT 0
+    -- An agent has run this server as a standby, and its node is still a member. So it may be behind: see src/past/readers.c.
+    follows_ledger boolean NOT NULL DEFAULT false
 );
 INSERT INTO tidemark.pins DEFAULT VALUES;
+
+CREATE FUNCTION tidemark.admit_readers(head bigint, as_leader boolean) RETURNS void
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_admit_readers';
+CREATE FUNCTION tidemark.refuse_readers() RETURNS void
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_refuse_readers';
+REVOKE ALL ON FUNCTION tidemark.admit_readers, tidemark.refuse_readers FROM PUBLIC;
 
 -- A new identity may live in another etcd cluster.
 CREATE FUNCTION tidemark.pin_role(identity text, since bigint, epoch bigint, reign bigint, changes int, role jsonb) RETURNS void

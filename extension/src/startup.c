@@ -58,6 +58,8 @@ init_shared(TmShared *s)
 	pg_atomic_init_u32(&s->enrolment_required, true);
 	pg_atomic_init_u64(&s->reign, 0);
 	pg_atomic_init_u64(&s->released_reign, 0);
+	pg_atomic_init_u64(&s->compared_as, 0);
+	pg_atomic_init_u64(&s->compared_head, 0);
 	pg_atomic_init_u64(&s->epoch, 0);
 	pg_atomic_init_u64(&s->sealed_epoch, 0);
 	pg_atomic_init_u64(&s->lease_wall_until, 0);

@@ -7,7 +7,7 @@
 
 -- By hand: changes to the tables and indexes of 1.0. A new column comes last, here and in sql/.
 ALTER TABLE tidemark.lives ADD ended_at bigint, ADD whole boolean NOT NULL DEFAULT false;
-ALTER TABLE tidemark.pins ADD emptied_in bigint NOT NULL DEFAULT 0, ADD missed_through bigint NOT NULL DEFAULT 0, ADD compared_on bigint NOT NULL DEFAULT 0;
+ALTER TABLE tidemark.pins ADD emptied_in bigint NOT NULL DEFAULT 0, ADD follows_ledger boolean NOT NULL DEFAULT false;
 ALTER TABLE tidemark.sums ALTER sum SET STORAGE EXTERNAL, SET (toast_tuple_target = 8160);
 ALTER TABLE tidemark.tables ADD births bytea[], ADD binding int[], ADD ever_bound int[];
 ALTER TABLE tidemark.tables ALTER births SET STORAGE MAIN, ALTER binding SET STORAGE MAIN, ALTER ever_bound SET STORAGE MAIN;

@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/primary/resolver"
 	"github.com/tidemark-db/tidemark/internal/problem"
@@ -77,7 +78,11 @@ func (a *Agent) serve(ctx, life context.Context, role fleet.Role) error {
 	if err := d.awaitPromotion(ctx, conn); err != nil {
 		return err
 	}
+	side := role.SideOf(a.server.Cluster)
 	leader, err := d.admit(ctx, conn)
+	if side == fleet.Standby && problem.Has(err, lease.Deposed) {
+		_ = history.RefuseReaders(ctx, conn) // this fails on an empty server, which has nothing to show
+	}
 	if err != nil {
 		return err
 	}
@@ -88,13 +93,20 @@ func (a *Agent) serve(ctx, life context.Context, role fleet.Role) error {
 	if _, err := conn.Exec(ctx, `SELECT tidemark.hide_own_tables(), set_config('synchronous_commit', 'local', true)`); err != nil {
 		return err
 	}
+	if side == fleet.Standby {
+		if err := history.FollowLedger(ctx, conn); err != nil {
+			return err
+		}
+	}
 
-	side := role.SideOf(a.server.Cluster)
 	a.standing.set(nil)
 	a.log.Info("taking up duty", "side", side, "epoch", role.Epoch, "phase", role.Phase)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return d.whileLeading(ctx, leader) })
 	group.Go(func() error { return d.archiver.Run(ctx, role) })
+	if side == fleet.Standby {
+		d.finish(ctx, group, "admitting readers", d.admitReaders)
+	}
 	group.Go(func() error {
 		if err := d.takeSide(ctx, conn, side); err != nil {
 			return err
@@ -136,6 +148,9 @@ func (d duty) awaitPromotion(ctx context.Context, conn *pgx.Conn) error {
 			return database.CompleteSlotCopy(ctx, conn, d.config.Cluster(d.server.Cluster).Node(d.server.Node))
 		})
 	})
+	if d.server.Cluster == d.role.Standby {
+		go supervise.Retry(ctx, d.log, "admitting readers", d.keepAdmittingReaders)
+	}
 	return waitUntil(ctx, conn, `SELECT NOT pg_is_in_recovery()`)
 }
 

@@ -66,5 +66,8 @@ func (d duty) closeBooks(ctx context.Context, conn *pgx.Conn) error {
 		d.log.Warn("this server does not hold the retired node's last sync point, so it cannot archive that", "point", last.Number)
 		return nil
 	}
-	return archiver.StoreMarkersThrough(ctx, d.config, d.store, conn, last)
+	if err := archiver.StoreMarkersThrough(ctx, d.config, d.store, conn, last); err != nil {
+		return err
+	}
+	return history.LeaveLedger(ctx, conn)
 }

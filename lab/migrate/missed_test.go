@@ -76,13 +76,21 @@ func TestAStaleReplicaSealsOnlyWhatWasPublished(t *testing.T) {
 	pgtest.Must(t, f.Promote(ctx, "west-n0-b"))
 	stale := f.Leaders(f.standby)[0]
 	inside(stale, orderMend+"; UPDATE tidemark.mends SET u = "+missed)
+	awaitRefusal := func(words string, said func() string) {
+		pgtest.Eventually(t, "the node refuses with: "+words, func() bool {
+			if n, _ := trial.Ask[int](ctx, stale.AdminConninfo, `SELECT count(*) FROM tidemark.dropped_columns`); n > 0 {
+				t.Fatal("it has sealed published sync points with a row that they did not have")
+			}
+			return strings.Contains(said(), words)
+		})
+	}
+	pgtest.Must(t, f.Pause(ctx, "server:west-n1-a"))
 	pgtest.Must(t, f.Start(ctx, "agent:west-n0-b"))
-	pgtest.Eventually(t, "the node refuses rows that are not the published ones", func() bool {
-		if n, _ := trial.Ask[int](ctx, stale.AdminConninfo, `SELECT count(*) FROM tidemark.dropped_columns`); n > 0 {
-			t.Fatal("it has sealed published sync points with a row that they did not have")
-		}
+	awaitRefusal("does not give its digests", func() string { return f.LogTail("agent-west-n0-b", 1<<20) })
+	pgtest.Must(t, f.Resume(ctx, "server:west-n1-a"))
+	awaitRefusal("published checksum", func() string {
 		status, _ := f.Output(ctx, "status")
-		return strings.Contains(string(status), "published checksum")
+		return string(status)
 	})
 
 	// A repair that is only pending belongs in no published batch. And its own waits for the replica, which could not find that batch again.

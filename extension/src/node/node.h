@@ -198,6 +198,8 @@ typedef struct TmShared
 	volatile bool admitted;		/* etcd has this life as the node's leader */
 	volatile bool started_enrolled; /* see waiver.c */
 	volatile bool waiver_on_disk;
+	pg_atomic_uint64 compared_as;	/* see past/readers.c */
+	pg_atomic_uint64 compared_head;
 	bool		handed_back;	/* see workers/hand_back.c */
 
 	/* These four change only if the database is dropped and made again. */

@@ -108,6 +108,11 @@ extern void tm_planner_init(void);
 extern int64 tm_family_digest(List *relids);
 extern bool tm_is_call_of_at(Node *node);
 
+/* readers.c */
+
+/* May the node have published a sync point above the U that this snapshot reaches? */
+extern bool tm_may_be_behind_ledger(Snapshot snapshot, int64 reached);
+
 /* rewrites.c */
 extern void tm_rewrites_init(void);
 

@@ -199,29 +199,10 @@ is_being_filled(Snapshot snapshot)
 		 tm_only_row_column_in(snapshot, "copy", "ready_at", &ready_at) && DatumGetInt64(batch) < DatumGetInt64(ready_at));
 }
 
-/* Before an upgrade there is no such column. */
-static int64
-pinned(const char *column, Snapshot snapshot)
-{
-	Datum		value;
-
-	return get_attnum(tm_own_relid("pins"), column) != InvalidAttrNumber &&
-		tm_only_row_column_in(snapshot, "pins", column, &value) ? DatumGetInt64(value) : 0;
-}
-
-/*
- * A standby's leader goes on without a replica that is away.  If that replica is
- * promoted, it has earlier rows than readers have seen.  Only the ledger shows
- * this, so a server on a new timeline counts as behind until its agent has looked
- * there, and has noted how far it must come.
- */
 static bool
 may_be_behind(Snapshot snapshot, int64 reached)
 {
-	int64		compared_on = pinned("compared_on", snapshot);
-	bool		promoted = compared_on != 0 && !RecoveryInProgress() && compared_on != GetWALInsertionTimeLine();
-
-	return (promoted || reached < pinned("missed_through", snapshot)) && !keeps_lost_writes(snapshot) && !is_being_filled(snapshot);
+	return tm_may_be_behind_ledger(snapshot, reached) && !keeps_lost_writes(snapshot) && !is_being_filled(snapshot);
 }
 
 static bool
@@ -352,6 +333,7 @@ require_caught_up(Snapshot snapshot, List *tables, Flaw is_behind, Oid relid)
 		ereport(ERROR,
 				(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
 				 errmsg("could not read \"%s\", because this server has yet to apply any sync points that it had missed", get_rel_name(relid)),
+				 errdetail("After each start and each promotion, a server of the standby waits for its agent to compare it with the ledger."),
 				 errhint("Try the transaction again. If this lasts, \"tidemark status\" shows what the server's agent waits for.")));
 }
 

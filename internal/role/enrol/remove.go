@@ -298,6 +298,9 @@ func (r *Removal) retire(ctx context.Context, node config.Node, head fleet.Marke
 		err = r.storeLastMarkers(ctx, conn, head)
 	}
 	if err == nil {
+		err = history.LeaveLedger(ctx, conn)
+	}
+	if err == nil {
 		err = database.DropSlot(ctx, conn)
 	}
 	if err == nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/promote"
@@ -73,7 +74,7 @@ func (r Retirement) Run(ctx context.Context) (head fleet.Marker, leftovers, err 
 	if head, err = r.awaitPoint(ctx, head.U+1); err != nil {
 		return head, nil, err
 	}
-	leftovers = errors.Join(r.dropSlot(ctx, role.Primary), r.dropSlot(ctx, role.Standby))
+	leftovers = errors.Join(r.letGo(ctx, role.Primary), r.letGo(ctx, role.Standby))
 	keeper, covered := role.Keepers[r.Node]
 	if !covered {
 		return head, leftovers, nil
@@ -256,11 +257,11 @@ func (r Retirement) awaitArchive(ctx context.Context, keeper fleet.ClusterName, 
 	return nil
 }
 
-func (r Retirement) dropSlot(ctx context.Context, cluster fleet.ClusterName) error {
+func (r Retirement) letGo(ctx context.Context, cluster fleet.ClusterName) error {
 	conn, _, err := r.connect(ctx, cluster)
 	if err != nil {
 		return err
 	}
 	defer database.Close(conn)
-	return database.DropSlot(ctx, conn)
+	return errors.Join(history.LeaveLedger(ctx, conn), database.DropSlot(ctx, conn))
 }

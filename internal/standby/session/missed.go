@@ -35,16 +35,3 @@ func (s *session) lastInStep(ctx context.Context) (fleet.Timestamp, error) {
 	}
 	return lacking, err
 }
-
-// holdBackReaders keeps a promoted replica from showing earlier rows than its leader has shown, until it has applied the ledger's head.
-func (s *session) holdBackReaders(ctx context.Context, missed []fleet.Marker) error {
-	var through fleet.Timestamp
-	if len(missed) > 0 && len(s.Config.Cluster(s.Server.Cluster).Node(s.Server.Node).Servers) > 1 {
-		through = missed[len(missed)-1].U
-	}
-	_, err := s.conn.Exec(ctx, `
-		UPDATE tidemark.pins SET missed_through = $1, compared_on = timeline
-		FROM (SELECT ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint) present (timeline)
-		WHERE (missed_through, compared_on) <> ($1, timeline)`, int64(through))
-	return err
-}

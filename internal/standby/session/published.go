@@ -1,7 +1,9 @@
 package session
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"iter"
 	"slices"
 	"sync"
@@ -17,20 +19,20 @@ import (
 )
 
 // No coordinator adds up the digests of a batch that is sealed again at a published sync point. So the node does that itself, with
-// the digests that the other nodes have stored.
+// the digests that the other nodes have stored. It waits for a node that is away, as every new sync point does.
 
 const (
 	partsPage    = 1000
-	partsTimeout = time.Second
+	partsTimeout = 5 * time.Second
 )
 
 // withChecks gives each marker with a function that judges this node's digest at it.
 func (s *session) withChecks(ctx context.Context, markers []fleet.Marker) iter.Seq2[fleet.Marker, func(fleet.Digest) error] {
 	return func(yield func(fleet.Marker, func(fleet.Digest) error) bool) {
 		for page := range slices.Chunk(markers, partsPage) {
-			others := s.askOtherParts(ctx, page)
+			others, unanswered := s.askOtherParts(ctx, page)
 			for _, m := range page {
-				if !yield(m, func(own fleet.Digest) error { return others.check(m, s.Server.Node, own) }) {
+				if !yield(m, func(own fleet.Digest) error { return cmp.Or(unanswered, others.check(m, s.Server.Node, own)) }) {
 					return
 				}
 			}
@@ -41,18 +43,18 @@ func (s *session) withChecks(ctx context.Context, markers []fleet.Marker) iter.S
 // otherParts has the other nodes' digests, by U.
 type otherParts map[fleet.Timestamp][]checksum.Part
 
-// check fails if a node's digest cannot be the one that went into a marker. It cannot tell if another node's is missing.
+// check fails if a node's digest cannot be the one that went into a marker. It cannot tell if another node no longer has its own.
 func (p otherParts) check(m fleet.Marker, node fleet.NodeName, own fleet.Digest) error {
 	parts := append(slices.Clone(p[m.U]), checksum.Part{Name: string(node), Digest: own})
-	if p == nil || len(parts) != m.Nodes || checksum.RollUp(checksum.Fleet, parts) == m.Checksum {
+	if len(parts) != m.Nodes || checksum.RollUp(checksum.Fleet, parts) == m.Checksum {
 		return nil
 	}
 	return problem.New(problem.Diverged, "cannot apply sync point %d again: this node's rows would not give its published checksum", m.Number).
 		WithHint(`No sync point is published until this is mended. Make a server that has that sync point the node's leader, or run "tidemark recopy" for this node.`)
 }
 
-// askOtherParts gives nil unless every node answers promptly, since one that is away must not keep this one from catching up.
-func (s *session) askOtherParts(ctx context.Context, markers []fleet.Marker) otherParts {
+// askOtherParts fails if a node that does not answer may have a digest that is needed.
+func (s *session) askOtherParts(ctx context.Context, markers []fleet.Marker) (otherParts, error) {
 	ctx, cancel := context.WithTimeout(ctx, partsTimeout)
 	defer cancel()
 	parts := otherParts{}
@@ -63,18 +65,25 @@ func (s *session) askOtherParts(ctx context.Context, markers []fleet.Marker) oth
 			continue
 		}
 		asking.Go(func() error {
-			return s.readDigests(ctx, node, markers, func(u fleet.Timestamp, digest fleet.Digest) {
+			err := s.readDigests(ctx, node, markers, func(u fleet.Timestamp, digest fleet.Digest) {
 				mu.Lock()
 				defer mu.Unlock()
 				parts[u] = append(parts[u], checksum.Part{Name: string(node), Digest: digest})
 			})
+			if err != nil {
+				return fmt.Errorf("node %q does not give its digests: %w", node, err)
+			}
+			return nil
 		})
 	}
-	if err := asking.Wait(); err != nil {
-		s.Log.Warn("could not ask the other nodes for their digests, so missed sync points are checked only against the primary's checksums", "error", err)
-		return nil
+	err := asking.Wait()
+	for _, m := range markers {
+		if err != nil && len(parts[m.U]) < m.Nodes-1 {
+			return nil, problem.New(problem.Unreachable, "cannot compare the sync points that this node has missed with their checksums: %v", err).
+				WithHint("Bring that node's leader on the standby back. This one then goes on by itself.")
+		}
 	}
-	return parts
+	return parts, nil
 }
 
 func (s *session) readDigests(ctx context.Context, node fleet.NodeName, markers []fleet.Marker, visit func(fleet.Timestamp, fleet.Digest)) error {

@@ -370,9 +370,6 @@ func (s *session) follow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := s.holdBackReaders(ctx, missed); err != nil {
-		return err
-	}
 	frames, err := s.Receiver.attach(s.role, s.overlap, state.Position, rules, seat.wake)
 	if err != nil {
 		return err
