@@ -272,23 +272,30 @@ func TestAnEmptyServerIsNotTakenInWhileAnotherMayHoldItsNode(t *testing.T) {
 	n.awaitPoint("east-n0-a")
 }
 
+// promoteSecond kills the coordinators and a node's first server, and promotes the second. The third does not follow it.
+func (n oneNode) promoteSecond(node string) {
+	t, ctx := n.t, n.t.Context()
+	first, second, third := node+"-a", node+"-b", node+"-c"
+	// Both replicas must have all that counts, so nothing is published or renewed while they catch up.
+	pgtest.Must(t, n.Kill(ctx, "coordinator:all", "agent:"+first))
+	pgtest.Must(t, n.Pause(ctx, "agent:"+second, "agent:"+third))
+	end, err := trial.Ask[string](ctx, n.conninfo(first), "SELECT pg_current_wal_flush_lsn()::text")
+	pgtest.Must(t, err)
+	for _, replica := range []string{second, third} {
+		pgtest.Eventually(t, replica+" has caught up", func() bool { return n.is(replica, "pg_last_wal_replay_lsn() >= $1::text::pg_lsn", end) })
+	}
+	pgtest.Must(t, n.Kill(ctx, first))
+	pgtest.Must(t, n.Resume(ctx, "agent:"+second, "agent:"+third))
+	n.exec(second, "SELECT pg_promote(true, 120)")
+	n.awaitLeader(second)
+}
+
 func TestAServerTakesOverFromADeadOneWhoseTimelineHasTheSameNumber(t *testing.T) {
 	n := startOneNode(t, 2)
 	ctx := t.Context()
 	promoteTwo := func(node string) {
-		first, second, third := node+"-a", node+"-b", node+"-c"
-		// Both replicas must have all that counts, so nothing is published or renewed while they catch up.
-		pgtest.Must(t, n.Kill(ctx, "coordinator:all", "agent:"+first))
-		pgtest.Must(t, n.Pause(ctx, "agent:"+second, "agent:"+third))
-		end, err := trial.Ask[string](ctx, n.conninfo(first), "SELECT pg_current_wal_flush_lsn()::text")
-		pgtest.Must(t, err)
-		for _, replica := range []string{second, third} {
-			pgtest.Eventually(t, replica+" has caught up", func() bool { return n.is(replica, "pg_last_wal_replay_lsn() >= $1::text::pg_lsn", end) })
-		}
-		pgtest.Must(t, n.Kill(ctx, first))
-		pgtest.Must(t, n.Resume(ctx, "agent:"+second, "agent:"+third))
-		n.exec(second, "SELECT pg_promote(true, 120)")
-		n.awaitLeader(second)
+		second, third := node+"-b", node+"-c"
+		n.promoteSecond(node)
 		pgtest.Must(t, n.Kill(ctx, second))
 		n.exec(third, "SELECT pg_promote(true, 120)")
 		pgtest.Eventually(t, "it is refused while it has no replica", func() bool { return n.says(third, "deposed") })
