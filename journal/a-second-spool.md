@@ -95,3 +95,8 @@ on a false word there would have been.
 
 Asking the server would not do: it may be down, and a coordinator that keeps a spool has none. Having the coordinator ask the standby's agents would add 1.5 s to each election in which a machine is dead. So each
 process stores the newest reign that it has heard of, and reports nothing under an earlier one. That is one small synced write for each handoff.
+
+## A failover that was planned just as a refill ended
+
+`dead-machine-failover`, seed 4042525187, was once refused with "n0 has lost its spool". The plan had found the node's tables, so it expected no refill, and then found no spool, so it expected no fetch either. A node with tables and no
+spool now counts as fetching from the ledger's head. That was read from the logs; the window is a fraction of a second, and no test provokes it.

@@ -121,7 +121,7 @@ func (p Planner) foresee(ctx context.Context, plan *Plan) error {
 	}
 	standby := p.Config.Cluster(plan.Role.Standby)
 	plan.statuses = p.askAgents(ctx, standby)
-	advice := p.expectFetches(ctx, now, plan.statuses)
+	advice := p.expectFetches(ctx, now, plan.Ways, plan.statuses)
 	plan.Ways.expectRefills(standby, now, plan.statuses)
 	f := foreseeFrom(standby, now, standing.Latecomers(), plan.statuses)
 	plan.Forecast = &f

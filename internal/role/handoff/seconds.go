@@ -58,12 +58,16 @@ func (p Planner) askHolders(ctx context.Context, holders []partner.Candidate, no
 
 // expectFetches makes the answers of the nodes that have just come back include what their partners received meanwhile, which they
 // will fetch. If that falls short while a partner is silent, it says so.
-func (p Planner) expectFetches(ctx context.Context, now store.Overview, statuses map[fleet.ServerName]*wire.ProcessStatus) (advice string) {
+func (p Planner) expectFetches(ctx context.Context, now store.Overview, ways Ways, statuses map[fleet.ServerName]*wire.ProcessStatus) (advice string) {
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for _, node := range now.Role.Nodes {
 		a := statuses[now.Leader(now.Role.Standby, node)].GetApplying()
 		received := fleet.Timestamp(a.GetReceived())
+		// Between the end of a refill and its first session, a node has its tables and no spool yet.
+		if a != nil && received == 0 && slices.Contains(ways.With(FromTables), node) {
+			received = now.Head.U
+		}
 		if received == 0 || max(received, now.Head.U) >= now.Secured || a.Stage == string(session.Copying) {
 			continue
 		}
