@@ -46,3 +46,21 @@ Two things are left. A node that takes writes without its agent is still waited 
 
 **The proof above is narrower than the script.** It covers the first commit after the pause. The script found the 202nd out of order, although each of those had exchanged a message with the partner, whose clock had run on.
 A server could learn of the pause from that, and doubt its clock. That part is open, and not inherent.
+
+## What the review left
+
+2027-01-08. All three are mended.
+
+**A server learns of its pause** (`node/compared.c`). Each answer of its partner or replica holds a reading that was made between the question and the answer, which bounds that clock's lead from both sides.
+Once the lead is surely greater than it can have been, the clock is in doubt, as after a start. A slow answer only widens the bounds, so load causes no doubt. Commits wait until the gossip has compared it again.
+The server does not step its clock by the loss, since a stolen partner or a replica's wrong wall clock could then push it. A replica's clock may be slewed, so it is allowed to gain 10%: on an idle server that can hide 25 ms, until the gossip's next round.
+
+The agent is paused with its server, and would at once repeat that all is compared. So a session's word counts only after it has been told of the doubt.
+
+**A node without its agent** has a coordinator of its region gossip for it (`gossip/standin.go`). Letting each starting agent read that server was not built: it gives every agent a way to move every clock.
+A coordinator of the other region is too far away to compare clocks.
+
+**A node that was cut off without a lease** is in doubt for as long as it has none and any agent misses a peer. One doubt, at the lapse or at the next lease, is not enough: two nodes
+that were cut off together would vouch for each other in turn.
+
+What is left is what the proof covers: commits that take their timestamps before the server next hears from another machine. The script shows only that now.

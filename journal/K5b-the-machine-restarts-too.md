@@ -43,3 +43,22 @@ Refusing both keeps each node closed after a plain loss of power in the region. 
 
 **What is left by choice.** A partner answers before it syncs, so a plain crash takes its disk back by up to 250 ms, and only the server's must be faulty. Syncing first would put a second flush, after the server's, into
 every commit. That is a synchronous replica's cost, and a replica also keeps the commit. Before its first lease a node is a plain PostgreSQL: to cover that time, `init` would have to stop its writes.
+
+## What could still be told apart
+
+2027-01-08. Two parts of the rest were not inherent, and are mended.
+
+- **A partner that was only killed** forgot its last 10 ms. Each note now goes into a mapped file before it is answered. That costs no system call, and replaces a write every 10 ms.
+  It is a second file, never synced, because the first store after each sync would fault, and could wait for the file system's journal.
+- **After a rebuild of etcd,** a former partner's notes vouched for a later partner who had forgotten. The server's disk now names its last partner with a synced edition, in the row that the keeper
+  writes anyway. A partner that took over after that disk's time cannot be named there, so each candidate also says since when it has had its folder.
+
+Two ideas do not work. *A partner that has restarted does not vouch*: then a plain loss of power keeps every node closed. *It stores a bound ahead*: after an honest crash
+the log ends anywhere below that bound, and so does the old disk's.
+
+**The proof for what is left.** Let the server flush a commit at time f and reply at time r. In one run the region loses its power just before f. In the other it does just after r, and the server's disk comes back
+as it was before f. No memory survives, and the server's disk is the same in both. The first must open by itself, and the second must not. So some other disk must differ, by a write that was synced before r.
+That write cannot begin before f: if it could, the power might fail when it is done and the server's is not, and a sound disk would be refused. So the only way out is two flushes in a row in every commit,
+on two machines. A synchronous replica is just that, and also keeps the commit. The 250 ms only say how much of the partner's disk a plain loss of power takes back.
+
+Before a node's first lease no agent or coordinator need have started, so there may be no other disk at all. The only way out is that `init` stops a running database's writes until they have.

@@ -17,16 +17,18 @@ CREATE FUNCTION tidemark.follow_clock(ts bigint) RETURNS bigint
 CREATE FUNCTION tidemark.hold_replies(until bigint, milliseconds int, wall_spread bigint, unseen_lag int DEFAULT 3000,
                                       peer_is_silent boolean DEFAULT false) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_hold_replies';
--- Has the clock been compared with the other nodes' since it started? True says that it now has.
+-- Has the clock been compared with the other nodes' since it was last in doubt? True says that it now has. See src/node/compared.c.
 CREATE FUNCTION tidemark.clock_compared(now boolean) RETURNS boolean
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_clock_compared';
+CREATE FUNCTION tidemark.doubt_unleased_clock() RETURNS boolean
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_doubt_unleased_clock';
 -- The time of day as far as it is believed, or 0. A clock that nobody raises falls back to this.
 CREATE FUNCTION tidemark.believed_time() RETURNS bigint
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_believed_time';
 -- The clock, unless that stands still: after a start it waits at its last ceiling until this has caught up.
 CREATE FUNCTION tidemark.running_time() RETURNS bigint
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_running_time';
-REVOKE ALL ON FUNCTION tidemark.hold_replies, tidemark.clock_compared, tidemark.believed_time, tidemark.running_time FROM PUBLIC;
+REVOKE ALL ON FUNCTION tidemark.hold_replies, tidemark.clock_compared, tidemark.doubt_unleased_clock, tidemark.believed_time, tidemark.running_time FROM PUBLIC;
 
 -- The time that most of the deployment's machines agree on. It is NULL from a start until an agent has set it.
 CREATE FUNCTION tidemark.agreed_time() RETURNS bigint

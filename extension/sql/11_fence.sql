@@ -40,7 +40,7 @@ CREATE FUNCTION tidemark.commits_in_flight() RETURNS integer
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_commits_in_flight';
 CREATE FUNCTION tidemark.await_commit(wait_ms integer, grace_ms integer) RETURNS boolean
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_await_commit';
-CREATE FUNCTION tidemark.hearing(OUT has_replica boolean, OUT partner text, OUT unheard boolean)
+CREATE FUNCTION tidemark.hearing(OUT has_replica boolean, OUT partner text, OUT unheard boolean, OUT edition bigint)
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_hearing';
 CREATE FUNCTION tidemark.require_durable(under_lease boolean) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_require_durable';

@@ -109,6 +109,8 @@ END $$;
 
 CREATE FUNCTION tidemark.note_life() RETURNS trigger
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    heard record := tidemark.hearing();
 BEGIN
     IF OLD.life <> tidemark.incarnation() THEN
         NEW.marked := tidemark.last_mark(OLD);
@@ -125,6 +127,10 @@ BEGIN
     END IF;
     NEW.life := tidemark.incarnation();
     NEW.final_clock := NULL;
+    IF heard.edition <> 0 THEN
+        NEW.partner := heard.partner;
+        NEW.partner_edition := heard.edition;
+    END IF;
     -- In this order, so that no mark is missed by both.
     NEW.marked_by := pg_current_wal_insert_lsn();
     NEW.marked := greatest(NEW.marked, tidemark.newest_mark());

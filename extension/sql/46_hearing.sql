@@ -3,7 +3,8 @@
 
 CREATE FUNCTION tidemark.listen(
     token bigint, partner text, secret bigint, clock bigint, patience_ms integer,
-    line_host text DEFAULT '', line_port integer DEFAULT 0, line_key bytea DEFAULT '', OUT serial bigint, OUT through bigint, OUT partners text[])
+    line_host text DEFAULT '', line_port integer DEFAULT 0, line_key bytea DEFAULT '', edition bigint DEFAULT 0,
+    OUT serial bigint, OUT through bigint, OUT partners text[])
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_listen';
 CREATE FUNCTION tidemark.note_is_signed(reign bigint, life bigint, through bigint, signature bigint) RETURNS boolean
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_note_is_signed';
@@ -17,10 +18,11 @@ CREATE FUNCTION tidemark.peer_hear(secret bigint, question bigint, clock bigint)
 
 CREATE FUNCTION tidemark.lease_listen(
     token bigint, partner text, secret bigint, clock bigint, patience_ms integer,
-    line_host text DEFAULT '', line_port integer DEFAULT 0, line_key bytea DEFAULT '', OUT serial bigint, OUT through bigint, OUT partners text[])
+    line_host text DEFAULT '', line_port integer DEFAULT 0, line_key bytea DEFAULT '', edition bigint DEFAULT 0,
+    OUT serial bigint, OUT through bigint, OUT partners text[])
 LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT tidemark.require_login('tidemark_lease');
-    SELECT * FROM tidemark.listen($1, $2, $3, $4, $5, $6, $7, $8);
+    SELECT * FROM tidemark.listen($1, $2, $3, $4, $5, $6, $7, $8, $9);
 $$;
 
 CREATE FUNCTION tidemark.lease_signed(reign bigint, life bigint, through bigint, signature bigint) RETURNS boolean
@@ -43,22 +45,40 @@ LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 $$;
 
 -- What "vouched" was when the last life ended that was not whole. The disk is in doubt until that moves on.
-ALTER TABLE tidemark.clock_ceiling ADD doubted bigint;
+-- The disk also names the last partner, and an edition of its notes, for the day when etcd has lost its record of them.
+ALTER TABLE tidemark.clock_ceiling ADD doubted bigint, ADD partner text, ADD partner_edition bigint;
 
--- Has a life ended, since the last one that was admitted, of which the machine cannot tell that the log has all its commits?
-CREATE FUNCTION tidemark.lease_disk_in_doubt() RETURNS boolean
+-- Gives a row if a life has ended, since the last one that was admitted, of which the machine cannot tell that the log has all its commits.
+CREATE FUNCTION tidemark.lease_disk_in_doubt() RETURNS TABLE (partner text, edition bigint)
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT tidemark.require_login('tidemark_lease');
-    SELECT (c.vouched = c.doubted OR c.life <> tidemark.incarnation() AND NOT tidemark.started_whole(c.life)) IS TRUE
-      FROM tidemark.clock_ceiling c;
+    SELECT coalesce(c.partner, ''), coalesce(c.partner_edition, 0) FROM tidemark.clock_ceiling c
+     WHERE c.vouched = c.doubted OR c.life <> tidemark.incarnation() AND NOT tidemark.started_whole(c.life);
 $$;
 
 -- Says that there is no other node's clock to compare this one with.
 CREATE FUNCTION tidemark.lease_alone() RETURNS void
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT tidemark.require_login('tidemark_lease');
+    SELECT tidemark.clock_compared(false);
     SELECT tidemark.clock_compared(true);
 $$;
+
+-- One round of the gossip about clocks, by the server's agent or by a coordinator in its place. "gap" says that some node of the fleet
+-- may be out of reach. Nodes that start do not wait for one without a lease, so such a one is then "adrift", and its clock is in doubt.
+CREATE FUNCTION tidemark.lease_steer(
+    fastest bigint, hold_until bigint, hold_ms int, wall_spread bigint, unseen_lag int, peer_is_silent boolean, gap boolean,
+    INOUT compared boolean, OUT adrift boolean, OUT before bigint, OUT running bigint, OUT believed bigint)
+LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM tidemark.require_login('tidemark_lease');
+    before := tidemark.clock();
+    PERFORM tidemark.hold_replies(hold_until, hold_ms, wall_spread, unseen_lag, peer_is_silent), tidemark.follow_clock(fastest);
+    running := tidemark.running_time();
+    believed := tidemark.believed_time();
+    adrift := CASE WHEN gap THEN tidemark.doubt_unleased_clock() ELSE false END;
+    compared := tidemark.clock_compared(compared);
+END $$;
 
 -- What a replica has of its leader's log: it has replayed this far, and no later life's first commit lies before there. The position
 -- is read before the snapshot in which the life is. A leader answers with no row.

@@ -49,6 +49,8 @@ init_shared(TmShared *s)
 	pg_atomic_init_u32(&s->uneven_delay_ms, 0);
 	pg_atomic_init_u32(&s->unseen_lag, TM_DEFAULT_UNSEEN_LAG_US);
 	pg_atomic_init_u32(&s->peer_is_silent, false);
+	pg_atomic_init_u32(&s->comparison, 0);
+	pg_atomic_init_u64(&s->time_lost, 0);
 	pg_atomic_init_u64(&s->wall_spread, 0);
 	pg_atomic_init_u64(&s->steered_at, 0);
 	pg_atomic_init_u64(&s->grid, TM_DEFAULT_GRID_US);

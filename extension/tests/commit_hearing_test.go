@@ -197,3 +197,28 @@ func TestADiskKnowsWhereALifeEndedAndWhichNotesAreItsOwn(t *testing.T) {
 	pgtest.Must(t, exec.Command("cp", "-a", whole, s.Dir).Run())
 	expect("t")
 }
+
+// To a server that was paused with its clocks, another machine's has leapt ahead.
+func TestAServerDoubtsItsClockOnceAListenersHasLeaptAhead(t *testing.T) {
+	s, admin, app := commitPrimary(t)
+	const ask, say = `SELECT tidemark.clock_compared(false)`, `SELECT tidemark.clock_compared(true)`
+	peer := hearingPeer(s)
+	hearingGrant(t, admin, "p", hearingSecret)
+	commitExpect(t, admin, ask, "f", say, "t")
+	for range 3 {
+		hearingCall(t, peer, hearingSecret, 0, 0)
+	}
+	commitExpect(t, admin, ask, "t")
+	hearingCall(t, peer, hearingSecret, 0, hearingEnd-1)
+	// The first word is that of a session which knew nothing of the doubt.
+	commitExpect(t, admin, say, "f", say, "t")
+
+	setClock := commitReplica(t, s, admin).FakeWallClock()
+	commitAwait(t, admin, `EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync' AND reply_time IS NOT NULL)`)
+	hearingGrant(t, admin, "", 0)
+	commitExpect(t, app, `INSERT INTO t VALUES (1)`, "", `INSERT INTO t VALUES (2)`, "", `DELETE FROM t WHERE false`, "")
+	commitExpect(t, admin, ask, "t")
+	setClock(5 * time.Minute)
+	commitExpect(t, app, `INSERT INTO t VALUES (3)`, "")
+	commitAwait(t, admin, `NOT tidemark.clock_compared(false)`)
+}

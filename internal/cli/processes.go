@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/partner"
+	"github.com/tidemark-db/tidemark/internal/primary/gossip"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/standby/second"
 	"github.com/tidemark-db/tidemark/internal/statedir"
@@ -174,6 +175,9 @@ func coordinatorCommand(o *options) *cobra.Command {
 		group.Go(func() error { return lease.KeepLookout(ctx, leases, self.Cluster, automatic.Enabled) })
 		group.Go(func() error { return automatic.Run(ctx) })
 		group.Go(func() error { return lease.BackUp(ctx, leases, lease.WardsOfCoordinator) })
+		group.Go(func() error {
+			return gossip.StandIn(ctx, cfg, self.Cluster, d.store.WatchRole(ctx), d.transport, clock)
+		})
 		group.Go(func() error { return lease.KeepVigil(ctx, leases, name) })
 		return firstCause(formatHolds, group.Wait())
 	})

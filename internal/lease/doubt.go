@@ -2,8 +2,12 @@ package lease
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -39,15 +43,31 @@ func doubtWithoutRecord(ctx context.Context, env Env, q database.Querier, role f
 	if !hadPartner || o.Leased {
 		return "", nil
 	}
-	var inDoubt bool
-	if err := q.QueryRow(ctx, `SELECT tidemark.lease_disk_in_doubt()`).Scan(&inDoubt); err != nil || !inDoubt {
+	var last string
+	var edition int64
+	if err := q.QueryRow(ctx, `SELECT partner, edition FROM tidemark.lease_disk_in_doubt()`).Scan(&last, &edition); errors.Is(err, pgx.ErrNoRows) {
+		return "", nil
+	} else if err != nil {
 		return "", err
 	}
+	return doubtOfCandidates(said, store.Heard{Partners: []string{last}, Editions: map[string]int64{last: edition}}, o.Vouched), nil
+}
+
+// vouchedLead is more than a disk's ceiling lies beyond the moment at which it was written.
+const vouchedLead = 2 * time.Second
+
+// doubtOfCandidates goes by the disk's own record of its partner. If the disk is old, any candidate may have taken over since.
+func doubtOfCandidates(said []partner.Recollection, onDisk store.Heard, vouched fleet.Timestamp) string {
 	if away := slices.IndexFunc(said, isSilent); away >= 0 {
-		return silence(said[away].By) + ", which may have been its partner", nil
+		return silence(said[away].By) + ", which may have been its partner"
 	}
 	if !slices.ContainsFunc(said, func(r partner.Recollection) bool { return len(r.Notes) > 0 }) {
-		return "nobody has notes of its commits", nil
+		return "nobody has notes of its commits"
 	}
-	return "", nil
+	for _, r := range said {
+		if vouched.Sub(r.KeptSince) < vouchedLead {
+			return fmt.Sprintf("%q, which may have been its partner, has lost its notes", r.By)
+		}
+	}
+	return doubtOfPartners(said, onDisk, true)
 }

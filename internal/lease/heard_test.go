@@ -100,6 +100,9 @@ func TestADiskIsNotTakenForWholeOnTheWordOfAPartnerThatHasForgotten(t *testing.T
 	n.expectRefusal(primary, "has lost its notes")
 
 	// A new etcd does not know who the partner was.
+	if !n.is(primary, "partner <> '' AND partner_edition > 0 FROM tidemark.clock_ceiling") {
+		t.Error("nor does the disk")
+	}
 	pgtest.Must(t, n.Kill(ctx, "coordinator:east"))
 	pgtest.Must(t, n.Restart(ctx, "server:east"))
 	pgtest.Must(t, n.LoseEtcd(ctx))

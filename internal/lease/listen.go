@@ -40,8 +40,8 @@ func (k *keeper) listen(ctx context.Context, token int64, o Observation) (store.
 		}
 	}
 	err := k.conn.QueryRow(ctx, `
-		SELECT coalesce(serial, 0), coalesce(through, 0), partners FROM tidemark.lease_listen($1, $2, $3, $4, $5, $6, $7, coalesce($8, ''::bytea))`,
-		token, found.Name, found.Secret, found.Clock, found.Patience.Milliseconds(), found.Line.Addr().Unmap().String(), int32(found.Line.Port()), found.LineKey).
+		SELECT coalesce(serial, 0), coalesce(through, 0), partners FROM tidemark.lease_listen($1, $2, $3, $4, $5, $6, $7, coalesce($8, ''::bytea), $9)`,
+		token, found.Name, found.Secret, found.Clock, found.Patience.Milliseconds(), found.Line.Addr().Unmap().String(), int32(found.Line.Port()), found.LineKey, int64(found.Edition)).
 		Scan((*int64)(&heard.Serial), &heard.Through, &heard.Partners)
 	if err != nil || heard.Serial == 0 {
 		return store.Heard{}, err

@@ -34,6 +34,7 @@ type Found struct {
 	Secret int64
 	// Clock is the partner's own, in microseconds.
 	Clock    int64
+	Edition  Edition
 	Patience time.Duration
 	// Line is where commits send their datagrams, if there is a LineKey. A far partner has none.
 	Line    netip.AddrPort
@@ -138,7 +139,7 @@ func (f *Finder) first(ctx context.Context, candidates []Candidate, ask func(con
 					f.Demote(overtaken.Name)
 				}
 			}
-			found := Found{Name: candidates[a.place].Name, Secret: a.attendance.Secret, Clock: a.attendance.Clock, Patience: nearPatience}
+			found := Found{Name: candidates[a.place].Name, Secret: a.attendance.Secret, Clock: a.attendance.Clock, Edition: Edition(a.attendance.Edition), Patience: nearPatience}
 			if candidates[a.place].Far {
 				found.Patience = farPatience
 			} else {

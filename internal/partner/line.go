@@ -80,10 +80,11 @@ func (b *switchboard) answer(question []byte) []byte {
 	l := found.(*line)
 	mac := l.sign(question[:signedSize])
 	note := Note{Reign: field(atReign), Life: field(atLife), Through: field(atThrough), Signature: field(atSignature)}
-	if !hmac.Equal(mac[:halfMAC], question[signedSize:]) || !l.notes.extend(note) || clock() >= field(atLeaseEnd) {
+	now := clock()
+	if !hmac.Equal(mac[:halfMAC], question[signedSize:]) || !l.notes.extend(note) || now >= field(atLeaseEnd) {
 		return nil
 	}
-	return mac[halfMAC:]
+	return binary.BigEndian.AppendUint64(mac[halfMAC:], uint64(now))
 }
 
 // listenBlocking gives a socket on which a thread of its own waits. Go's poller would look at it only between the agent's other work.

@@ -34,14 +34,15 @@ func TestCommitsAreHeardByDatagramsOrElseByTheConnectionAndOnlyDuringTheLease(t 
 	}
 	questions := func() string {
 		var note []byte
-		pgtest.Must(t, admin.QueryRow(ctx, `SELECT tidemark.peer_hear($1, 0, 0) FROM set_config('tidemark.internal', 'on', true)`, a.secret).Scan(&note))
+		pgtest.Must(t, admin.QueryRow(ctx, `SELECT tidemark.peer_hear($1, 0, $2) FROM set_config('tidemark.internal', 'on', true)`, a.secret, clock()).Scan(&note))
 		return string(note[:8])
 	}
 	commitsByDatagram := func() bool {
 		before := questions()
 		var position int64
 		pgtest.Must(t, app.QueryRow(ctx, `INSERT INTO t VALUES (1) RETURNING pg_current_wal_insert_lsn() - '0/0'`).Scan(&position))
-		n, signed := a.notes.last.Load(), false
+		last, _ := a.notes.newest()
+		n, signed := last.Note, false
 		pgtest.Must(t, admin.QueryRow(ctx, `SELECT tidemark.note_is_signed($1, $2, $3, $4)`, n.Reign, n.Life, n.Through, n.Signature).Scan(&signed))
 		if !signed || n.Through <= position {
 			t.Fatalf("a commit after %d was acknowledged, and the partner has %+v", position, n)
@@ -93,8 +94,8 @@ func FuzzOnlyASignedNoteOfThePresentLifeIsKept(f *testing.F) {
 		if sound {
 			want.Through = max(want.Through, through)
 		}
-		if answered := board.answer(question) != nil; answered != sound || *l.notes.last.Load() != want || board.answer(question[:place]) != nil {
-			t.Errorf("answered: %v, and the note is %+v", answered, l.notes.last.Load())
+		if answered := board.answer(question) != nil; answered != sound || l.notes.last.Note != want || board.answer(question[:place]) != nil {
+			t.Errorf("answered: %v, and the note is %+v", answered, l.notes.last.Note)
 		}
 	})
 }

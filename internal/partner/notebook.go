@@ -1,20 +1,20 @@
 package partner
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark-db/tidemark/internal/durable"
@@ -29,10 +29,9 @@ type Note struct {
 
 const (
 	noteVersion = 1
-	// No commit waits for the partner's disk. So a partner that is killed may forget what it heard in the last writeEvery, and one that
-	// loses its power what it heard in the last syncEvery. That matters only if the server loses its disk at the same moment.
-	writeEvery = 10 * time.Millisecond
-	syncEvery  = 250 * time.Millisecond
+	// No commit waits for the partner's disk. So a partner that loses its power may forget what it heard in the last syncEvery. That
+	// matters only if the server's machine restarts at the same moment, with a disk that has lost what it had flushed.
+	syncEvery = 250 * time.Millisecond
 )
 
 // storedNote is the whole content of a note's file, big-endian. It lies within one sector, and is overwritten in place.
@@ -52,7 +51,7 @@ type page struct {
 // etcd records one that has been synced, which shows if the partner's disk later goes back or is emptied.
 type Edition int64
 
-// mostEditions is more than a file has in a century.
+// mostEditions is more than a file gains in a year.
 const mostEditions = 1 << 39
 
 func firstEdition() Edition { return 1 + rand.N[Edition](1<<62) }
@@ -60,61 +59,88 @@ func firstEdition() Edition { return 1 + rand.N[Edition](1<<62) }
 // Continues reports whether this is the same file as it was at another edition, or later.
 func (e Edition) Continues(earlier Edition) bool { return earlier <= e && e-earlier < mostEditions }
 
-func seal(p page) storedNote {
-	text, _ := binary.Append(nil, binary.BigEndian, p) // it has a fixed size
-	return storedNote{Version: noteVersion, Page: p, Checksum: crc32.ChecksumIEEE(text)}
+// appendTo adds the page as a storedNote. Every commit comes this way, so it uses no reflection.
+func (p page) appendTo(text []byte) []byte {
+	text = binary.BigEndian.AppendUint32(text, noteVersion)
+	start := len(text)
+	for _, field := range [...]int64{p.Note.Reign, p.Note.Life, p.Note.Through, p.Note.Signature, int64(p.Edition)} {
+		text = binary.BigEndian.AppendUint64(text, uint64(field))
+	}
+	return binary.BigEndian.AppendUint32(text, crc32.ChecksumIEEE(text[start:]))
+}
+
+func decodePage(text []byte) (p page, sound bool) {
+	var stored storedNote
+	_, err := binary.Decode(text, binary.BigEndian, &stored)
+	return stored.Page, err == nil && bytes.Equal(text, stored.Page.appendTo(nil))
 }
 
 // notebook keeps the last note from one server, in memory and in a file.
 type notebook struct {
-	path    string
-	last    atomic.Pointer[Note]
-	changed chan struct{}
+	path string
+
+	mu     sync.Mutex
+	last   page // its edition is zero until the file has been read
+	heard  bool // the note has come by a connection of this process
+	jotter jotter
+	// jotted is the failure of the last jotting, or nil.
+	jotted error
+
 	// synced is an edition that outlasts a loss of power. opened is closed once there is one.
 	synced atomic.Int64
 	opened chan struct{}
 }
 
 func newNotebook(path string) *notebook {
-	return &notebook{path: path, changed: make(chan struct{}, 1), opened: make(chan struct{})}
+	return &notebook{path: path, opened: make(chan struct{})}
 }
 
-// take keeps a note that has come by the server's connection, and so is of its present life. It never blocks.
+// take keeps a note that has come by the server's connection, and so is of its present life.
 func (b *notebook) take(n Note) {
-	if !b.extend(n) {
-		b.last.Store(&n)
-		b.touch()
-	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.keep(n)
+	b.heard = true
 }
 
-// extend keeps a note only of the life that was last heard, and never goes back: datagrams can be late, and overtake each other.
+// extend keeps a note only of the life that was last heard, since datagrams can be late.
 func (b *notebook) extend(n Note) bool {
-	for {
-		last := b.last.Load()
-		if last == nil || last.Life != n.Life || last.Reign != n.Reign {
-			return false
-		}
-		if last.Through > n.Through {
-			n = *last
-		}
-		if b.last.CompareAndSwap(last, &n) {
-			b.touch()
-			return true
-		}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.isOfLastLife(n) {
+		return false
+	}
+	b.keep(n)
+	return true
+}
+
+func (b *notebook) isOfLastLife(n Note) bool {
+	return b.heard && b.last.Note.Life == n.Life && b.last.Note.Reign == n.Reign
+}
+
+// keep never goes back within a life, though notes overtake each other. The caller holds the lock.
+func (b *notebook) keep(n Note) {
+	if !b.isOfLastLife(n) || n.Through >= b.last.Note.Through {
+		b.last.Note = n
+	}
+	if b.last.Edition != 0 {
+		b.last.Edition++
+	}
+	if b.jotter != nil {
+		b.jotted = b.jotter.jot(b.last)
 	}
 }
 
-func (b *notebook) touch() {
-	select {
-	case b.changed <- struct{}{}:
-	default:
-	}
+func (b *notebook) newest() (p page, jotted error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.last, b.jotted
 }
 
 // read gives the zero page if this process has no trace of the server.
 func (b *notebook) read() (page, error) {
-	if last, edition := b.last.Load(), b.synced.Load(); last != nil && edition != 0 {
-		return page{*last, Edition(edition)}, nil
+	if p, _ := b.newest(); p.Edition != 0 {
+		return p, nil
 	}
 	text, err := os.ReadFile(b.path)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(text) == 0 {
@@ -122,17 +148,28 @@ func (b *notebook) read() (page, error) {
 	} else if err != nil {
 		return page{}, err
 	}
-	var stored storedNote
-	if size, err := binary.Decode(text, binary.BigEndian, &stored); err != nil || size != len(text) || stored != seal(stored.Page) {
+	stored, sound := decodePage(text)
+	if !sound {
 		return page{}, problem.New(problem.Corrupt, "cannot read %s: it is damaged, or a later release wrote it", b.path).
 			WithHint("Run the release that wrote it. If it is damaged, remove it.")
 	}
-	return stored.Page, nil
+	return withJottings(b.path, stored), nil
+}
+
+// resume goes on from a stored page, with this jotter or with none.
+func (b *notebook) resume(stored page, j jotter) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.heard {
+		b.last.Note = stored.Note
+	}
+	b.last.Edition = cmp.Or(b.last.Edition, stored.Edition, firstEdition())
+	b.jotter, b.jotted = j, nil
 }
 
 // store keeps the file up to date until ctx ends, and writes the last note before it returns.
 func (b *notebook) store(ctx context.Context) error {
-	newest, err := b.read()
+	stored, err := b.read()
 	if err != nil {
 		return err
 	}
@@ -141,47 +178,30 @@ func (b *notebook) store(ctx context.Context) error {
 		return err
 	}
 	defer file.Close()
-	var written atomic.Int64
-	var taken *Note
-	newest.Edition = cmp.Or(newest.Edition, firstEdition())
-	write := func() error {
-		if last := b.last.Load(); last != taken {
-			newest, taken = page{*last, newest.Edition + 1}, last
-		}
-		err := binary.Write(io.NewOffsetWriter(file, 0), binary.BigEndian, seal(newest))
-		if err == nil {
-			written.Store(int64(newest.Edition))
-		}
+	j, err := openJotter(b.path)
+	if err != nil {
 		return err
 	}
-	sync := func(context.Context) error {
-		edition := written.Load()
-		if edition <= b.synced.Load() {
+	defer unix.Munmap(j)
+	b.resume(stored, j)
+	defer b.resume(stored, nil)
+	write := func(context.Context) error {
+		p, jotted := b.newest()
+		if int64(p.Edition) <= b.synced.Load() {
 			return nil
 		}
-		err := unix.Fdatasync(int(file.Fd()))
-		if err == nil && b.synced.Swap(edition) == 0 {
+		if _, err := file.WriteAt(p.appendTo(nil), 0); err != nil {
+			return err
+		}
+		if err := unix.Fdatasync(int(file.Fd())); err != nil {
+			return err
+		}
+		if b.synced.Swap(int64(p.Edition)) == 0 {
 			close(b.opened)
 		}
-		return err
+		return jotted
 	}
-	if err := write(); err != nil {
-		return err
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return supervise.Every(ctx, syncEvery, sync) })
-	group.Go(func() error {
-		for {
-			select {
-			case <-ctx.Done():
-			case <-b.changed:
-			}
-			if err := cmp.Or(write(), supervise.Pause(ctx, writeEvery)); err != nil {
-				return err
-			}
-		}
-	})
-	return errors.Join(group.Wait(), write(), file.Sync())
+	return errors.Join(supervise.Every(ctx, syncEvery, write), write(ctx))
 }
 
 // open makes the file if need be, and makes sure that its name outlasts a loss of power.

@@ -25,7 +25,14 @@ func TestANoteOutlivesItsProcessAndIsNeverMisread(t *testing.T) {
 	}
 	notes.take(Note{1, 2, 3, 4})
 	pgtest.Eventually(t, "the note is stored", func() bool { return stored(Note{1, 2, 3, 4}) })
+	// What another process can read outlives this one, however it ends.
+	for signature := range int64(5) {
+		if notes.extend(Note{1, 2, 4, signature}); !stored(Note{1, 2, 4, signature}) {
+			t.Fatal("a note would be lost if the process were killed")
+		}
+	}
 	notes.take(Note{1, 2, 5, -6})
+	pgtest.Must(t, os.WriteFile(path+jotterSuffix, []byte("what a loss of power has left"), 0o600))
 	stop()
 	if <-stopped; !stored(Note{1, 2, 5, -6}) {
 		t.Fatal("the last note was not stored at the end")

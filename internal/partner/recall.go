@@ -20,6 +20,8 @@ type Recollection struct {
 	Notes []Note
 	// Edition is that of its notes of the server.
 	Edition Edition
+	// KeptSince is when it got its present disk. It has forgotten whatever it heard before.
+	KeptSince fleet.Timestamp
 }
 
 // Recall asks what the servers of a node have told their partners in a reign, until ctx ends. It asks the processes that etcd has
@@ -43,6 +45,7 @@ func Recall(ctx context.Context, cfg *config.Config, t *transport.Transport, rol
 			}
 			reply, err := wire.NewPartnerClient(conn).Recall(ctx, request)
 			said[i].Silent, said[i].Edition = err != nil, Edition(reply.GetEdition())
+			said[i].KeptSince = fleet.Timestamp(reply.GetKeptSince())
 			for _, n := range reply.GetNotes() {
 				if fleet.Epoch(n.Reign) == role.Reign {
 					said[i].Notes = append(said[i].Notes, Note{Reign: n.Reign, Life: n.Life, Through: n.Through, Signature: n.Signature})

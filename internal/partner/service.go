@@ -70,6 +70,11 @@ type attendance struct {
 func NewService(cfg *config.Config, name, login string, log *slog.Logger) *Service {
 	s := &Service{config: cfg, folder: filepath.Join(cfg.StateDir, name, "partner"), login: login, log: log, wards: map[fleet.ServerName]*ward{}}
 	s.life, s.end = context.WithCancel(context.Background())
+	s.running.Go(func() {
+		if err := s.dateFolder(); err != nil {
+			log.Warn("could not date the folder of notes", "error", err)
+		}
+	})
 	return s
 }
 
@@ -199,7 +204,8 @@ func (s *Service) Recall(ctx context.Context, request *wire.RecallRequest) (*wir
 	if err := transport.RequireRenewerOf(ctx, cluster, node); err != nil {
 		return nil, err
 	}
-	reply := &wire.PartnerNotes{}
+	since, _ := s.keptSince()
+	reply := &wire.PartnerNotes{KeptSince: int64(since)}
 	for _, server := range s.lookUp().Cluster(cluster).Node(node).Servers {
 		notes := s.notebookOf(server.Name)
 		s.mu.Lock()

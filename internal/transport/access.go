@@ -46,9 +46,9 @@ func audienceOf(method string) audience {
 		return everyone
 	case service == "Partner", service == "Relief" && call == "StandIn":
 		return renewers
-	case service == "SecondSpool" && call == "Read", service == "Barrier" && call == "Secure":
+	case service == "SecondSpool" && call == "Read", service == "Barrier" && call == "Secure", service == "Gossip":
 		return region
-	case service == "Barrier", service == "Gossip", service == "SecondSpool":
+	case service == "Barrier", service == "SecondSpool":
 		return agents
 	case service == "Feed", service == "Builds", service == "Seed", service == "Reign", service == "Relief", service == "Arrears",
 		service == "Audit" && (call == "Scan" || call == "Inventory"):

@@ -209,7 +209,9 @@ type PartnerNotes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Notes []*PartnerNote         `protobuf:"bytes,1,rep,name=notes,proto3" json:"notes,omitempty"`
 	// Of the file for the server that was named.
-	Edition       int64 `protobuf:"varint,2,opt,name=edition,proto3" json:"edition,omitempty"`
+	Edition int64 `protobuf:"varint,2,opt,name=edition,proto3" json:"edition,omitempty"`
+	// The time of day, in microseconds, since which the process has had its present folder of notes.
+	KeptSince     int64 `protobuf:"varint,3,opt,name=kept_since,json=keptSince,proto3" json:"kept_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +256,13 @@ func (x *PartnerNotes) GetNotes() []*PartnerNote {
 func (x *PartnerNotes) GetEdition() int64 {
 	if x != nil {
 		return x.Edition
+	}
+	return 0
+}
+
+func (x *PartnerNotes) GetKeptSince() int64 {
+	if x != nil {
+		return x.KeptSince
 	}
 	return 0
 }
@@ -344,10 +353,12 @@ const file_internal_wire_partner_proto_rawDesc = "" +
 	"\rRecallRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
-	"\x06server\x18\x03 \x01(\tR\x06server\"X\n" +
+	"\x06server\x18\x03 \x01(\tR\x06server\"w\n" +
 	"\fPartnerNotes\x12.\n" +
 	"\x05notes\x18\x01 \x03(\v2\x18.tidemark.v1.PartnerNoteR\x05notes\x12\x18\n" +
-	"\aedition\x18\x02 \x01(\x03R\aedition\"o\n" +
+	"\aedition\x18\x02 \x01(\x03R\aedition\x12\x1d\n" +
+	"\n" +
+	"kept_since\x18\x03 \x01(\x03R\tkeptSince\"o\n" +
 	"\vPartnerNote\x12\x14\n" +
 	"\x05reign\x18\x01 \x01(\x03R\x05reign\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x03R\x04life\x12\x18\n" +

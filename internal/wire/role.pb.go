@@ -264,8 +264,10 @@ type ClockReading struct {
 	Compared bool     `protobuf:"varint,7,opt,name=compared,proto3" json:"compared,omitempty"`
 	Present  []string `protobuf:"bytes,8,rep,name=present,proto3" json:"present,omitempty"`
 	// Up to a timestamp, some node may not have followed a jump of the fastest wall clock by so many microseconds.
-	Leap          int64 `protobuf:"varint,9,opt,name=leap,proto3" json:"leap,omitempty"`
-	LeapUntil     int64 `protobuf:"varint,10,opt,name=leap_until,json=leapUntil,proto3" json:"leap_until,omitempty"`
+	Leap      int64 `protobuf:"varint,9,opt,name=leap,proto3" json:"leap,omitempty"`
+	LeapUntil int64 `protobuf:"varint,10,opt,name=leap_until,json=leapUntil,proto3" json:"leap_until,omitempty"`
+	// Up to this timestamp, some agent is taken to hear nothing of a node that it asks.
+	GapUntil      int64 `protobuf:"varint,11,opt,name=gap_until,json=gapUntil,proto3" json:"gap_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +372,13 @@ func (x *ClockReading) GetLeapUntil() int64 {
 	return 0
 }
 
+func (x *ClockReading) GetGapUntil() int64 {
+	if x != nil {
+		return x.GapUntil
+	}
+	return 0
+}
+
 var File_internal_wire_role_proto protoreflect.FileDescriptor
 
 const file_internal_wire_role_proto_rawDesc = "" +
@@ -394,7 +403,7 @@ const file_internal_wire_role_proto_rawDesc = "" +
 	"\x0ecallers_resume\x18\x05 \x01(\x04R\rcallersResume\x1a7\n" +
 	"\tSumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xb7\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xd4\x02\n" +
 	"\fClockReading\x12\x18\n" +
 	"\afastest\x18\x01 \x01(\x03R\afastest\x12!\n" +
 	"\funeven_until\x18\x02 \x01(\x03R\vunevenUntil\x12!\n" +
@@ -408,7 +417,8 @@ const file_internal_wire_role_proto_rawDesc = "" +
 	"\x04leap\x18\t \x01(\x03R\x04leap\x12\x1d\n" +
 	"\n" +
 	"leap_until\x18\n" +
-	" \x01(\x03R\tleapUntil2\x85\x01\n" +
+	" \x01(\x03R\tleapUntil\x12\x1b\n" +
+	"\tgap_until\x18\v \x01(\x03R\bgapUntil2\x85\x01\n" +
 	"\x05Reign\x122\n" +
 	"\x04Base\x12\x11.tidemark.v1.Twin\x1a\x15.tidemark.v1.BasePart0\x01\x12H\n" +
 	"\tAbandoned\x12\x1d.tidemark.v1.AbandonedRequest\x1a\x1a.tidemark.v1.AbandonedPart0\x012J\n" +

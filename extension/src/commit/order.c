@@ -20,7 +20,7 @@
  * A clock that has just started may be ahead of the others or behind them.  Until
  * the agent has compared it, we allow for the worst on both sides: a transaction
  * also lasts that long before it takes its timestamp.  As a rule the comparison
- * is over before the first lease.
+ * is over before the first lease.  node/compared.c says when it is needed again.
  */
 #include "postgres.h"
 
@@ -49,7 +49,7 @@ static int64 reply_at;			/* on the monotonic clock; 0 if no reply is held */
 static bool
 awaits_comparison(void)
 {
-	return unlikely(!tm_shared->clock_compared) && tm_mode() == TM_ARMED && tm_hearing_is_required();
+	return unlikely(!tm_clock_is_compared()) && tm_mode() == TM_ARMED && tm_hearing_is_required();
 }
 
 /* How far another node's clock can be behind ours, in microseconds. */
@@ -81,7 +81,8 @@ tm_order_await_clock(void)
 	if (order_delay_ms == 0 || !awaits_comparison())
 		return;
 	tm_fence_check(TM_NEED_OPEN);
-	until = tm_monotonic() + START_DOUBT_US - Max(GetCurrentTimestamp() - GetCurrentTransactionStartTimestamp(), 0);
+	until = tm_monotonic() + START_DOUBT_US + tm_get(&tm_shared->time_lost) -
+		Max(GetCurrentTimestamp() - GetCurrentTransactionStartTimestamp(), 0);
 	while (awaits_comparison() && tm_monotonic() < until)
 	{
 		(void) WaitLatch(NULL, WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, COMPARISON_POLL_MS, PG_WAIT_EXTENSION);
@@ -128,15 +129,6 @@ tm_hold_replies(PG_FUNCTION_ARGS)
 	pg_atomic_write_u32(&tm_shared->unseen_lag, Min(Max(PG_GETARG_INT32(3), 0), MAX_DELAY_MS * 1000));
 	pg_atomic_write_u32(&tm_shared->peer_is_silent, PG_GETARG_BOOL(4));
 	PG_RETURN_VOID();
-}
-
-PG_FUNCTION_INFO_V1(tm_clock_compared);
-Datum
-tm_clock_compared(PG_FUNCTION_ARGS)
-{
-	if (PG_GETARG_BOOL(0))
-		tm_shared->clock_compared = true;
-	PG_RETURN_BOOL(tm_shared->clock_compared);
 }
 
 void

@@ -49,6 +49,7 @@ static struct
 
 	bool		synchronous;	/* step 5 covers the replica */
 	bool		had_replica;
+	int64		began;			/* on the raw clock, if it had */
 	bool		unlogged;		/* it tried to write, but has no commit record */
 	XLogRecPtr	record;			/* a position within its record or at its end, or 0 */
 	int			saved_synchronous_commit;
@@ -144,6 +145,8 @@ make_synchronous(void)
 	Assert(commit.flight != NULL && !commit.synchronous);
 	commit.synchronous = true;
 	commit.had_replica = tm_has_replica();
+	if (commit.had_replica)
+		commit.began = tm_raw_clock();
 	commit.saved_synchronous_commit = synchronous_commit;
 	set_synchronous_commit(Max(synchronous_commit, SYNCHRONOUS_COMMIT_REMOTE_FLUSH));
 }
@@ -218,6 +221,8 @@ confirm(XLogRecPtr end, bool may_wait)
 		tm_cut_off_client("The lease ran out before the commit was durable.");
 		return false;
 	}
+	if (commit.had_replica && commit.record != InvalidXLogRecPtr && tm_hearing_is_required())
+		tm_hear_replicas_clocks(commit.record, commit.began);
 	if (commit.synchronous && commit.need != TM_NEED_NOTHING)
 		tm_acknowledge(commit.record, commit.reign);
 	if (commit.need != TM_NEED_NOTHING)

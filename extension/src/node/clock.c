@@ -70,6 +70,16 @@ tm_monotonic(void)
 	return (int64) now.tv_sec * USECS_PER_SEC + now.tv_nsec / 1000;
 }
 
+/* Is never adjusted, but stops in a suspension. */
+int64
+tm_raw_clock(void)
+{
+	struct timespec now;
+
+	clock_gettime(CLOCK_MONOTONIC_RAW, &now);
+	return (int64) now.tv_sec * USECS_PER_SEC + now.tv_nsec / 1000;
+}
+
 static int64
 wall_clock(void)
 {
@@ -230,7 +240,7 @@ tm_clock_keep_pace(void)
 	if (is_known_not_primary())
 	{
 		pg_atomic_write_u64(&tm_shared->slewed_offset, 0);
-		tm_shared->clock_compared = false;
+		tm_clock_doubt();
 	}
 	else
 		slew();

@@ -46,6 +46,9 @@
  */
 #define REPLICA_LAG_US	400000
 
+/* chrony slews a wall clock by less than one part in so many. */
+#define WALL_CLOCK_GAIN 10
+
 /* A question waits this long for a replica before it wants a renewal too.  Nothing wakes it, so it looks ever less often. */
 #define REPLICA_PATIENCE_US 50000
 #define FIRST_LOOK_US	100
@@ -60,6 +63,9 @@ tm_hearing_init(TmHearing *hearing)
 	pg_atomic_init_u64(&hearing->answered, 0);
 	pg_atomic_init_u64(&hearing->unheard_since, 0);
 	ConditionVariableInit(&hearing->question);
+	SpinLockInit(&hearing->partner_clock.mutex);
+	for (int i = 0; i < TM_MAX_REPLICAS; i++)
+		SpinLockInit(&hearing->replica_clocks[i].mutex);
 }
 
 bool
@@ -116,6 +122,23 @@ tm_replica_has_heard(XLogRecPtr record)
 	}
 	LWLockRelease(tm_shared->lock);
 	return heard;
+}
+
+/* Compares our clock with those of the replicas that have acknowledged a record, which was logged after a time on the raw clock. */
+void
+tm_hear_replicas_clocks(XLogRecPtr record, int64 logged_after)
+{
+	for (int sender = 0, found = 0; sender < max_wal_senders && found < TM_MAX_REPLICAS; sender++)
+	{
+		TmReplicaClock said;
+		XLogRecPtr	flushed;
+
+		if (!read_replica(sender, &said, &flushed))
+			continue;
+		if (flushed >= record)
+			tm_clock_hear(&tm_shared->hearing.replica_clocks[found], said.pid, WALL_CLOCK_GAIN, said.clock, logged_after);
+		found++;
+	}
 }
 
 /* A lease has started.  The caller holds the lock. */
@@ -265,7 +288,7 @@ possible_partners(void)
 }
 
 /*
- * listen(token, partner, secret, clock, patience_ms, ...) gives a token its listeners,
+ * listen(token, partner, secret, clock, patience_ms, ..., edition) gives a token its listeners,
  * just before etcd is asked.  A secret of 0 stands for no partner.  It returns what
  * etcd must record with the renewal, or NULL if the token is void: how far commits
  * reach, and which partners may hear of later ones.
@@ -282,6 +305,7 @@ tm_listen(PG_FUNCTION_ARGS)
 		.required = true,
 		.partner_secret = PG_GETARG_INT64(2),
 		.partner_clock = PG_GETARG_INT64(3),
+		.partner_edition = PG_GETARG_INT64(8),
 		.patience = (int64) PG_GETARG_INT32(4) * 1000,
 	};
 	Datum		values[3];
@@ -318,7 +342,7 @@ Datum
 tm_hearing(PG_FUNCTION_ARGS)
 {
 	TmHearing  *hearing = &tm_shared->hearing;
-	Datum		values[3];
+	Datum		values[4];
 	bool		nulls[lengthof(values)] = {0};
 	TupleDesc	columns;
 
@@ -327,6 +351,7 @@ tm_hearing(PG_FUNCTION_ARGS)
 	values[0] = BoolGetDatum(tm_has_replica());
 	LWLockAcquire(tm_shared->lock, LW_SHARED);
 	values[1] = CStringGetTextDatum(hearing->listeners.partner);
+	values[3] = Int64GetDatum(hearing->listeners.partner_edition);
 	LWLockRelease(tm_shared->lock);
 	values[2] = BoolGetDatum(tm_get(&hearing->unheard_since) != 0);
 	PG_RETURN_DATUM(HeapTupleGetDatum(heap_form_tuple(BlessTupleDesc(columns), values, nulls)));

@@ -50,15 +50,6 @@ static struct
 	TmListeners listeners;
 }			redeemed;
 
-static int64
-raw_clock(void)
-{
-	struct timespec now;
-
-	clock_gettime(CLOCK_MONOTONIC_RAW, &now);
-	return (int64) now.tv_sec * USECS_PER_SEC + now.tv_nsec / 1000;
-}
-
 /* In microseconds.  It is 0 or less if there is no lease. */
 int64
 tm_lease_left(void)
@@ -67,7 +58,7 @@ tm_lease_left(void)
 	int64		raw_left;
 
 	pg_read_barrier();			/* the raw end is published first */
-	raw_left = tm_get(&tm_shared->lease_raw_until) - raw_clock();
+	raw_left = tm_get(&tm_shared->lease_raw_until) - tm_raw_clock();
 	return Min(left, raw_left);
 }
 
@@ -236,8 +227,8 @@ tm_lease_after_commit(bool granted)
 		Assert(LWLockHeldByMeInMode(tm_shared->lock, LW_EXCLUSIVE));
 
 		/* Nodes that start do not wait for one whose lease has run out.  With no agent, we have not met their clocks since. */
-		if (raw_clock() >= tm_get(&tm_shared->lease_raw_until) && tm_clock_is_unwatched())
-			tm_shared->clock_compared = false;
+		if (tm_raw_clock() >= tm_get(&tm_shared->lease_raw_until) && tm_clock_is_unwatched())
+			tm_clock_doubt();
 
 		/*
 		 * Grants from two agents can overtake each other.  The wall clock may
@@ -298,7 +289,7 @@ tm_begin_lease(PG_FUNCTION_ARGS)
 	LWLockAcquire(tm_shared->lock, LW_EXCLUSIVE);
 	token.serial = pg_atomic_add_fetch_u64(&tm_shared->last_token, 1);
 	token.noted_at = tm_monotonic();
-	token.raw_noted_at = raw_clock();
+	token.raw_noted_at = tm_raw_clock();
 	token.wall_noted_at = GetCurrentTimestamp();
 	tm_shared->tokens[tm_shared->next_token] = token;
 	tm_shared->next_token = (tm_shared->next_token + 1) % TM_MAX_TOKENS;

@@ -10,7 +10,8 @@
  *
  * A question holds the signed note, and the end of the lease by the partner's clock.
  * Its MAC is made with a key that came with the lease.  We send one half of that,
- * and the partner answers with the other, if it has kept the note in time.
+ * and the partner answers with the other, if it has kept the note in time.  It
+ * adds a reading of its clock.  That needs no MAC: a false one only delays commits.
  * internal/partner/line.go is the other end.
  *
  * All this happens after a commit, so a failure only leaves a question unanswered.
@@ -45,10 +46,18 @@ typedef struct Question
 	uint8		mac[HALF_MAC];
 } Question;
 
+typedef struct Answer
+{
+	uint8		mac[HALF_MAC];
+	uint64		clock;
+} Answer;
+
 static pgsocket sock = PGINVALID_SOCKET;
 static int	family;
 static uint64 nonce;
 static uint8 awaited[HALF_MAC];
+static int64 asked_of;			/* the partner's secret */
+static int64 asked_at;			/* on the raw clock */
 
 /* A line that cannot be understood is left out.  The host is a numeric address. */
 void
@@ -98,6 +107,7 @@ tm_line_ask(void)
 
 	LWLockAcquire(tm_shared->lock, LW_SHARED);
 	line = listeners->line;
+	asked_of = listeners->partner_secret;
 	lease_end = listeners->partner_clock + listeners->duration;
 	LWLockRelease(tm_shared->lock);
 	if (line.address.salen == 0 || !open_socket(line.address.addr.ss_family) ||
@@ -116,6 +126,7 @@ tm_line_ask(void)
 		return false;
 	memcpy(question.mac, mac, HALF_MAC);
 	memcpy(awaited, mac + HALF_MAC, HALF_MAC);
+	asked_at = tm_raw_clock();
 	return sendto(sock, &question, sizeof(question), 0, (struct sockaddr *) &line.address.addr, line.address.salen) == sizeof(question);
 }
 
@@ -123,7 +134,7 @@ static bool
 is_answered_by(int64 deadline)
 {
 	struct pollfd readable = {.fd = sock,.events = POLLIN};
-	uint8		answer[HALF_MAC + 1];
+	Answer		answer;
 
 	/* Answers that came too late for their commits may be in the way. */
 	for (int strays = 0; strays < 64; strays++)
@@ -132,8 +143,11 @@ is_answered_by(int64 deadline)
 
 		if (poll(&readable, 1, (left + 999) / 1000) == 0)
 			break;
-		if (recv(sock, answer, sizeof(answer), 0) == HALF_MAC && memcmp(answer, awaited, HALF_MAC) == 0)
+		if (recv(sock, &answer, sizeof(answer), 0) == sizeof(answer) && memcmp(answer.mac, awaited, HALF_MAC) == 0)
+		{
+			tm_hear_partners_clock(asked_of, pg_ntoh64(answer.clock), asked_at);
 			return true;
+		}
 	}
 	return false;
 }

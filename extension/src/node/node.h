@@ -20,6 +20,7 @@
 #include "storage/lockdefs.h"
 #include "storage/lwlock.h"
 #include "storage/proc.h"
+#include "storage/spin.h"
 
 #include "tidemark.h"
 
@@ -86,11 +87,20 @@ typedef struct TmListeners
 	char		partner[TM_NAME_SIZE];
 	int64		partner_secret; /* 0 if there is no partner */
 	int64		partner_clock;
+	int64		partner_edition;	/* of its notes, which it has synced */
 	int64		patience;		/* for the partner's answer */
 	TmLine		line;
 	int			replica_count;
 	TmReplicaClock replicas[TM_MAX_REPLICAS];
 } TmListeners;
+
+/* What is known of a listener's clock: see compared.c. */
+typedef struct TmOtherClock
+{
+	slock_t		mutex;
+	int64		source;			/* the partner's secret, or the WAL sender's pid */
+	int64		greatest_lead;
+} TmOtherClock;
 
 /* See hearing.c and partner.c. */
 typedef struct TmHearing
@@ -102,6 +112,8 @@ typedef struct TmHearing
 	pg_atomic_uint64 answered;
 	pg_atomic_uint64 unheard_since; /* on the monotonic clock, or 0 */
 	volatile bool line_is_up;
+	TmOtherClock partner_clock;
+	TmOtherClock replica_clocks[TM_MAX_REPLICAS];
 	ConditionVariable question;
 } TmHearing;
 
@@ -169,7 +181,8 @@ typedef struct TmShared
 	pg_atomic_uint32 uneven_delay_ms;
 	pg_atomic_uint32 unseen_lag;	/* in microseconds */
 	pg_atomic_uint32 peer_is_silent;
-	volatile bool clock_compared;
+	pg_atomic_uint32 comparison;	/* see compared.c */
+	pg_atomic_uint64 time_lost; /* since the last comparison */
 	pg_atomic_uint64 wall_spread;
 	pg_atomic_uint64 steered_at;	/* on the monotonic clock */
 	pg_atomic_uint64 grid;
@@ -272,6 +285,7 @@ extern void tm_acknowledge(XLogRecPtr through, int64 reign);
 extern int64 tm_clock_tick(void);
 
 extern int64 tm_monotonic(void);
+extern int64 tm_raw_clock(void);
 extern int64 tm_clock_running(void);
 extern bool tm_clock_is_unwatched(void);
 extern int64 tm_clock_peek(void);
@@ -283,6 +297,11 @@ extern void tm_clock_start(int64 ceiling);
 extern void tm_clock_keep_pace(void);
 extern void tm_clock_observe(int64 ts);
 extern bool tm_await_ceiling(int64 ts, int timeout_ms);
+
+/* compared.c */
+extern bool tm_clock_is_compared(void);
+extern void tm_clock_doubt(void);
+extern void tm_clock_hear(TmOtherClock *other, int64 source, int gain, int64 reading, int64 asked_at);
 
 /* durable.c */
 
@@ -308,6 +327,7 @@ extern void tm_require_own_format(void);
 extern void tm_hearing_init(TmHearing *hearing);
 extern void tm_hearing_begin(const TmListeners *listeners, int64 serial);
 extern bool tm_replica_has_heard(XLogRecPtr record);
+extern void tm_hear_replicas_clocks(XLogRecPtr record, int64 logged_after);
 extern void tm_note_unheard(int64 since);
 extern void tm_note_lease_overdue(void);
 extern bool tm_commits_go_unheard(void);
@@ -324,6 +344,7 @@ extern bool tm_line_is_answered(bool wait);
 /* partner.c */
 extern bool tm_mac(const void *key, size_t key_size, const void *text, size_t size, uint8 mac[TM_MAC_SIZE]);
 extern bool tm_sign_note(int64 reign, int64 life, int64 through, Oid lives, int64 *signature);
+extern void tm_hear_partners_clock(int64 secret, int64 reading, int64 asked_at);
 extern int64 tm_ask_partner(int64 *patience);
 
 /* lease.c */

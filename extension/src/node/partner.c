@@ -35,6 +35,9 @@
 /* The call holds a snapshot, so it returns after this long even if nothing is committed. */
 #define LONGEST_CALL_MS	200
 
+/* The partner's clock is a raw one too, and no quartz gains one part in so many. */
+#define RAW_CLOCK_GAIN	1000
+
 /* HMAC-SHA-256.  It is used after a commit, so its context belongs to no transaction. */
 bool
 tm_mac(const void *key, size_t key_size, const void *text, size_t size, uint8 mac[TM_MAC_SIZE])
@@ -129,6 +132,12 @@ is_partner(int64 secret, int64 clock, bool *in_time)
 	return named;
 }
 
+void
+tm_hear_partners_clock(int64 secret, int64 reading, int64 asked_at)
+{
+	tm_clock_hear(&tm_shared->hearing.partner_clock, secret, RAW_CLOCK_GAIN, reading, asked_at);
+}
+
 static void
 take_answer(int64 question, bool in_time)
 {
@@ -205,6 +214,7 @@ PG_FUNCTION_INFO_V1(tm_peer_hear);
 Datum
 tm_peer_hear(PG_FUNCTION_ARGS)
 {
+	static int64 returned_at;	/* the partner reads its clock between two calls */
 	TmHearing  *hearing = &tm_shared->hearing;
 	int64		secret = PG_GETARG_INT64(0);
 	int64		question = PG_GETARG_INT64(1);
@@ -218,6 +228,8 @@ tm_peer_hear(PG_FUNCTION_ARGS)
 	if (named)
 	{
 		keep_calls_out_of_the_log();
+		if (returned_at != 0)
+			tm_hear_partners_clock(secret, clock, returned_at);
 		take_answer(question, in_time);
 	}
 	/* To whoever looks for long or stuck statements, this session only waits for work. */
@@ -232,6 +244,7 @@ tm_peer_hear(PG_FUNCTION_ARGS)
 		named = is_partner(secret, clock, &in_time);
 	}
 	ConditionVariableCancelSleep();
+	returned_at = tm_raw_clock();
 	if (!named)
 		PG_RETURN_NULL();
 	PG_RETURN_BYTEA_P(make_note());

@@ -41,7 +41,7 @@ func (s *Service) callsRoll() bool {
 func (s *Service) excuse(absent []fleet.NodeName) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.roll.present) == 0 {
+	if len(s.roll.present) == 0 || s.roll.adrift {
 		return
 	}
 	for _, node := range absent {

@@ -148,11 +148,15 @@ type Service struct {
 	server    config.Server
 	transport *transport.Transport
 	time      *truetime.Clock
+	// beside has the other services of a coordinator that stands in, by their servers' names. They have no address.
+	beside *sync.Map
 
 	mu          sync.Mutex
 	fastest     estimate
 	fastestWall estimate
+	ownWall     estimate
 	unevenUntil fleet.Timestamp
+	gapUntil    fleet.Timestamp
 	spread      fading
 	drift       fading
 	steeredAt   time.Time
@@ -167,7 +171,7 @@ type Service struct {
 // NewService gives the service for one server.
 func NewService(cfg *config.Config, server config.Server, t *transport.Transport, agreed *truetime.Clock) *Service {
 	return &Service{
-		config: cfg, server: server, transport: t, time: agreed,
+		config: cfg, server: server, transport: t, time: agreed, beside: new(sync.Map),
 		sightings: map[fleet.NodeName]sighting{}, trips: map[fleet.NodeName]time.Duration{}, followers: followers{},
 	}
 }
@@ -297,18 +301,30 @@ func (s *Service) everyRound(ctx context.Context, work func(context.Context) err
 	}
 }
 
-func (s *Service) tell(ctx context.Context, server config.Server) error {
+func call(ctx context.Context, t *transport.Transport, server config.Server, told *wire.ClockReading) (*wire.ClockReading, error) {
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
-	conn, err := s.transport.Shared(server.Address)
+	conn, err := t.Shared(server.Address)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	return wire.NewGossipClient(conn).Exchange(ctx, told)
+}
+
+// ask reaches a server's agent, or this process's stand-in for it.
+func (s *Service) ask(ctx context.Context, server config.Server, told *wire.ClockReading) (*wire.ClockReading, error) {
+	if standIn, here := s.beside.Load(server.Name); here {
+		return standIn.(*Service).exchange(told), nil
+	}
+	return call(ctx, s.transport, server, told)
+}
+
+func (s *Service) tell(ctx context.Context, server config.Server) error {
 	// A peer that is away misses a round.
 	asked := time.Now()
 	told := s.exchange(nil)
-	if reply, err := wire.NewGossipClient(conn).Exchange(ctx, told); err == nil {
-		if !told.Steering { // the peer has not had our server's reading
+	if reply, err := s.ask(ctx, server, told); err == nil {
+		if !told.Steering || s.calledRollSince(asked) { // the peer has not had our server's present reading
 			reply.Compared, reply.Present = false, nil
 		}
 		if reply.Steering {
@@ -334,14 +350,17 @@ func (s *Service) steer(ctx context.Context, nodes int, delay time.Duration) err
 		spread := fading(known.SpreadUntil).read(now)
 		trip, silent := s.survey(nodes)
 		var before int64
-		var compared bool
+		var compared, adrift bool
 		var news wire.ClockReading
-		err := conn.QueryRow(ctx, `
-			SELECT tidemark.clock(), tidemark.follow_clock($1), tidemark.running_time(), tidemark.believed_time(), tidemark.clock_compared($7)
-			FROM tidemark.hold_replies($2, $3, $4, $5, $6)`,
+		if silent {
+			news.GapUntil = known.Fastest + leapFor.Microseconds()
+		}
+		// One who was not steering until now cannot know what the server has missed.
+		gap := nodes > 1 && (silent || known.GapUntil > known.Fastest || !known.Steering)
+		err := conn.QueryRow(ctx, `SELECT before, running, believed, compared, adrift FROM tidemark.lease_steer($1, $2, $3, $4, $5, $6, $7, $8)`,
 			known.Fastest, max(known.UnevenUntil, known.DriftUntil, known.LeapUntil), hold.Milliseconds(), spread.Microseconds(),
-			unseenLag(nodes, trip).Microseconds(), silent, known.Compared).
-			Scan(&before, nil, &news.Fastest, &news.FastestWall, &compared)
+			unseenLag(nodes, trip).Microseconds(), silent, gap, known.Compared).
+			Scan(&before, &news.Fastest, &news.FastestWall, &compared, &adrift)
 		if err != nil {
 			return err
 		}
@@ -355,8 +374,12 @@ func (s *Service) steer(ctx context.Context, nodes int, delay time.Duration) err
 		s.exchange(&news)
 		s.mu.Lock()
 		defer s.mu.Unlock()
+		if adrift || s.roll.adrift || known.Compared && !compared {
+			s.callRollAgain(adrift)
+		}
 		if news.FastestWall != 0 { // else the server has not been told the time, and its clock is yet to start
 			s.steeredAt = time.Now()
+			s.ownWall = estimate{fleet.Timestamp(news.FastestWall), s.steeredAt}
 			s.roll.hear(&wire.ClockReading{Compared: compared, Present: []string{string(s.server.Node)}})
 		}
 		if compared {

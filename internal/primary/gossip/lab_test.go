@@ -15,12 +15,14 @@ import (
 // With two nodes the new clock meets no other. With three it meets one, which knows how far the silent node has come.
 func TestCommitsStayInOrderAfterAStartWithAWrongClockWhileAnAgentIsDown(t *testing.T) {
 	for name, c := range map[string]struct {
-		nodes  int
-		offset time.Duration
-		lapses bool // the silent node has no lease until the roll call is over
+		nodes   int
+		offset  time.Duration
+		lapses  bool // the silent node has no lease until the roll call is over
+		standIn bool // a coordinator is there to gossip for it
 	}{
-		"ahead": {2, 80 * time.Millisecond, false}, "behind": {2, -80 * time.Millisecond, false},
-		"ahead and followed": {3, 80 * time.Millisecond, false}, "excused": {2, 80 * time.Millisecond, true},
+		"ahead": {2, 80 * time.Millisecond, false, false}, "behind": {2, -80 * time.Millisecond, false, false},
+		"ahead and followed": {3, 80 * time.Millisecond, false, false}, "excused": {2, 80 * time.Millisecond, true, false},
+		"ahead and stood in for": {2, 80 * time.Millisecond, false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			lab, ctx := labtest.Start(t, rig.Options{Nodes: c.nodes, Shards: c.nodes, FakeClocks: true}), t.Context()
@@ -35,6 +37,9 @@ func TestCommitsStayInOrderAfterAStartWithAWrongClockWhileAnAgentIsDown(t *testi
 				await(node, "tidemark.clock_compared(false)")
 			}
 			pgtest.Must(t, lab.Kill(ctx, "agent:east-n1"))
+			if !c.standIn {
+				pgtest.Must(t, lab.Kill(ctx, "coordinator:east"))
+			}
 			if c.lapses {
 				pgtest.Must(t, lab.Pause(ctx, "server:east-n1"))
 			}
@@ -68,7 +73,9 @@ func TestCommitsStayInOrderAfterAStartWithAWrongClockWhileAnAgentIsDown(t *testi
 				}
 				last = interval
 			}
-			pgtest.Must(t, lab.Start(ctx, "agent:east-n1"))
+			if !c.standIn {
+				pgtest.Must(t, lab.Start(ctx, "agent:east-n1"))
+			}
 			await(0, "tidemark.clock_compared(false)")
 		})
 	}
@@ -85,9 +92,9 @@ func TestANodeThatStaysAwayAfterAStartOfTheWholeFleetDoesNotSlowTheOthers(t *tes
 	}
 	await(0)
 	await(1)
-	pgtest.Must(t, lab.Kill(ctx, "east-n0", "agent:east-n1"))
+	pgtest.Must(t, lab.Kill(ctx, "east-n0", "agent:east-n1", "coordinator:east"))
 	pgtest.Must(t, lab.Start(ctx, "east-n0"))
-	// A server whose lease is renewed without its agent takes writes, and must be waited for.
+	// A server whose lease is renewed without its agent, and for which nobody stands in, takes writes, and must be waited for.
 	pgtest.Must(t, trial.Sleep(ctx, 12*time.Second))
 	if compared, _ := trial.Ask[bool](ctx, lab.Leaders("east")[0].AdminConninfo, "SELECT tidemark.clock_compared(false)"); compared {
 		t.Fatal("a node that takes writes was left out of the comparison")

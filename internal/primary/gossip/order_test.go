@@ -156,3 +156,46 @@ func TestRepliesAreHeldForLongerWhileAPeerHasNeverAnsweredOrIsFarAway(t *testing
 		})
 	}
 }
+
+// The other nodes may have started anew meanwhile, and have not waited for this one.
+func TestAClockIsComparedAnewAfterItsServerWasCutOffWithoutALease(t *testing.T) {
+	t.Parallel()
+	server, s := startNode(t)
+	s.server.Node = "n"
+	s.callRoll([]fleet.NodeName{"n", "peer"})
+	var steering sync.WaitGroup
+	steering.Go(func() { _ = s.steer(t.Context(), 2, 0) })
+	t.Cleanup(steering.Wait)
+	conn := server.Connect(pgserver.Superuser)
+	compared := func() (is bool) {
+		pgtest.Must(t, conn.QueryRow(t.Context(), `SELECT tidemark.clock_compared(false)`).Scan(&is))
+		return is
+	}
+	endRollCall := func() bool {
+		s.excuse([]fleet.NodeName{"peer"})
+		return compared()
+	}
+	expectDoubtForSomeRounds := func(compared func() bool) {
+		t.Helper()
+		for range 3 {
+			began := time.Now()
+			pgtest.Eventually(t, "a round has passed", func() bool {
+				if compared() {
+					t.Fatal("the clock counts as compared")
+				}
+				s.mu.Lock()
+				defer s.mu.Unlock()
+				return s.steeredAt.After(began)
+			})
+		}
+	}
+	pgtest.Eventually(t, "the clock is compared", endRollCall)
+	s.expect("peer")
+	server.Exec(`SELECT tidemark.void_lease(false)`)
+	pgtest.Eventually(t, "the peer counts as silent", func() bool { return s.exchange(nil).GapUntil != 0 })
+	pgtest.Eventually(t, "the clock is in doubt", func() bool { return !compared() })
+	expectDoubtForSomeRounds(endRollCall)
+	server.Exec(`SELECT tidemark.grant_lease(tidemark.begin_lease(), 1, 600000, 20000)`)
+	expectDoubtForSomeRounds(compared)
+	pgtest.Eventually(t, "the clock is compared again", endRollCall)
+}

@@ -19,6 +19,10 @@ type rollCall struct {
 	// present are the nodes whose clocks have gone into our estimate. It is empty until our own has.
 	present []string
 	done    bool
+	began   time.Time
+	// adrift says that our server has no lease, and that some node is out of reach. That one may start anew and not wait for us, so
+	// nothing that we hear meanwhile counts.
+	adrift bool
 }
 
 // hear takes the word of our own server, or of a peer who has its reading or gets that with our reply.
@@ -100,8 +104,10 @@ func (s *Service) wallAt(now time.Time) estimate {
 // exchangeStarts is the part of an exchange that concerns new clocks. It adds to known. The caller holds the lock.
 func (s *Service) exchangeStarts(now time.Time, r, known *wire.ClockReading) {
 	fastest, wall := fleet.Timestamp(known.Fastest), s.wallAt(now)
-	// Without the agreed time, no reading has been taken in.
-	if _, takenIn := s.time.Now(); takenIn && known.Steering && r.GetSteering() && r.Fastest != 0 && !s.roll.done {
+	// Without the agreed time, no reading has been taken in. Nor can the server follow one after a long pause, until it has that time anew.
+	_, takenIn := s.time.Now()
+	takenIn = takenIn && fleet.Timestamp(r.GetFastestWall()).Sub(s.ownWall.read(now)) < widestSpread+round
+	if takenIn && known.Steering && r.GetSteering() && r.Fastest != 0 && !s.roll.done && !s.roll.adrift {
 		if r.Compared {
 			s.leap.hear(fastest, leapAt(fastest, wall.value.Sub(fleet.Timestamp(r.FastestWall))))
 		}
@@ -110,6 +116,8 @@ func (s *Service) exchangeStarts(now time.Time, r, known *wire.ClockReading) {
 	s.leap.hear(fastest, leap{time.Duration(r.GetLeap()) * time.Microsecond, fleet.Timestamp(r.GetLeapUntil())})
 	s.leap.hear(fastest, leapAt(fastest, s.followers.furthestBehind(wall)))
 	known.Leap, known.LeapUntil = s.leap.read(fastest).Microseconds(), int64(s.leap.until)
+	s.gapUntil = max(s.gapUntil, min(fleet.Timestamp(r.GetGapUntil()), leapAt(fastest, 0).until))
+	known.GapUntil = int64(s.gapUntil)
 	s.roll.tell(known)
 }
 
@@ -117,7 +125,21 @@ func (s *Service) exchangeStarts(now time.Time, r, known *wire.ClockReading) {
 func (s *Service) callRoll(members []fleet.NodeName) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.roll, s.steeredAt, s.hurryUntil = rollCall{members: members}, time.Time{}, time.Now().Add(hurryFor)
+	s.roll, s.steeredAt, s.hurryUntil = rollCall{members: members, began: time.Now()}, time.Time{}, time.Now().Add(hurryFor)
+}
+
+// callRollAgain is for a server that has come to doubt its clock. The caller holds the lock.
+func (s *Service) callRollAgain(adrift bool) {
+	s.roll = rollCall{members: s.roll.members, began: time.Now(), adrift: adrift}
+	if !adrift {
+		s.hurryUntil = time.Now().Add(hurryFor)
+	}
+}
+
+func (s *Service) calledRollSince(then time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.roll.began.After(then)
 }
 
 // pace is the time between two rounds. They are short at first, since commits wait until the server has heard the roll call's end.
