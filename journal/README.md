@@ -76,6 +76,7 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [The archive](archive.md)
 - [Restoring without replaying](restoring.md)
 - [A node's key seals its secrets](a-nodes-key-seals-its-secrets.md)
+- [Encrypting the archive](encrypting-the-archive.md)
 
 ## Operating
 

@@ -36,8 +36,7 @@ func (a *Agent) describe(ctx context.Context, status *wire.ProcessStatus) {
 	}
 	a.lastError.Describe(status)
 	probe.DescribeTime(a.time, status)
-	keys, _ := identity.NodeKeys(a.config, a.server) // a file that cannot be read has none
-	status.NodeKeys = keys.IDs()
+	status.NodeKeys = identity.Generations(a.config)
 	status.StateDisk = probe.MeasureDisk(a.config.StateDir)
 	status.Shipping = probe.Shipping(a.feed.Progress())
 	status.Shipping.LateMarks = a.feed.LateMarks()

@@ -54,8 +54,9 @@ type Archive struct {
 	// trustDir has the authorities by which signatures are checked. It is empty without TLS, and then every object is believed.
 	trustDir string
 	// signers has a knownSigner for each certificate that has passed, by its bytes.
-	signers sync.Map
-	vouched vouchedBlocks
+	signers  sync.Map
+	vouched  vouchedBlocks
+	keychain keychain
 }
 
 // Open does no I/O.
@@ -69,13 +70,14 @@ func Open(cfg *config.Config) (*Archive, error) {
 		return nil, err
 	}
 	a := New(b, cfg.Deployment)
+	a.keychain.config = cfg
 	if !cfg.TLS.Disabled {
 		a.trustDir = cfg.TLS.Dir
 	}
 	return a, nil
 }
 
-// New gives a deployment's archive in a bucket, which others may share. It checks no signatures.
+// New gives a deployment's archive in a bucket, which others may share. It checks no signatures, and has no keys.
 func New(b bucket.Bucket, deployment string) *Archive {
 	return &Archive{bucket: b, root: deployment, codec: newCodec()}
 }

@@ -13,7 +13,7 @@ import (
 
 func TestLongDeltasAreReadBackWhole(t *testing.T) {
 	t.Parallel()
-	a, err := archive.Open(&config.Config{Deployment: "d", Archive: config.Archive{URL: "file://" + t.TempDir()}})
+	a, err := archive.Open(&config.Config{Deployment: "d", UnencryptedArchive: true, Archive: config.Archive{URL: "file://" + t.TempDir()}})
 	pgtest.Must(t, err)
 	w, err := a.Create("object", t.TempDir())
 	pgtest.Must(t, err)

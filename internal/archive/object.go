@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"lukechampine.com/blake3"
 
+	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -25,6 +26,7 @@ import (
 //
 // The first "hash before" is that of the header and the object's key. So a block is checked before it is used, and one
 // that is moved, dropped or taken from another object fails as a flipped bit does. The bytes begin with a signature: see signature.go.
+// What follows it may be encrypted: see encrypt.go.
 const (
 	magic  = "tidemark archive "
 	header = magic + "1\n"
@@ -72,6 +74,9 @@ type Writer struct {
 	size    int64
 	keys    *tls.Certificate // nil if the object is not signed
 
+	encryptTo *identity.KeySet // nil if the object is not encrypted
+	encrypted bytes.Buffer
+
 	pending              wire.ArchivedChanges
 	pendingBytes         int
 	plain, packed, block []byte
@@ -79,11 +84,15 @@ type Writer struct {
 
 // Create starts an object, with its local file in the folder scratch. Close must follow.
 func (a *Archive) Create(key, scratch string) (*Writer, error) {
+	encryptTo, err := a.keychain.forWriting()
+	if err != nil {
+		return nil, err
+	}
 	file, err := os.CreateTemp(scratch, "object-")
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{archive: a, key: key, file: file, chain: startChain(key)}
+	w := &Writer{archive: a, key: key, file: file, chain: startChain(key), encryptTo: encryptTo}
 	if a.Keys != nil {
 		w.keys = a.Keys.Certificate()
 	}
@@ -112,10 +121,14 @@ func (w *Writer) Block(m proto.Message) (err error) {
 		return err
 	}
 	w.packed = w.archive.codec.encoder.EncodeAll(w.plain, w.packed[:0])
-	if w.block, err = w.appendSignature(append(w.block[:0], make([]byte, blockPrefix)...), w.packed); err != nil {
+	data, err := w.encrypt(kindOf(m), w.packed)
+	if err != nil {
 		return err
 	}
-	w.block = append(w.block, w.packed...)
+	if w.block, err = w.appendSignature(append(w.block[:0], make([]byte, blockPrefix)...), data); err != nil {
+		return err
+	}
+	w.block = append(w.block, data...)
 	return w.frame(w.block)
 }
 
@@ -188,6 +201,9 @@ type Reader struct {
 	offset  int64
 	block   bytes.Buffer
 	plain   []byte
+
+	decrypted  bytes.Buffer
+	generation string // the id of the last block's key, if it is encrypted
 }
 
 // Read opens an object that is not a segment. Close must follow.
@@ -267,8 +283,11 @@ func (r *Reader) next(m proto.Message) (bool, error) {
 		return false, nil
 	}
 	data, err := r.authenticate(before, block[blockPrefix:])
-	if err != nil || m == nil {
+	if r.generation = generationOf(data); err != nil || m == nil {
 		return err == nil, err
+	}
+	if data, err = r.decrypt(data); err != nil {
+		return false, err
 	}
 	if r.plain, err = r.archive.codec.decoder.DecodeAll(data, r.plain[:0]); err == nil {
 		err = proto.Unmarshal(r.plain, m)

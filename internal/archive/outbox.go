@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/tidemark-db/tidemark/internal/archive/bucket"
+	"github.com/tidemark-db/tidemark/internal/config"
 )
 
 // Outbox is a folder on an agent's own disk that is laid out as an archive. It keeps segments that the real one could not take.
@@ -17,8 +18,10 @@ type Outbox struct {
 }
 
 // NewOutbox does no I/O. The folder must exist before the Outbox is used.
-func NewOutbox(dir, deployment string) Outbox {
-	return Outbox{Archive: New(bucket.Folder(dir), deployment), dir: dir}
+func NewOutbox(dir string, cfg *config.Config) Outbox {
+	a := New(bucket.Folder(dir), cfg.Deployment)
+	a.keychain.config = cfg // its objects are delivered as they are
+	return Outbox{Archive: a, dir: dir}
 }
 
 // OpenSegment gives a segment's object as it is stored.

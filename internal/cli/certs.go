@@ -27,11 +27,11 @@ func certsCommand(o *options) *cobra.Command {
 		Use:   "certs",
 		Short: "Make the certificates that the deployment lacks",
 		Long: `Make an authority, a certificate for each process in the configuration, and one each for "operator" and "viewer",
-in tls.dir. Certificates that exist are left alone, so run it again after adding a server. An agent's file also gets the
-keys that seal its node's secrets, if it lacks any.
+in tls.dir. Certificates that exist are left alone, so run it again after adding a server. Each file also gets the keys
+that its holder needs for the archive, if it lacks any.
 
-Each machine needs ca.crt, revoked.* and the NAME.pem of its own processes. Keep ca.key off all of them. Running
-processes pick up new files within a second.`,
+Each machine needs ca.crt, revoked.* and the NAME.pem of its own processes. Keep ca.key off all of them, and keep a
+copy of it outside both regions: the archive cannot be read without its keys. Running processes pick up new files within a second.`,
 		Example: `  tidemark certs
   tidemark certs issue alice --role operator`,
 		Args: cobra.NoArgs,
@@ -40,9 +40,10 @@ processes pick up new files within a second.`,
 	cmd.PersistentFlags().IntVar(&c.days, "days", int(identity.DefaultLifetime.Hours()/24), "how long new certificates last")
 	issue := &cobra.Command{
 		Use: "issue NAME", Short: "Issue a certificate to a person, or anew to a process", Args: cobra.ExactArgs(1),
+		Long:    "An auditor is a viewer who can also decrypt the archive's rows, but none of its secrets.",
 		Example: "  tidemark certs issue alice --role operator --days 90", RunE: c.run(c.issue),
 	}
-	issue.Flags().StringVar(&c.role, "role", string(identity.Viewer), "a person's role: viewer or operator")
+	issue.Flags().StringVar(&c.role, "role", string(identity.Viewer), "a person's role: viewer, auditor or operator")
 	cmd.AddCommand(issue, &cobra.Command{
 		Use: "list", Short: "List the certificates in tls.dir", Args: cobra.NoArgs,
 		Example: "  tidemark certs list", RunE: c.run(c.list),
@@ -67,16 +68,21 @@ away first whatever a thief may have written.`,
 		Example: "  tidemark certs vouch west-n0-a",
 		RunE:    c.vouch,
 	}, &cobra.Command{
-		Use: "new-key", Short: "Seal secrets with a new key for each node from now on", Args: cobra.NoArgs,
-		Long: `Add a master to ca.key, and the key that derives from it to each agent's NAME.pem.
+		Use: "new-key", Short: "Encrypt the archive and seal secrets with new keys from now on", Args: cobra.NoArgs,
+		Long: `Add a master to ca.key, and the keys that derive from it to each NAME.pem that is not revoked.
 
-An agent seals with the new key as soon as it has the file. The earlier keys stay, for what the archive holds.`,
+An agent writes with the new keys as soon as it has the file, so hand out the standby's agents' files last. The earlier
+keys stay, for what the archive holds. An earlier copy of ca.key opens what the new keys write, too.`,
 		Example: "  tidemark certs new-key",
-		RunE:    c.run(c.newKey),
+		RunE:    c.changeKeys(func(a *identity.Authority, _ []string) error { return a.AddMaster() }),
+	}, &cobra.Command{
+		Use: "recover-key ID", Short: "Make a key again that is newer than this copy of ca.key", Args: cobra.ExactArgs(1),
+		Example: "  tidemark certs recover-key 5f0c2a9d41b7e368",
+		RunE:    c.changeKeys(func(a *identity.Authority, args []string) error { return a.RecoverMaster(args[0]) }),
 	}, &cobra.Command{
 		Use: "new-authority", Short: "Start a change of authority: trust a new one beside the old", Args: cobra.NoArgs,
 		Example: "  tidemark certs new-authority",
-		RunE: c.change(identity.TrustFile, `Copy it to every machine and restart the etcd members one at a time. Then run "tidemark certs renew".`,
+		RunE: c.change(identity.TrustFile, `Copy it to every machine and restart the etcd members one at a time. Put a copy of the new ca.key outside both regions. Then run "tidemark certs renew".`,
 			func(a *identity.Authority, _ []string) error { return a.Replace() }),
 	}, &cobra.Command{
 		Use: "retire-authority", Short: "End a change of authority: trust only the newest", Args: cobra.NoArgs,
@@ -104,6 +110,10 @@ func (c *certs) run(do func(cfg *config.Config, args []string) error) func(*cobr
 
 // change runs a subcommand that rewrites one of the files that every machine has.
 func (c *certs) change(file, next string, do func(*identity.Authority, []string) error) func(*cobra.Command, []string) error {
+	return c.withAuthority(do, func(cfg *config.Config) error { return c.wrote(cfg, []string{file}, next) })
+}
+
+func (c *certs) withAuthority(do func(*identity.Authority, []string) error, then func(*config.Config) error) func(*cobra.Command, []string) error {
 	return c.run(func(cfg *config.Config, args []string) error {
 		a, err := identity.OpenAuthority(cfg.TLS.Dir, cfg.Deployment)
 		if err == nil {
@@ -112,7 +122,7 @@ func (c *certs) change(file, next string, do func(*identity.Authority, []string)
 		if err != nil {
 			return err
 		}
-		return c.wrote(cfg, []string{file}, next)
+		return then(cfg)
 	})
 }
 
@@ -139,25 +149,23 @@ func (c *certs) provide(cfg *config.Config, renew bool) error {
 	for _, who := range written {
 		files = append(files, identity.File("", who.Name))
 	}
-	return c.wrote(cfg, files, "Copy each to its holder, with ca.crt and revoked.crl. Keep ca.key off the servers.")
+	return c.wrote(cfg, files, "Copy each to its holder, with ca.crt and revoked.crl. Keep ca.key off the servers.\n"+
+		"Keep a copy of ca.key outside both regions: if all keys are lost, so is the archive.")
 }
 
-func (c *certs) newKey(cfg *config.Config, _ []string) error {
-	a, err := identity.OpenAuthority(cfg.TLS.Dir, cfg.Deployment)
-	if err == nil {
-		err = a.AddMaster()
-	}
-	if err != nil {
-		return err
-	}
-	return c.provide(cfg, false)
+// changeKeys runs a subcommand that adds a generation of keys, and then brings every holder's file up to date.
+func (c *certs) changeKeys(do func(*identity.Authority, []string) error) func(*cobra.Command, []string) error {
+	return c.withAuthority(do, func(cfg *config.Config) error { return c.provide(cfg, false) })
 }
 
 func (c *certs) issue(cfg *config.Config, args []string) error {
 	holder := identity.Applicant{Role: identity.Role(c.role), Name: args[0]}
+	if c.role == "auditor" {
+		holder.Role, holder.Audits = identity.Viewer, true
+	}
 	if !holder.Role.IsPerson() || !config.ValidName(holder.Name) {
 		return problem.New(problem.BadConfig, "cannot issue a certificate to %s %q", holder.Role, holder.Name).
-			WithHint("The role is viewer or operator. A name has letters, digits, '_', '.' and '-'.")
+			WithHint("The role is viewer, auditor or operator. A name has letters, digits, '_', '.' and '-'.")
 	}
 	processes := identity.Processes(cfg)
 	if i := slices.IndexFunc(processes, func(p identity.Applicant) bool { return p.Name == holder.Name }); i >= 0 {

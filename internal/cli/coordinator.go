@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/operate/metrics"
 	"github.com/tidemark-db/tidemark/internal/operate/probe"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
@@ -37,6 +38,7 @@ func (d *deployment) showCoordinator(ctx context.Context, group *errgroup.Group,
 		status.Secured = int64(c.Secured(service.Role().Reign))
 		status.MostSecured = int64(c.MostSecured())
 		status.SecondSpools = keeper.Describe()
+		status.NodeKeys = identity.Generations(d.config)
 	})
 	service.StorePoints(filepath.Join(d.config.StateDir, self.Name, "points"), log)
 	service.Register(server)

@@ -104,6 +104,7 @@ func agentCommand(o *options) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		cfg.Process = name
 		d, err := connectAs(cfg, name, server.Cluster)
 		if err != nil {
 			return err
@@ -126,6 +127,7 @@ func coordinatorCommand(o *options) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		cfg.Process = name
 		d, err := connectAs(cfg, name, self.Cluster)
 		if err != nil {
 			return err

@@ -126,7 +126,9 @@ ca.key, or in the file of one of its agents.`,
 				return err
 			}
 			if !withoutSecrets {
-				r.Keys = func(node fleet.NodeName) sealing.Ring { return identity.FindNodeKeys(cfg.TLS.Dir, node) }
+				r.Keys = func(node fleet.NodeName, needed []string) sealing.Ring {
+					return identity.FindNodeKeys(cfg.TLS.Dir, node, needed...)
+				}
 			}
 			for _, cluster := range cfg.Clusters {
 				r.Members = append(r.Members, cluster.Servers()...)

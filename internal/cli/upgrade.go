@@ -98,7 +98,7 @@ func (o *options) finishUpgrade(cmd *cobra.Command, u *upgrade.Upgrade, now stor
 	}
 	if now.Drained {
 		if err := u.Config.NoteFormat(); err != nil {
-			o.log.Warn(fmt.Sprintf(`add the line "format: %d" to every copy of the configuration`, release.Format), "error", err)
+			o.log.Warn(fmt.Sprintf(`add the lines "format: %d" and "unencrypted_archive: true" to every copy of the configuration`, release.Format), "error", err)
 		}
 	}
 	updated, err := u.Finish(cmd.Context(), now)

@@ -16,6 +16,11 @@ type Config struct {
 	// Format is written by "tidemark upgrade". The programs of format 1 refuse the key, and so stop before they open anything.
 	Format int `yaml:"format,omitempty"`
 
+	// UnencryptedArchive has agents write the archive in plain text. "tidemark upgrade" sets it, so that those who read an older
+	// deployment's archive need no key; it gains nothing else. It is off because the bucket then shows every row. See
+	// journal/encrypting-the-archive.md.
+	UnencryptedArchive bool `yaml:"unencrypted_archive,omitempty"`
+
 	Deployment     string        `yaml:"deployment"`
 	Shards         string        `yaml:"shards,omitempty"`
 	ExcludeSchemas []string      `yaml:"exclude_schemas,omitempty"`
@@ -33,6 +38,8 @@ type Config struct {
 	Etcd           []EtcdMember  `yaml:"etcd"`
 	Clusters       []Cluster     `yaml:"clusters"`
 
+	// Process names the agent or coordinator that runs with this. It is empty in a command.
+	Process string `yaml:"-"`
 	// Path is the file that this was read from.
 	Path   string            `yaml:"-"`
 	digest [sha256.Size]byte // of that file

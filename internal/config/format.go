@@ -16,13 +16,27 @@ func formatOf(text []byte) int {
 	return stamp.Format
 }
 
+// hasUndecidedArchive reports whether a configuration names an archive, and does not say whether to encrypt it.
+func hasUndecidedArchive(text []byte) bool {
+	var said struct {
+		Archive     struct{ URL string }
+		Unencrypted *bool `yaml:"unencrypted_archive"`
+	}
+	_ = yaml.Unmarshal(text, &said)
+	return said.Archive.URL != "" && said.Unencrypted == nil
+}
+
 // NoteFormat adds this release's format to the file that c was read from. The file keeps its comments, its owner and its links.
+// An archive that exists stays unencrypted, since its readers have no keys yet.
 func (c *Config) NoteFormat() error {
 	text, err := os.ReadFile(c.Path)
 	if err != nil || formatOf(text) == release.Format {
 		return err
 	}
 	line := fmt.Appendf(nil, "\n# Written by \"tidemark upgrade\". Older programs stop at this line.\nformat: %d\n", release.Format)
+	if hasUndecidedArchive(text) {
+		line = append(line, "# Delete this line, and restart the agents, once all who read the archive have their new NAME.pem.\nunencrypted_archive: true\n"...)
+	}
 	if after, err := Parse(append(text, line...)); err != nil || after.Format != release.Format {
 		return fmt.Errorf("a line cannot be added at the end of %s", c.Path)
 	}

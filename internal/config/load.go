@@ -47,7 +47,11 @@ func (c *Config) Reload() (*Config, error) {
 	if text, err := os.ReadFile(c.Path); err == nil && sha256.Sum256(text) == c.digest {
 		return c, nil
 	}
-	return Load(c.Path)
+	fresh, err := Load(c.Path)
+	if err == nil {
+		fresh.Process = c.Process
+	}
+	return fresh, err
 }
 
 // Parse is Load for text that is already in memory. Unknown keys are errors.

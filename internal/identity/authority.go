@@ -21,7 +21,6 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/durable"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/sealing"
 )
 
 const (
@@ -38,12 +37,12 @@ type Authority struct {
 	dir, deployment string
 	certificate     *x509.Certificate
 	key             crypto.Signer
-	masters         sealing.Ring
+	keys            KeySet // all that the folder has
 }
 
 // OpenAuthority reads the folder's authority, or makes one if the folder trusts none yet.
 func OpenAuthority(dir, deployment string) (*Authority, error) {
-	a := &Authority{dir: dir, deployment: deployment}
+	a := &Authority{dir: dir, deployment: deployment, keys: findKeys(dir)}
 	path := filepath.Join(dir, AuthorityFile)
 	pair, err := tls.LoadX509KeyPair(path, path)
 	if _, trustErr := os.Stat(filepath.Join(dir, TrustFile)); errors.Is(err, fs.ErrNotExist) && trustErr != nil {
@@ -58,7 +57,7 @@ func OpenAuthority(dir, deployment string) (*Authority, error) {
 		return nil, problem.New(problem.BadConfig, "cannot use the authority in %s: it belongs to deployment %q", dir, a.certificate.Subject.Organization).
 			WithHint("Give each deployment a tls.dir of its own.")
 	}
-	a.masters, err = readMasters(dir)
+	_, err = readKeySet(path) // findKeys passes over a file that is damaged
 	return a, err
 }
 
@@ -136,7 +135,7 @@ func (a *Authority) Issue(to Applicant, lifetime time.Duration) error {
 	}
 	certificate, _, text, err := sign(template, a.certificate, a.key)
 	if err == nil {
-		text, err = a.withNodeKeys(text, to)
+		text, err = a.withKeys(text, to)
 	}
 	if err != nil {
 		return err

@@ -93,21 +93,23 @@ type Applicant struct {
 	Cluster fleet.ClusterName
 	Node    fleet.NodeName
 	Address string
+	// Audits gives a viewer the keys to the archive's rows.
+	Audits bool
 }
 
 // Processes lists every process of a deployment.
 func Processes(cfg *config.Config) []Applicant {
 	var all []Applicant
 	for _, member := range cfg.Etcd {
-		all = append(all, Applicant{Etcd, member.Name, "", "", member.Client})
+		all = append(all, Applicant{Role: Etcd, Name: member.Name, Address: member.Client})
 	}
 	for _, cluster := range cfg.Clusters {
 		for _, coordinator := range cluster.Coordinators {
-			all = append(all, Applicant{Coordinator, coordinator.Name, cluster.Name, "", coordinator.Address})
+			all = append(all, Applicant{Role: Coordinator, Name: coordinator.Name, Cluster: cluster.Name, Address: coordinator.Address})
 		}
 		for _, node := range cluster.Nodes {
 			for _, server := range node.Servers {
-				all = append(all, Applicant{Agent, string(server.Name), cluster.Name, node.Name, server.Address})
+				all = append(all, Applicant{Role: Agent, Name: string(server.Name), Cluster: cluster.Name, Node: node.Name, Address: server.Address})
 			}
 		}
 	}
@@ -115,7 +117,7 @@ func Processes(cfg *config.Config) []Applicant {
 }
 
 // Provide issues what a deployment still lacks: a certificate for each process, and one each for an operator and a
-// viewer of those names, and its node's keys for each agent. With renew it also replaces every certificate in the folder that is not revoked. It gives the
+// viewer of those names, and each holder's keys. With renew it also replaces every certificate in the folder that is not revoked. It gives the
 // identities whose files it wrote.
 func Provide(cfg *config.Config, lifetime time.Duration, renew bool) ([]Identity, error) {
 	a, err := OpenAuthority(cfg.TLS.Dir, cfg.Deployment)
@@ -135,10 +137,11 @@ func Provide(cfg *config.Config, lifetime time.Duration, renew bool) ([]Identity
 	var written []Identity
 	for _, p := range wanted {
 		wrote := false
+		p.Audits = p.Role == Viewer && a.audits(p.Name)
 		switch i := slices.IndexFunc(holders, func(h Holder) bool { return h.Name == p.Name }); {
 		case i >= 0 && holders[i].Revoked:
 		case i >= 0 && !renew:
-			wrote, err = a.addNodeKeys(p)
+			wrote, err = a.addKeys(p)
 		default:
 			wrote, err = true, a.Issue(p, lifetime)
 		}

@@ -7,10 +7,10 @@
 // A folder of credentials holds:
 //
 //	ca.crt          the authorities that are trusted; more than one during a change of authority. Also the retired ones.
-//	ca.key          the newest authority's certificate and key, and the masters of the nodes' keys; only where certificates are issued
+//	ca.key          the newest authority's certificate and key, and the masters of all other keys; only where certificates are issued
 //	revoked.crl     the certificates that are no longer accepted
 //	revoked.blocks  what those had signed in the archive by then, and is still believed
-//	NAME.pem        one holder's certificate and key, in one file so that one rename replaces both. An agent's has its node's keys too.
+//	NAME.pem        one holder's certificate and key, in one file so that one rename replaces both. It has the holder's keys for the archive too.
 package identity
 
 import (

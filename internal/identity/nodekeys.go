@@ -2,14 +2,11 @@ package identity
 
 import (
 	"bytes"
-	"crypto/tls"
-	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -17,110 +14,89 @@ import (
 	"github.com/tidemark-db/tidemark/internal/sealing"
 )
 
-// A node's keys seal its secrets in history and in the archive. They derive from the masters in ca.key, and follow the certificate
-// in the NAME.pem of each agent of the node and of its twin. So there is no further file to hand out or to back up.
-
-const masterLabel = "master"
-
-func nodeLabel(node fleet.NodeName) string { return "node " + string(node) }
-
-// NodeKeys reads the keys that a server's agent has now. There are none if its file is from before they were added.
+// NodeKeys reads the keys with which a server's agent seals its node's secrets. There are none if its file is from before they were added.
 func NodeKeys(cfg *config.Config, server config.Server) (sealing.Ring, error) {
+	keys, err := agentKeys(cfg, server)
+	return keys.Ring(nodeLabel(server.Node)), err
+}
+
+func agentKeys(cfg *config.Config, server config.Server) (KeySet, error) {
 	if cfg.TLS.Disabled {
-		masters, err := readSharedMasters(cfg, server)
-		return masters.Derive(nodeLabel(server.Node)), err
+		return readSharedMasters(cfg, server)
 	}
-	return readRing(File(cfg.TLS.Dir, string(server.Name)), nodeLabel(server.Node))
+	return readKeySet(File(cfg.TLS.Dir, string(server.Name)))
 }
 
-// FindNodeKeys gathers a node's keys from those files of a folder that the caller may read: ca.key, and those of the node's agents.
-func FindNodeKeys(dir string, node fleet.NodeName) sealing.Ring {
-	shared, _ := readRing(filepath.Join(dir, sharedFile), masterLabel)
-	found := shared.Derive(nodeLabel(node))
-	entries, _ := os.ReadDir(dir)
-	for _, entry := range entries {
-		if filepath.Ext(entry.Name()) == ".pem" {
-			ring, _ := readRing(filepath.Join(dir, entry.Name()), nodeLabel(node))
-			found = found.With(ring)
-		}
+// FindNodeKeys gathers the keys to a node's secrets from those files of a folder that the caller may read: ca.key, and those of the node's
+// agents. needed names generations that may be newer than the folder's ca.key.
+func FindNodeKeys(dir string, node fleet.NodeName, needed ...string) sealing.Ring {
+	keys := findKeys(dir)
+	for _, id := range needed {
+		keys.recall(id)
 	}
-	masters, _ := readMasters(dir)
-	return found.With(masters.Derive(nodeLabel(node)))
+	return keys.Ring(nodeLabel(node))
 }
 
-func readRing(path, label string) (sealing.Ring, error) {
-	text, err := os.ReadFile(path)
-	var ring sealing.Ring
-	if err == nil {
-		ring, err = sealing.ParsePEM(text, label)
-	}
-	if err != nil {
-		return nil, problem.New(sealing.KeyMissing, "cannot read the keys in %s: %w", path, err).
-			WithHint(`Copy the file again from where "tidemark certs" wrote it.`)
-	}
-	return ring, nil
-}
-
-// readMasters takes the first master from the authority's own key, as long as the file lists none. So every copy of a ca.key
-// gives the same keys, even one that was put away before there were masters.
-func readMasters(dir string) (sealing.Ring, error) {
-	path := filepath.Join(dir, AuthorityFile)
-	if masters, err := readRing(path, masterLabel); err != nil || len(masters) > 0 {
-		return masters, err
-	}
-	pair, err := tls.LoadX509KeyPair(path, path)
-	if err != nil {
-		return nil, err
-	}
-	seed, err := x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
-	return sealing.Ring{sealing.MasterFrom(seed)}, err
-}
-
-// AddMaster starts a new generation of the nodes' keys. Provide then adds those to the agents' files. The earlier ones stay, since
+// AddMaster starts a new generation of keys. Provide then adds those to the holders' files. The earlier ones stay, since
 // the archive holds what they have sealed.
-func (a *Authority) AddMaster() error {
-	path := filepath.Join(a.dir, AuthorityFile)
-	text, err := os.ReadFile(path)
+func (a *Authority) AddMaster() error { return a.RecoverMaster(sealing.NewID(a.keys.seed)) }
+
+// RecoverMaster puts a generation back into a ca.key that was copied before the generation began.
+func (a *Authority) RecoverMaster(id string) error {
+	if !a.keys.recall(id) {
+		return problem.New(sealing.KeyMissing, "cannot recover key %q: the authority in %s did not make it", id, a.dir).
+			WithHint("Give the 16 digits that the error names, and use a copy of the %s of the authority of that time.", AuthorityFile)
+	}
+	text, err := os.ReadFile(filepath.Join(a.dir, AuthorityFile))
 	if err != nil {
 		return err
 	}
-	return a.writeWithNewMaster(credentialsIn(text))
+	return a.write(credentialsIn(text))
 }
 
-func (a *Authority) writeWithNewMaster(credentials []byte) error {
-	masters := append(slices.Clone(a.masters), sealing.NewMaster())
-	if err := writeFile(filepath.Join(a.dir, AuthorityFile), append(credentials, masters.PEM(masterLabel)...), 0o600); err != nil {
+// writeWithNewMaster gives a new authority its first generation.
+func (a *Authority) writeWithNewMaster(credentials []byte) (err error) {
+	if a.keys.seed, err = seedIn(credentials); err != nil {
 		return err
 	}
-	a.masters = masters
-	return nil
+	a.keys.recall(sealing.NewID(a.keys.seed))
+	return a.write(credentials)
 }
 
-// withNodeKeys gives the content of a holder's file. An agent keeps the keys that it has from an authority that was lost.
-func (a *Authority) withNodeKeys(credentials []byte, to Applicant) ([]byte, error) {
-	if to.Role != Agent {
-		return credentials, nil
-	}
-	label := nodeLabel(to.Node)
-	former, err := readRing(File(a.dir, to.Name), label)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+func (a *Authority) write(credentials []byte) error {
+	return writeFile(filepath.Join(a.dir, AuthorityFile), append(credentials, a.keys.Ring(masterLabel).PEM(masterLabel)...), 0o600)
+}
+
+// withKeys gives the content of a holder's file. It also gets those of its keys that the folder's files have from an authority that was lost.
+func (a *Authority) withKeys(credentials []byte, to Applicant) ([]byte, error) {
+	// A file that cannot be read may have the last copy of such a key, and must not be replaced.
+	if _, err := readKeySet(File(a.dir, to.Name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	return append(credentials, former.With(a.masters.Derive(label)).PEM(label)...), nil
+	for _, label := range to.labels() {
+		credentials = append(credentials, a.keys.Ring(label).PEM(label)...)
+	}
+	return credentials, nil
 }
 
-// addNodeKeys brings the keys in an agent's file up to date, and reports whether it lacked one. The certificate stays.
-func (a *Authority) addNodeKeys(to Applicant) (bool, error) {
+// addKeys brings the keys in a holder's file up to date, and reports whether it lacked one. The certificate stays.
+func (a *Authority) addKeys(to Applicant) (bool, error) {
 	path := File(a.dir, to.Name)
 	text, err := os.ReadFile(path)
-	if err != nil || to.Role != Agent {
+	if err != nil {
 		return false, err
 	}
-	updated, err := a.withNodeKeys(credentialsIn(text), to)
+	updated, err := a.withKeys(credentialsIn(text), to)
 	if err != nil || bytes.Equal(updated, text) {
 		return false, err
 	}
 	return true, writeFile(path, updated, 0o600)
+}
+
+// audits reports whether a viewer's file is an auditor's. The certificate does not say so, since the two may do the same on the network.
+func (a *Authority) audits(name string) bool {
+	keys, _ := readKeySet(File(a.dir, name))
+	return len(keys.Ring(archiveLabel)) > 0
 }
 
 // credentialsIn gives a file's certificate and private key, which are the blocks without a header.

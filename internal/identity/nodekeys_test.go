@@ -44,8 +44,8 @@ func TestTwinsShareTheirNodesKeysAndKeepTheOldOnes(t *testing.T) {
 	}
 	holders, err := List(cfg.TLS.Dir)
 	must(err)
-	if len(keysOf(0)) != 0 || provide(false) != len(servers) || provide(false) != 0 {
-		t.Fatal("the agents' files, and only those, should be written once")
+	if len(keysOf(0)) != 0 || provide(false) != len(files) || provide(false) != 0 {
+		t.Fatal("each holder's file should be written once")
 	}
 	if after, _ := List(cfg.TLS.Dir); !slices.EqualFunc(holders, after, func(a, b Holder) bool { return a.Has(b.certificate) }) {
 		t.Error("a certificate was replaced")

@@ -36,9 +36,10 @@ const (
 	keySize    = chacha20poly1305.KeySize
 	headerSize = 1 + idSize + chacha20poly1305.NonceSizeX
 	blockType  = "TIDEMARK SEALING KEY"
-
-	handOut = `Run "tidemark certs" where ca.key is, and copy each agent's NAME.pem to its machine. "tidemark doctor" names the agents that lack a key.`
 )
+
+// HandOut is the hint for an agent that lacks a key.
+const HandOut = `Run "tidemark certs" where ca.key is, and copy each agent's NAME.pem to its machine. "tidemark doctor" names the agents that lack a key.`
 
 // Key is a secret, and the id of its generation. All keys that derive from one master have the same id, which is no secret.
 type Key struct {
@@ -58,6 +59,27 @@ func MasterFrom(seed []byte) Key {
 	return Key{[idSize]byte(expand(seed, "id")), [keySize]byte(expand(seed, "master"))}
 }
 
+// NewID names a generation that RecallMaster knows with the same seed. Its first half is random, and the second shows whose it is.
+func NewID(seed []byte) string {
+	drawn := make([]byte, idSize/2)
+	rand.Read(drawn)
+	return markedID(seed, hex.EncodeToString(drawn))
+}
+
+func markedID(seed []byte, drawn string) string {
+	return drawn + hex.EncodeToString(expand(seed, "mark "+drawn)[:idSize/2])
+}
+
+// RecallMaster gives the master of a generation from its id. It is false unless NewID gave that id for this seed. So a copy of the seed
+// is never outdated by a rotation.
+func RecallMaster(seed []byte, id string) (Key, bool) {
+	raw, err := hex.DecodeString(id)
+	if len(seed) == 0 || err != nil || len(raw) != idSize || id != markedID(seed, id[:len(id)/2]) {
+		return Key{}, false
+	}
+	return Key{[idSize]byte(raw), [keySize]byte(expand(seed, "generation "+id))}, true
+}
+
 func expand(secret []byte, use string) []byte {
 	derived, _ := hkdf.Key(sha256.New, secret, nil, "tidemark "+use, keySize) // fails only for other lengths
 	return derived
@@ -65,6 +87,12 @@ func expand(secret []byte, use string) []byte {
 
 // String gives the id, so that a key which is printed by mistake shows no secret.
 func (k Key) String() string { return hex.EncodeToString(k.id[:]) }
+
+// ID gives the bytes of the generation's id.
+func (k Key) ID() []byte { return k.id[:] }
+
+// Seed gives 32 secret bytes for a key of another algorithm.
+func (k Key) Seed(algorithm string) []byte { return expand(k.secret[:], "seed of "+algorithm) }
 
 // Ring has the keys for one use, oldest first. The newest seals, and each opens what it has sealed. It is safe for concurrent use.
 type Ring []Key
@@ -83,6 +111,19 @@ func (r Ring) With(newer Ring) Ring {
 	return append(slices.DeleteFunc(slices.Clone(r), func(k Key) bool { return slices.Contains(newer, k) }), newer...)
 }
 
+// Extended adds the keys that r lacks at its end. Unlike With, it keeps r's newest in place if other is an older copy of r.
+func (r Ring) Extended(other Ring) Ring {
+	return slices.Concat(r, slices.DeleteFunc(slices.Clone(other), func(k Key) bool { return slices.Contains(r, k) }))
+}
+
+// Find gives the key of a generation.
+func (r Ring) Find(id string) (Key, bool) {
+	if i := slices.Index(r.IDs(), id); i >= 0 {
+		return r[i], true
+	}
+	return Key{}, false
+}
+
 // IDs names the generations.
 func (r Ring) IDs() (ids []string) {
 	for _, k := range r {
@@ -94,7 +135,7 @@ func (r Ring) IDs() (ids []string) {
 // Seal encrypts a value. context is not stored, and Open must be given the same.
 func (r Ring) Seal(value, context []byte) ([]byte, error) {
 	if len(r) == 0 {
-		return nil, problem.New(KeyMissing, "cannot seal a secret: this process has no key for that").WithHint(handOut)
+		return nil, problem.New(KeyMissing, "cannot seal a secret: this process has no key for that").WithHint(HandOut)
 	}
 	k := r[len(r)-1]
 	sealed := make([]byte, headerSize, headerSize+len(value)+chacha20poly1305.Overhead)
@@ -112,15 +153,15 @@ func (r Ring) Open(sealed, context []byte) ([]byte, error) {
 		return nil, problem.New(Unreadable, "cannot open a sealed value: it is not of version %d", version).
 			WithHint("Use the release of Tidemark that wrote it.")
 	}
-	header, id := sealed[:headerSize], [idSize]byte(sealed[1:])
-	i := slices.IndexFunc(r, func(k Key) bool { return k.id == id })
-	if i < 0 {
-		return nil, problem.New(KeyMissing, "cannot open a sealed value: this process lacks key %x", id).WithHint(handOut)
+	header, id := sealed[:headerSize], KeyOf(sealed)
+	key, found := r.Find(id)
+	if !found {
+		return nil, problem.New(KeyMissing, "cannot open a sealed value: this process lacks key %s", id).WithHint(HandOut)
 	}
-	aead, _ := chacha20poly1305.NewX(r[i].secret[:])
+	aead, _ := chacha20poly1305.NewX(key.secret[:])
 	value, err := aead.Open(nil, header[1+idSize:], sealed[headerSize:], slices.Concat(header, context))
 	if err != nil {
-		return nil, problem.New(Unreadable, "cannot open a sealed value with key %x: %w", id, err).
+		return nil, problem.New(Unreadable, "cannot open a sealed value with key %s: %w", id, err).
 			WithHint("The value was altered, or belongs to another node. Put it back from a copy.")
 	}
 	return value, nil
@@ -144,16 +185,18 @@ func (r Ring) PEM(label string) (text []byte) {
 	return text
 }
 
-// ParsePEM reads the keys that have this label. It passes over all other blocks.
-func ParsePEM(text []byte, label string) (r Ring, err error) {
+// ParsePEM reads the keys of each label. It passes over all other blocks.
+func ParsePEM(text []byte) (map[string]Ring, error) {
+	rings := map[string]Ring{}
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
-		if block.Type != blockType || block.Headers["For"] != label {
+		if block.Type != blockType {
 			continue
 		}
 		if len(block.Bytes) != 1+idSize+keySize || block.Bytes[0] != version {
 			return nil, fmt.Errorf("a sealing key is not of version %d", version)
 		}
-		r = append(r, Key{[idSize]byte(block.Bytes[1:]), [keySize]byte(block.Bytes[1+idSize:])})
+		label := block.Headers["For"]
+		rings[label] = append(rings[label], Key{[idSize]byte(block.Bytes[1:]), [keySize]byte(block.Bytes[1+idSize:])})
 	}
-	return r, nil
+	return rings, nil
 }

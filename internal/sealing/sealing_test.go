@@ -17,11 +17,11 @@ func TestAValueOpensOnlyWithItsKeyAndContext(t *testing.T) {
 	if err != nil || bytes.Contains(sealed, value) {
 		t.Fatalf("it is sealed as %q, %v", sealed, err)
 	}
-	stored, err := sealing.ParsePEM(slices.Concat(rotated.Derive("n1").PEM("n1"), rotated.Derive("n0").PEM("n0")), "n0")
+	stored, err := sealing.ParsePEM(slices.Concat(rotated.Derive("n1").PEM("n1"), rotated.Derive("n0").PEM("n0")))
 	if err != nil {
 		t.Fatal(err)
 	}
-	if opened, err := stored.Open(sealed, context); err != nil || !bytes.Equal(opened, value) {
+	if opened, err := stored["n0"].Open(sealed, context); err != nil || !bytes.Equal(opened, value) {
 		t.Errorf("after a rotation it opens as %q, %v", opened, err)
 	}
 
@@ -32,12 +32,12 @@ func TestAValueOpensOnlyWithItsKeyAndContext(t *testing.T) {
 			}
 		}
 	}
-	newer, _ := stored.Seal(value, context)
+	newer, _ := stored["n0"].Seal(value, context)
 	expect("a ring from before the rotation", sealing.KeyMissing)(old.Derive("n0").Open(newer, context))
 	expect("an empty ring", sealing.KeyMissing)(sealing.Ring{}.Seal(value, context))
 	expect("another node's key", sealing.Unreadable)(old.Derive("n1").Open(sealed, context))
-	expect("another context", sealing.Unreadable)(stored.Open(sealed, nil))
-	expect("a later version", sealing.Unreadable)(stored.Open(append([]byte{2}, sealed[1:]...), context))
+	expect("another context", sealing.Unreadable)(stored["n0"].Open(sealed, nil))
+	expect("a later version", sealing.Unreadable)(stored["n0"].Open(append([]byte{2}, sealed[1:]...), context))
 }
 
 func FuzzOpen(f *testing.F) {
@@ -51,6 +51,6 @@ func FuzzOpen(f *testing.F) {
 		if value, err := ring.Open(altered, nil); err == nil && string(value) != "value" || err == nil && len(altered) != len(sealed) {
 			t.Errorf("%x opens as %q", altered, value)
 		}
-		_, _ = sealing.ParsePEM(altered, "n0")
+		_, _ = sealing.ParsePEM(altered)
 	})
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/lab/rig"
 	"github.com/tidemark-db/tidemark/lab/trial"
 )
@@ -158,7 +159,7 @@ func inClear(content []byte) string {
 	return ""
 }
 
-// expectNoSecretInClear searches each server's history, the archive and every log.
+// expectNoSecretInClear searches each server's history, every log, and the archive as an auditor reads it.
 func (r *Run) expectNoSecretInClear(ctx context.Context) error {
 	for _, server := range r.Lab.Servers() {
 		history, err := trial.Ask[[]byte](ctx, server.AdminConninfo, `SELECT string_agg(delta, '') FROM tidemark.history WHERE table_id = 0`)
@@ -171,6 +172,10 @@ func (r *Run) expectNoSecretInClear(ctx context.Context) error {
 		return err
 	}
 	defer unpacker.Close()
+	keys, err := identity.ArchiveKeys(&config.Config{TLS: config.TLS{Dir: r.Lab.TLSDir()}})
+	if err != nil {
+		return err
+	}
 	readStatements := false
 	search := func(path string, entry fs.DirEntry, err error) error {
 		var content []byte
@@ -180,7 +185,11 @@ func (r *Run) expectNoSecretInClear(ctx context.Context) error {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) { // the agents go on writing
 			return err
 		}
-		unpacked := unpackFrames(unpacker, content)
+		decrypted, err := decryptBlocks(keys, path, content)
+		if err != nil {
+			return err
+		}
+		unpacked := unpackFrames(unpacker, slices.Concat(content, decrypted))
 		readStatements = readStatements || bytes.Contains(unpacked, []byte("api_key"))
 		if found := inClear(append(unpacked, content...)); found != "" {
 			return fmt.Errorf("%s has %q", path, found)

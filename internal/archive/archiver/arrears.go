@@ -68,7 +68,7 @@ func (a *Archiver) fetchArrears(ctx context.Context, twin config.Server, fetched
 	if err := os.MkdirAll(a.outboxDir(), 0o700); err != nil {
 		return err
 	}
-	outbox := archive.NewOutbox(a.outboxDir(), a.config.Deployment)
+	outbox := archive.NewOutbox(a.outboxDir(), a.config)
 	waiting, err := outbox.Catalog(ctx, a.server.Node)
 	if err != nil {
 		return err
@@ -187,7 +187,7 @@ func (d *debtor) Fetch(request *wire.ArrearsRequest, stream wire.Arrears_FetchSe
 		return err
 	}
 	defer os.RemoveAll(dir)
-	staging := archive.NewOutbox(dir, d.config.Deployment)
+	staging := archive.NewOutbox(dir, d.config)
 	staging.Keys = d.Keys
 	s := &shift{Archiver: d.Archiver, role: *role, archive: staging.Archive, conn: conn, scratch: dir}
 	for after := fleet.Timestamp(request.After); ; {

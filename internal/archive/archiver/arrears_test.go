@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/archive"
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -14,7 +15,7 @@ func TestAnOutboxKeepsOnlyWholeSegmentsWithinItsRoom(t *testing.T) {
 		kept       int
 	}{"fits": {10, 20, 2}, "is cut short": {9, 20, 1}, "runs over": {11, 20, 1}, "has no room": {10, 19, 1}} {
 		pieces := []*wire.SegmentPiece{{From: 1, To: 2, Size: 10}, {Data: make([]byte, 10)}, {From: 2, To: 3, Size: 10}, {Data: make([]byte, c.sent)}}
-		outbox := archive.NewOutbox(t.TempDir(), "payments")
+		outbox := archive.NewOutbox(t.TempDir(), &config.Config{Deployment: "payments"})
 		err := storeSegments(t.Context(), outbox, "n0", func() (piece *wire.SegmentPiece, _ error) {
 			if len(pieces) == 0 {
 				return nil, io.EOF

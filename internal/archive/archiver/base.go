@@ -21,6 +21,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/sealing"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -173,7 +174,7 @@ func (t *baseTaker) describeFork(ctx context.Context, u fleet.Timestamp) (bool, 
 	if err == nil {
 		origin, err = t.archive.Follow(ctx, route)
 	}
-	if problem.Has(err, archive.Unavailable) || ctx.Err() != nil {
+	if problem.Has(err, archive.Unavailable) || problem.Has(err, sealing.KeyMissing) || ctx.Err() != nil {
 		return false, cmp.Or(err, context.Cause(ctx))
 	} else if err != nil || origin.Marker.Checksum != record.Checksum {
 		t.log.Error("the archive lacks the schema of a fork, so the sync points before the last migration since then can never be restored", "error", err)

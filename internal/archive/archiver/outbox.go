@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/sealing"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
@@ -66,7 +67,7 @@ func (a *Archiver) fillOutbox(ctx context.Context, role fleet.Role, u fleet.Time
 		return err
 	}
 
-	outbox := archive.NewOutbox(a.outboxDir(), a.config.Deployment)
+	outbox := archive.NewOutbox(a.outboxDir(), a.config)
 	outbox.Keys = a.Keys
 	s := &shift{Archiver: a, role: role, archive: outbox.Archive, conn: conn, scratch: a.outboxDir()}
 	written, err := s.writeAllFrom(ctx, first)
@@ -80,6 +81,9 @@ func (a *Archiver) fillOutbox(ctx context.Context, role fleet.Role, u fleet.Time
 		}
 		return problem.New(archive.NoOutbox, "could not keep the sync points from %d on, which the archive lacks, in %s: %v", first.Number, s.scratch, err).
 			WithHint("Make room in state_dir, or bring the archive back. A recopy or a failover to an earlier point gives them up if it is repeated with --accept-unarchived.")
+	case problem.Has(err, sealing.KeyMissing):
+		// The caller would take any other code for damage, and destroy the history.
+		return problem.New(archive.NoOutbox, "could not keep the sync points from %d on, which the archive lacks: %v", first.Number, err).WithHint(sealing.HandOut)
 	case isDamage(err):
 		a.log.Error("some history that the archive lacks cannot be read, so its sync points can never be restored", "error", err)
 		return nil
@@ -125,7 +129,7 @@ func (a *Archiver) EmptyOutbox(ctx context.Context) error {
 	if !a.Enabled() {
 		return nil
 	}
-	outbox := archive.NewOutbox(a.outboxDir(), a.config.Deployment)
+	outbox := archive.NewOutbox(a.outboxDir(), a.config)
 	return supervise.Retry(ctx, a.log, "emptying the outbox", func(ctx context.Context) error {
 		return supervise.Every(ctx, deliverEvery, func(ctx context.Context) error { return a.deliver(ctx, outbox) })
 	})

@@ -37,7 +37,7 @@ type Options struct {
 	Jobs   int   // connections to each node
 	Memory int64 // for the sieves of all nodes
 	// Keys gives what the caller has of a node's keys. If it is nil, or lacks one, the node's secrets are left out.
-	Keys func(fleet.NodeName) sealing.Ring
+	Keys func(node fleet.NodeName, needed []string) sealing.Ring
 
 	// Chosen, if set, is told the sync point and the nodes before any is claimed. Progress is called from many goroutines.
 	Chosen   func(fleet.Marker, []fleet.NodeName)
@@ -134,7 +134,7 @@ func (o Options) assign(itineraries []*archive.Itinerary) (map[fleet.NodeName]*n
 		nodes[name] = &node{Itinerary: it, archive: o.Archive, log: o.Log, jobs: o.Jobs, ahead: loadsAhead * o.Jobs, watcher: o.Progress}
 		var keys sealing.Ring
 		if o.Keys != nil {
-			keys = o.Keys(it.Base.Node)
+			keys = o.Keys(it.Base.Node, it.KeysNeeded())
 		}
 		if err := nodes[name].openIfPossible(keys); err != nil {
 			return nil, err

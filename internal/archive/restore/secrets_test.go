@@ -70,6 +70,9 @@ func TestSecretsAreSealedInABaseSnapshotAndNeedTheNodesKey(t *testing.T) {
 	s.archived()
 	s.run(nil, "recopy --yes --node n0") // so that a base snapshot has those
 	s.archived()
+	agentsFile := identity.File(s.TLSDir(), "west-n0-a")
+	beforeRotation, err := os.ReadFile(agentsFile)
+	pgtest.Must(t, err)
 	s.run(nil, "certs new-key")
 	s.asSuperuser(0, objects(2))
 	point := s.archived()
@@ -103,15 +106,16 @@ func TestSecretsAreSealedInABaseSnapshotAndNeedTheNodesKey(t *testing.T) {
 	s.archived()
 
 	t.Log("a refill waits for the key, and keeps the node's tables meanwhile")
-	s.takeKeysFrom("west-n0-a")
+	pgtest.Must(t, os.WriteFile(agentsFile, beforeRotation, 0o600))
 	pgtest.Must(t, s.Kill(t.Context(), "east"))
 	failover := []any{"failover --to west --accept-loss --point", point.Number}
 	if _, plan := s.try(nil, append(failover, "--dry-run")...); !strings.Contains(plan, "The agent of west-n0-a lacks a key") {
 		t.Errorf("the plan does not name the agent:\n%s", plan)
 	}
+	s.fails(refused, "--accept-closed-nodes", append(failover, "--yes")...)
 	done := make(chan int, 1)
 	go func() {
-		code, _ := s.try(nil, append(failover, "--yes --deadline", trial.Patience)...)
+		code, _ := s.try(nil, append(failover, "--yes --accept-closed-nodes --deadline", trial.Patience)...)
 		done <- code
 	}()
 	pgtest.Eventually(t, "the agent says which key it lacks", func() bool {
@@ -130,7 +134,7 @@ func TestSecretsAreSealedInABaseSnapshotAndNeedTheNodesKey(t *testing.T) {
 }
 
 func TestWithoutTheKeyAPointStillRestoresAndANodeCanBeRefilled(t *testing.T) {
-	s := startSite(t, rig.Options{})
+	s := startSite(t, rig.Options{Tune: func(c *config.Config) { c.UnencryptedArchive = true }})
 	pgtest.Must(t, s.load.Abort())
 	s.asSuperuser(0, `CREATE ROLE pay LOGIN PASSWORD 'hush'`, `CREATE FOREIGN DATA WRAPPER nowhere`,
 		`CREATE SERVER far FOREIGN DATA WRAPPER nowhere OPTIONS (token 'hush')`, `CREATE TABLE public.cards AS SELECT 'a' AS number`,
@@ -159,7 +163,7 @@ func TestWithoutTheKeyAPointStillRestoresAndANodeCanBeRefilled(t *testing.T) {
 	pgtest.Must(t, s.Kill(t.Context(), "east"))
 	s.takeKeysFrom("west-n0-a")
 	waiver := fmt.Sprintf(`INSERT INTO tidemark.waived_secrets VALUES (%d)`, point.Number)
-	failover := []any{"failover --yes --to west --accept-loss --point", point.Number, "--deadline"}
+	failover := []any{"failover --yes --to west --accept-loss --accept-closed-nodes --point", point.Number, "--deadline"}
 	pgtest.Eventually(t, "the failover names the way out", func() bool {
 		_, said := s.try(nil, append(failover, "5s")...)
 		return strings.Contains(said, waiver)

@@ -112,10 +112,8 @@ func (r *Report) checkProcesses(cfg *config.Config, all *facts) {
 		}
 	}
 	if all.fleet == nil {
-		r.checkNodeKeys(cfg, nil)
 		return
 	}
-	r.checkNodeKeys(cfg, all.fleet.Agents)
 	wrong := all.fleet.WrongClocks()
 	for _, name := range slices.Sorted(maps.Keys(wrong)) {
 		if _, err := cfg.Server(fleet.ServerName(name)); err != nil { // a server's clock is read directly

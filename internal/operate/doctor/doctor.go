@@ -70,8 +70,10 @@ type Report struct {
 // Examine checks a deployment. t is nil if the caller has no usable certificate, and cause says why.
 func Examine(ctx context.Context, cfg *config.Config, t *transport.Transport, cause error) *Report {
 	r := &Report{OK: true, Findings: []Finding{}}
+	archived := archivedKeys(ctx, cfg) // first, so that no object is newer than what its agent says of its keys
 	s := survey(ctx, cfg, t)
 	r.checkSecurity(cfg, cause)
+	r.checkKeys(cfg, s.fleet, archived)
 	r.checkEtcd(cfg, s)
 	r.checkProcesses(cfg, s)
 	r.checkServers(cfg, s)

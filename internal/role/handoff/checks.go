@@ -44,6 +44,9 @@ type Facts struct {
 	// point covers, and those in owing owe a base snapshot.
 	unarchived       string
 	uncovered, owing []fleet.NodeName
+	// ways say which nodes come from the archive, and undecrypted that the planner lacks a key to tell.
+	ways        Ways
+	undecrypted *problem.Error
 	// unseen has a sentence for each node of which Outlook knows too little.
 	unseen []string
 }
@@ -109,6 +112,8 @@ var checks = []check{
 	{"prepared_elsewhere", flags{FlagClosedNodes}, nil, Facts.findBlockedNodes},
 	{"fsync_off", flags{FlagClosedNodes}, nil, Facts.findUnsyncedNodes},
 	{codeNoReplica, flags{FlagClosedNodes}, nil, Facts.findLoneLeaders},
+	{"key_missing", flags{FlagClosedNodes}, nil, Facts.findKeylessNodes},
+	{"archive_undecrypted", flags{FlagUnarchived}, nil, Facts.findUndecrypted},
 	{"loss", flags{FlagLoss}, nil, Facts.findLosses},
 	{"short_gaps", flags{FlagShortGaps}, nil, Facts.findGuessedGaps},
 	// With --accept-loss alone the failover goes ahead, and such a node takes its base snapshot before it opens.

@@ -27,6 +27,7 @@ func (p Planner) Examine(ctx context.Context, plan Plan, wish Wish, patience tim
 	if wish.Rehearsal {
 		f.Losses = slices.DeleteFunc(slices.Clone(f.Losses), func(loss string) bool { return slices.Contains(plan.ofLeaving, loss) })
 	}
+	f.ways, f.undecrypted = plan.Ways, plan.undecrypted
 	f.uncovered = p.uncoveredCopies(plan)
 	var group errgroup.Group
 	group.Go(func() (err error) { f.Damaged, err = p.damaged(ctx, plan); return err })

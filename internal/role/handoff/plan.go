@@ -91,6 +91,7 @@ type Plan struct {
 	statuses        map[fleet.ServerName]*wire.ProcessStatus // of the standby's agents, if they have been asked
 	unfit, unfenced error
 	unwatched       bool
+	undecrypted     *problem.Error
 
 	checked uint64   // see Basis.Checked
 	rejoin  int64    // see Basis.Rejoin

@@ -58,6 +58,7 @@ func (p Planner) choosePoint(ctx context.Context, plan *Plan, wish Wish, cluster
 		}
 	}
 
+	plan.undecrypted = ways.undecrypted()
 	point := wanted
 	if len(ways.With(Nowhere)) > 0 {
 		lacking := fmt.Sprintf("%s cannot reach %s.", ways.explain(Nowhere), Describe(wanted))
@@ -66,6 +67,8 @@ func (p Planner) choosePoint(ctx context.Context, plan *Plan, wish Wish, cluster
 		}
 		refusal := problem.New(problem.Refused, "cannot fail over to sync point %d: not every node of %q can reach it", wanted.Number, cluster)
 		switch {
+		case plan.undecrypted != nil && (point.Number == 0 || wish.namesPoint()):
+			return refusal.WithDetail("%s Nothing was changed.", lacking).WithHint("%s", plan.undecrypted.Hint)
 		case point.Number == 0:
 			return refusal.WithDetail("%s Nor is there an earlier one that all can. Nothing was changed.", lacking).
 				WithHint("Bring back the old primary. Or give that node what it lacks: its disk, a replica that holds the point, or the archive.")

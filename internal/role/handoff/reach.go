@@ -62,7 +62,7 @@ type Way struct {
 	LacksPasswords bool `json:"lacks_passwords,omitempty"`
 	// EarlierSecrets says that passwords which were changed or revoked after the sync point come back.
 	EarlierSecrets bool `json:"earlier_secrets,omitempty"`
-	// LacksKey names the agents that could not open its secrets in the archive.
+	// LacksKey names the agents that could not open its rows or secrets in the archive.
 	LacksKey []fleet.ServerName `json:"lacks_key,omitempty"`
 
 	silent  bool            // its server did not answer
@@ -81,8 +81,10 @@ type Way struct {
 	refill      time.Duration
 	// catalog is what the archive has of the node. It is nil if the archive was not asked, or did not answer.
 	catalog *archive.Catalog
-	// keysNeeded are those that its secrets in the archive are sealed with.
-	keysNeeded []string
+	// keysNeeded are those of its rows and secrets in the archive. archiveErr says why those could not be looked up.
+	keysNeeded     []string
+	leaderLacksKey bool
+	archiveErr     error
 }
 
 // Ways has a Way for each node.
@@ -317,6 +319,7 @@ func (s *scout) byArchive(ctx context.Context, n *scouted, w *Way, m fleet.Marke
 		view, err = view.BackTo(listing, m.Number)
 	}
 	if err != nil {
+		w.archiveErr = err
 		w.Why += "; of the archive: " + err.Error()
 		return
 	}
@@ -362,9 +365,10 @@ func (s *scout) byArchive(ctx context.Context, n *scouted, w *Way, m fleet.Marke
 			w.digest = it.Contents.Digest()
 		}
 		w.LacksPasswords = !it.KeepsSecrets()
-		w.keysNeeded = it.KeysNeeded()
+		w.keysNeeded = view.KeysToRefill(ctx, it)
 		return
 	}
+	w.archiveErr = err
 	if problem.Has(err, archive.Gap) {
 		w.nearest = max(w.nearest, m.U-1)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/primary/ship"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/sealing"
 	"github.com/tidemark-db/tidemark/internal/standby/second"
 	"github.com/tidemark-db/tidemark/internal/standby/spool"
 	"github.com/tidemark-db/tidemark/internal/supervise"
@@ -72,7 +73,8 @@ func (s *session) salvage(ctx context.Context) (salvaged bool, err error) {
 	// A copy could not go on without such a peer either.
 	peerAway := problem.Has(err, problem.Unreachable) || wire.Unanswered(err) || problem.Has(err, archiver.Awaited)
 	if err != nil {
-		if ctx.Err() != nil || peerAway && !final || s.role.CatchingUp {
+		// A key can still be handed out, and sync points that are given up never come back.
+		if ctx.Err() != nil || peerAway && !final || problem.Has(err, sealing.KeyMissing) || s.role.CatchingUp {
 			return false, err
 		}
 		if s.Monitor.noteFailedSalvage(final) < salvageAttempts {

@@ -1,0 +1,78 @@
+package handoff
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/sealing"
+)
+
+// A failover needs keys only for a node that comes from the archive. The planner must read what the archive has of it, and its agent the rows
+// and the secrets. A key can be handed out in a moment, so the lack of one is an objection before anything has changed.
+
+// findLackingKeys asks the agents of the nodes that are to be refilled.
+func (p Planner) findLackingKeys(ctx context.Context, ways Ways, cluster config.Cluster) {
+	var refilled config.Cluster
+	for _, w := range ways {
+		if len(w.keysNeeded) > 0 {
+			refilled.Nodes = append(refilled.Nodes, cluster.Node(w.Node))
+		}
+	}
+	statuses := p.askAgents(ctx, refilled)
+	for i, w := range ways {
+		for _, server := range refilled.Node(w.Node).Servers {
+			status := statuses[server.Name]
+			if status != nil && slices.ContainsFunc(w.keysNeeded, func(id string) bool { return !slices.Contains(status.NodeKeys, id) }) {
+				ways[i].LacksKey = append(ways[i].LacksKey, server.Name)
+				ways[i].leaderLacksKey = ways[i].leaderLacksKey || !status.GetDatabase().GetReplica()
+			}
+		}
+	}
+}
+
+func (ws Ways) keyless() []fleet.NodeName {
+	return ws.nodesWhere(func(w Way) bool { return w.leaderLacksKey })
+}
+
+// undecrypted says why the planner could not read the archive of a node that has no other way. It is nil if no key was lacking.
+func (ws Ways) undecrypted() *problem.Error {
+	for _, w := range ws {
+		if w.Source == Nowhere && problem.Has(w.archiveErr, sealing.KeyMissing) {
+			return problem.From(w.archiveErr)
+		}
+	}
+	return nil
+}
+
+func (ws Ways) describeLackingKeys() (lines []string) {
+	for _, w := range ws {
+		for _, server := range w.LacksKey {
+			lines = append(lines, fmt.Sprintf(`The agent of %s lacks a key to the archive of %s, and cannot refill it. Run "tidemark certs", and copy %[1]s.pem to its machine.`,
+				server, w.Node))
+		}
+	}
+	return lines
+}
+
+func (f Facts) findKeylessNodes() *problem.Error {
+	nodes := f.ways.keyless()
+	if len(nodes) == 0 {
+		return nil
+	}
+	return refusal("cannot fail over: %s would stay closed until its agent has a key", NameNodes(nodes)).
+		WithDetail("%s", strings.Join(f.ways.describeLackingKeys(), " ")).
+		WithHint("Hand out that file, and run this again. To open the other nodes first, pass --accept-closed-nodes.")
+}
+
+func (f Facts) findUndecrypted() *problem.Error {
+	if f.undecrypted == nil {
+		return nil
+	}
+	return refusal("cannot fail over: the archive may have a later sync point than this command can read").WithDetail("It %v.", f.undecrypted).
+		WithHint("%s If every copy of the key is lost, pass --accept-unarchived.", f.undecrypted.Hint)
+}
