@@ -1,23 +1,32 @@
 #!/usr/bin/env python3
 """Hashes one shard's rows again, and compares them with a Tidemark proof.
 
-It follows docs/reference/checksum.md and shares no code with Tidemark. It needs Python 3.8, psql and openssl.
+It follows docs/reference/checksum.md and shares no code with Tidemark. It needs Python 3.8, psql, sort and openssl.
+For a large shard it also needs cc, and lanes.c beside it. Without them it is about a hundred times slower.
 """
 from __future__ import annotations
 
 import argparse
+import array
 import base64
 import collections
+import concurrent.futures
+import ctypes
 import datetime
 import functools
+import itertools
 import json
 import math
+import multiprocessing
+import os
 import re
 import struct
 import subprocess
 import sys
 import tempfile
-from collections.abc import Iterable
+import time
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
 
 # BLAKE3, from its specification.
 
@@ -74,36 +83,54 @@ def uvarint(n):
     return bytes([n]) if n < 128 else bytes([n & 127 | 128]) + uvarint(n >> 7)
 
 
-def entries_of(columns: list[dict], values: list[bytes | None]) -> dict[int, bytes]:
-    """The entries of a row's image, by column id. The columns are in the order of their ids."""
-    entries = {}
-    for column, value in zip(columns, values):
-        id, birth = column["id"], bytes.fromhex(column["birth"]) if "birth" in column else None
-        if value != birth:
-            entries[id] = b"\0N" + uvarint(id) if value is None else uvarint(id) + uvarint(len(value)) + value
-    return entries
+def entries_of(column: dict, values: list[bytes | None]) -> list[bytes]:
+    """One column's entries in the images of some rows. A row that has none gets empty bytes."""
+    id, birth = uvarint(column["id"]), bytes.fromhex(column["birth"]) if "birth" in column else None
+    heads = {length: id + uvarint(length) for length in {len(value) for value in values if value is not None}}
+    return [b"" if value == birth else b"\0N" + id if value is None else heads[len(value)] + value for value in values]
 
 
-def elements(entries: dict[int, bytes], binding: list[int]) -> list[bytes]:
-    """What a row adds to its table's lanes. With a binding, its key is the first."""
+def elements_of(entries: dict[int, list[bytes]], binding: list[int], rows: int) -> list[bytes]:
+    """What some rows add to their table's lanes, from their entries by rising column id. With a binding, their keys come first."""
     if not binding:
-        return [b"".join(entries.values())]
-    key = b"".join(entry for id, entry in entries.items() if id in binding)
-    return [key] + [entry + key for id, entry in entries.items() if id not in binding]
+        return list(map(b"".join, zip(*entries.values()))) if entries else [b""] * rows
+    keys = list(map(b"".join, zip(*(entries[id] for id in sorted(binding)))))
+    return keys + [entry + key for id in entries if id not in binding for entry, key in zip(entries[id], keys) if entry]
 
 
-def table_digest(counted_rows: Iterable[tuple[dict[int, bytes], int]], binding: list[int]) -> tuple[str, int, bool]:
-    """Takes each row's entries and how often it counts. Gives the digest, the number of rows, and whether their keys are distinct."""
-    lanes, rows, keys = [0] * 256, 0, collections.Counter()
-    for entries, n in counted_rows:
-        of_row = elements(entries, binding)
-        for element in of_row:
-            lanes = [lane + n * part for lane, part in zip(lanes, struct.unpack("<256Q", blake3(element, 2048)))]
-        if binding:
-            keys[of_row[0]] += n
-        rows += n
-    digest = blake3(struct.pack("<256Q", *(lane % 2**64 for lane in lanes)) + struct.pack(">q", rows)).hex()
-    return digest, rows, set(keys.values()) <= {0, 1}
+def lanes_of(elements: list[bytes], library: str | None) -> list[int]:
+    """Adds up the elements' lanes, with lanes.c if that has been compiled into a library."""
+    if library:
+        lengths, sums = array.array("Q", map(len, elements)), (ctypes.c_uint64 * 256)()
+        ctypes.CDLL(library).add_up_lanes(b"".join(elements), lengths.tobytes(), ctypes.c_size_t(len(elements)), sums)
+        return list(sums)
+    lanes = [0] * 256
+    for element in elements:
+        lanes = add_lanes(lanes, struct.unpack("<256Q", blake3(element, 2048)))
+    return lanes
+
+
+def add_lanes(lanes: Iterable[int], more: Iterable[int], times: int = 1) -> list[int]:
+    return [(lane + times * part) % 2**64 for lane, part in zip(lanes, more)]
+
+
+def compile_lanes(folder: str) -> str | None:
+    """Gives the path of the library, or None if there is no way to make one that agrees with this script's own BLAKE3."""
+    source, library = os.path.join(os.path.dirname(os.path.realpath(__file__)), "lanes.c"), os.path.join(folder, "lanes.so")
+    samples = [os.urandom(length) for length in (0, 1, 64, 65, 1024, 1025, 5000)]
+    for tuning in (["-march=native"], []):
+        try:
+            subprocess.run(["cc", "-O3", *tuning, "-shared", "-fPIC", "-o", library, source], check=True, capture_output=True)
+            if lanes_of(samples, library) == lanes_of(samples, None):
+                return library
+        except (OSError, subprocess.CalledProcessError):
+            continue
+    print(f"cc could not make a working library of {source}, so a large shard will take hours.", file=sys.stderr)
+    return None
+
+
+def table_digest(lanes: list[int], rows: int) -> str:
+    return blake3(struct.pack("<256Q", *lanes) + struct.pack(">q", rows)).hex()
 
 
 def with_length(name):
@@ -161,8 +188,8 @@ def signed_statement(path, public_key):
 
 def marker_hash(m):
     seconds, fraction, zone = re.fullmatch(r"(.{19})(?:\.(\d{1,6}))?(Z|[+-]\d\d:\d\d)", m["time"]).groups("")
-    time = int(datetime.datetime.fromisoformat(seconds + zone.replace("Z", "+00:00")).timestamp()) * 10**6 + int(fraction.ljust(6, "0"))
-    numbers = struct.pack(">6q", m["number"], m["epoch"], int(m["u"]), int(m["d"]), time, m["nodes"])
+    at = int(datetime.datetime.fromisoformat(seconds + zone.replace("Z", "+00:00")).timestamp()) * 10**6 + int(fraction.ljust(6, "0"))
+    numbers = struct.pack(">6q", m["number"], m["epoch"], int(m["u"]), int(m["d"]), at, m["nodes"])
     back_to = struct.pack(">q", m["back_to"]) if m.get("back_to") else b""
     return blake3(b"tidemark marker 1\0" + numbers + bytes.fromhex(m["checksum"] + m["previous"]) + back_to).hex()
 
@@ -185,6 +212,9 @@ SETTINGS = """SET client_encoding = UTF8; SET TimeZone = UTC; SET DateStyle = 'I
 FLOATS = ("float4in", "float8in")
 SHAPES = ("point_in", "lseg_in", "box_in", "line_in", "circle_in", "path_in", "poly_in", "cube_in")
 SPELT_OUT_ARRAYS = (1007, 1021, 1022)  # the OIDs of int4[], float4[] and float8[]
+PIECE_BYTES = 1 << 20
+BACKSLASH = ord("\\")
+ESCAPE = re.compile(rb"\\(.)")
 ESCAPES = {b"b": b"\b", b"f": b"\f", b"n": b"\n", b"r": b"\r", b"t": b"\t", b"v": b"\v", b"\\": b"\\"}
 
 
@@ -192,13 +222,25 @@ def quote(name):
     return '"' + name.replace('"', '""') + '"'
 
 
-def copy_out(conninfo, query):
+def copy_pieces(conninfo: str, query: str) -> Iterator[bytes]:
+    """Yields what COPY prints, in pieces of whole lines."""
     command = ["psql", "-X", "-q", "-v", "ON_ERROR_STOP=1", "-d", conninfo, "-c", SETTINGS, "-c", f"COPY ({query}) TO STDOUT"]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as psql:
-        for line in psql.stdout:
-            yield [None if field == b"\\N" else re.sub(rb"\\(.)", lambda m: ESCAPES[m[1]], field) for field in line[:-1].split(b"\t")]
+        while piece := psql.stdout.read(PIECE_BYTES) + psql.stdout.readline():
+            if piece.endswith(b"\n"):  # or else psql has been killed
+                yield piece
     if psql.returncode != 0:
         sys.exit(f"could not run: {query}")
+
+
+def unescaped(field: bytes) -> bytes | None:
+    return None if field == b"\\N" else ESCAPE.sub(lambda found: ESCAPES[found[1]], field)
+
+
+def copy_out(conninfo: str, query: str) -> Iterator[list[bytes | None]]:
+    for piece in copy_pieces(conninfo, query):
+        for line in piece[:-1].split(b"\n"):
+            yield list(map(unescaped, line.split(b"\t")))
 
 
 def value_of(column):
@@ -292,6 +334,12 @@ def listed_parts_of(conninfo, oid, value):
     return "NULL" if reader in FLOATS or oid in SPELT_OUT_ARRAYS else parts_of(conninfo, oid, value) or "NULL"
 
 
+def is_plain(conninfo: str, oid: int) -> bool:
+    """Says whether COPY prints a type's values just as an image has them."""
+    kind, reader, inner = describe_type(conninfo, oid)
+    return is_plain(conninfo, inner) if kind == "d" else reader != "xml_in" and parts_of(conninfo, oid, "value") is None
+
+
 def with_listed_parts(text, found):
     """Puts before a text the list of its NaNs and empty arrays, if it needs one. parts_of has found them."""
     parts = []
@@ -319,20 +367,116 @@ def spellings(schema, name):
     return {s + "." + n for s in (schema, quote(schema)) for n in (name, quote(name))}
 
 
-def own_images(args, d, node, schema, name, columns, sign=1):
-    """Yields the rows that a table itself holds. tidemark.at includes those of the tables that inherit from it."""
+class Piece(NamedTuple):
+    """Some rows as COPY has printed them. Those columns that are not plain need image_value."""
+    text: bytes
+    plain: list[bool]
+    sign: int
+
+
+def own_rows(args: argparse.Namespace, d: int, node: dict, schema: str, name: str, columns: list[dict], sign: int = 1) -> Iterator[Piece]:
+    """Yields the rows that a table itself holds. tidemark.at includes those of the tables that inherit from it, so those are taken away again."""
     table = quote(schema) + "." + quote(name)
     source = f"ONLY {table}" if args.restored else f"tidemark.at(NULL::{table}, {d})"
     types = fields_of(args.conninfo, f"convert_from(decode('{table.encode().hex()}', 'hex'), 'UTF8')::regclass")
-    parts = [listed_parts_of(args.conninfo, types[c["name"]], "t." + quote(c["name"])) for c in columns]
-    # The parts share a field with the text, because a query can give hardly more fields than a table can have.
-    fields = [f"coalesce({listed}, '') || ' ' || {value_of(c)}" for c, listed in zip(columns, parts)]
-    for values in copy_out(args.conninfo, f"SELECT {', '.join(fields)} FROM {source} t"):
-        yield entries_of(columns, [image_value(v) for v in values]), sign
+    plain, fields = [], []
+    for column in columns:
+        oid, value = types[column["name"]], "t." + quote(column["name"])
+        plain.append(is_plain(args.conninfo, oid))
+        # The parts share a field with the text, because a query can give hardly more fields than a table can have.
+        fields.append(value if plain[-1] else f"coalesce({listed_parts_of(args.conninfo, oid, value)}, '') || ' ' || {value_of(column)}")
+    for text in copy_pieces(args.conninfo, f"SELECT {', '.join(fields)} FROM {source} t"):
+        yield Piece(text, plain, sign)
     for shard in [] if args.restored else node["shards"]:
         for heir in shard["tables"]:
             if spellings(schema, name).intersection(heir.get("parents", [])):
-                yield from own_images(args, d, node, shard["name"], heir["name"], columns, -sign)
+                yield from own_rows(args, d, node, shard["name"], heir["name"], columns, -sign)
+
+
+# Hashing rows, on several cores.
+
+
+class Sum(NamedTuple):
+    """What a piece adds to its table. keys has a line for each row: its key in hexadecimal, a space, and its sign."""
+    lanes: list[int]
+    rows: int
+    keys: bytes
+
+
+def hash_piece(piece: Piece, columns: list[dict], binding: list[int], library: str | None) -> Sum:
+    """Works on a column at a time, so that Python's own loops do most of it."""
+    rows, fields, entries = piece.text.count(b"\n"), piece.text[:-1].replace(b"\n", b"\t").split(b"\t"), {}
+    for i, column in enumerate(columns):
+        values = [unescaped(field) if BACKSLASH in field else field for field in fields[i::len(columns)]]
+        entries[column["id"]] = entries_of(column, values if piece.plain[i] else list(map(image_value, values)))
+    elements, line_end = elements_of(entries, binding, rows), " +\n" if piece.sign > 0 else " -\n"
+    keys = line_end.join(map(bytes.hex, elements[:rows])) + line_end if binding else ""
+    return Sum([piece.sign * lane for lane in lanes_of(elements, library)], piece.sign * rows, keys.encode())
+
+
+def are_distinct(sorted_keys: Iterable[bytes]) -> bool:
+    """Says whether each key in the lines of some Sums counts once, or not at all."""
+    last, count = None, 0
+    for line in sorted_keys:
+        if line[:-2] != last:
+            if count not in (0, 1):
+                return False
+            last, count = line[:-2], 0
+        count += 1 if line.endswith(b"+\n") else -1
+    return count in (0, 1)
+
+
+class Progress:
+    """Says now and then how fast the rows go, and how long the rest will take."""
+
+    def __init__(self, rows: int) -> None:
+        self.expected, self.rows, self.bytes = rows, 0, 0
+        self.started = self.said = time.monotonic()
+
+    def add(self, piece: Piece) -> None:
+        self.rows += piece.sign * piece.text.count(b"\n")
+        self.bytes += len(piece.text)
+        if time.monotonic() > self.said + 10 and 0 < self.rows < self.expected:
+            self.said = time.monotonic()
+            left = (self.said - self.started) * (self.expected / self.rows - 1)
+            print(f"{self}, about {datetime.timedelta(seconds=round(left))} left", file=sys.stderr)
+
+    def __str__(self) -> str:
+        seconds = time.monotonic() - self.started
+        return f"Read {self.rows:,} rows and {self.bytes / 1e6:,.1f} MB in {seconds:.1f} s, at {self.bytes / 1e6 / seconds:.1f} MB/s"
+
+
+class Hasher(NamedTuple):
+    """Holds two pieces for each job at most. The keys are sorted in files, so memory does not grow with a table."""
+    pool: concurrent.futures.Executor
+    jobs: int
+    library: str | None
+    progress: Progress
+
+    def sums(self, pieces: Iterable[Piece], columns: list[dict], binding: list[int]) -> Iterator[Sum]:
+        waiting = collections.deque()
+        for piece in pieces:
+            waiting.append(self.pool.submit(hash_piece, piece, columns, binding, self.library))
+            self.progress.add(piece)
+            if len(waiting) >= 2 * self.jobs:
+                yield waiting.popleft().result()
+        yield from (work.result() for work in waiting)
+
+    def hash_table(self, pieces: Iterable[Piece], columns: list[dict], binding: list[int]) -> tuple[list[int], int, bool]:
+        """Gives the lanes, the number of rows, and whether their keys are distinct."""
+        lanes, rows = [0] * 256, 0
+        with subprocess.Popen(["sort", "-S", "64M"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, env={**os.environ, "LC_ALL": "C"}) as sort:
+            for part in self.sums(pieces, columns, binding):
+                lanes, rows = add_lanes(lanes, part.lanes), rows + part.rows
+                sort.stdin.write(part.keys)
+            sort.stdin.close()
+            distinct = are_distinct(sort.stdout)
+        if distinct and sort.returncode != 0:
+            sys.exit("could not sort a table's keys: they need room in $TMPDIR")
+        return lanes, rows, distinct
+
+
+# Comparing the server with the bundle.
 
 
 def same_layout(conninfo, shard):
@@ -397,14 +541,16 @@ def is_that_restore(conninfo, marker):
     return all(found.decode() == marker_hash(marker) for found, in copy_out(conninfo, "SELECT encode(marker, 'hex') FROM tidemark.restore"))
 
 
-def hash_schema(args, d, node, schema, wanted):
+def hash_schema(args, hasher, d, node, schema, wanted):
     """Hashes the tables that wanted accepts, and takes the bundle's word for the others. Gives the digest, and whether all were the same."""
     tables, ok = [], True
     for table in schema["tables"]:
         digest, rows = table["digest"], table["rows"]
         if wanted(table):
             columns = sorted(table["columns"], key=lambda column: column["id"])
-            digest, rows, distinct = table_digest(own_images(args, d, node, schema["name"], table["name"], columns), table.get("binding", []))
+            pieces = own_rows(args, d, node, schema["name"], table["name"], columns)
+            lanes, rows, distinct = hasher.hash_table(pieces, columns, table.get("binding", []))
+            digest = table_digest(lanes, rows)
             if not distinct:
                 print(f"DIFFERS {table['name']}: two rows have one key, so the digest does not say which values belong together")
             same = distinct and (digest, rows) == (table["digest"], table["rows"])
@@ -416,6 +562,28 @@ def hash_schema(args, d, node, schema, wanted):
     return roll_up("schema", tables), ok
 
 
+def hash_node(args: argparse.Namespace, d: int, node: dict, shard: dict) -> tuple[dict[str, str], bool]:
+    """Gives the digest of each of the node's schemas, and whether the tables that were read are as the bundle says."""
+    # A table of another schema is hashed too if its rows show in one of the shard's.
+    wanted = [table for schema in node["shards"] for table in schema["tables"]
+              if schema is shard or any(in_schema(parent, shard["name"]) for parent in table.get("parents", []))]
+    chosen, digests, ok = set(map(id, wanted)), {}, True
+    # A worker that was forked would keep the pipe to sort open.
+    pool = concurrent.futures.ProcessPoolExecutor(args.jobs, multiprocessing.get_context("spawn"))
+    with tempfile.TemporaryDirectory() as folder, pool:
+        hasher = Hasher(pool, args.jobs, compile_lanes(folder), Progress(sum(table["rows"] for table in wanted)))
+        # Every schema of the node is added up from its tables, so that the bundle cannot deny that one of them is an heir.
+        for schema in node["shards"]:
+            digests[schema["name"]], same = hash_schema(args, hasher, d, node, schema, lambda table: id(table) in chosen)
+            ok = ok and same
+    print(hasher.progress)
+    return digests, ok
+
+
+def usable_cores() -> int:
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("bundle", help='a file from "tidemark proof"')
@@ -424,6 +592,7 @@ def main():
     parser.add_argument("--public-key", required=True, help="the signer's, in PEM form")
     parser.add_argument("--node", help="needed if several nodes have a schema of that name")
     parser.add_argument("--restored", action="store_true", help="read the tables as they are: the server holds just this sync point")
+    parser.add_argument("--jobs", type=int, choices=range(1, 65), metavar="N", default=min(usable_cores(), 8), help="how many processes hash rows")
     args = parser.parse_args()
     statement = signed_statement(args.bundle, args.public_key)
     if statement["format"] not in ("tidemark proof 1", "tidemark proof 2"):
@@ -447,15 +616,7 @@ def main():
         print(f"That is NOT sync point {marker['number']}. If the tables have been altered since, restore it and use --restored.")
         return 1
 
-    # A table of another schema is hashed too if its rows show in one of the shard's.
-    def is_heir(table):
-        return any(in_schema(parent, shard["name"]) for parent in table.get("parents", []))
-
-    # Every schema of the node is added up from its tables, so that the bundle cannot deny that one of them is an heir.
-    digests, ok = {}, True
-    for schema in node["shards"]:
-        digests[schema["name"]], same = hash_schema(args, int(marker["d"]), node, schema, lambda table: schema is shard or is_heir(table))
-        ok = ok and same
+    digests, ok = hash_node(args, int(marker["d"]), node, shard)
 
     # From here up, the digests of the other nodes are the bundle's.
     ours, empty = digests[shard["name"]], roll_up("schema", [])
