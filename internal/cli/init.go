@@ -19,6 +19,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/operate/status"
+	"github.com/tidemark-db/tidemark/internal/pace"
 	"github.com/tidemark-db/tidemark/internal/role/enrol"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
@@ -129,9 +130,11 @@ func awaitCopy(ctx context.Context, d *deployment) (point uint64, err error) {
 
 func describeCopy(r *status.Report) string {
 	var rows, bytes int64
+	var together pace.Pace
 	for _, node := range r.Nodes {
 		if node.Copy != nil {
 			rows, bytes = rows+node.Copy.Rows, bytes+node.Copy.Bytes
+			together = together.With(node.Copy.Pace)
 		}
 	}
 	doing := ""
@@ -141,7 +144,7 @@ func describeCopy(r *status.Report) string {
 	if rows == 0 {
 		return doing
 	}
-	return fmt.Sprintf("%s rows, %s; %s", humanize.Comma(rows), humanize.IBytes(uint64(bytes)), doing)
+	return fmt.Sprintf("%s rows, %s; %s", humanize.Comma(rows), together.After(humanize.IBytes(uint64(bytes))), doing)
 }
 
 // drawProgress keeps one bar for the whole fleet, with the node that it waits for beside it.

@@ -159,7 +159,7 @@ ca.key, or in the file of one of its agents.`,
 func showRestore(ctx context.Context, w io.Writer, r restore.Options) (restore.Result, error) {
 	var mu sync.Mutex
 	var display *mpb.Progress
-	bars, stages := map[fleet.NodeName]*mpb.Bar{}, map[fleet.NodeName]string{}
+	bars, heard := map[fleet.NodeName]*mpb.Bar{}, map[fleet.NodeName]restoring{}
 	r.Chosen = func(m fleet.Marker, nodes []fleet.NodeName) {
 		fmt.Fprintf(w, "Restoring sync point %d of epoch %d: the primary as of %s\n", m.Number, m.Epoch, m.U.Time().Format(stamp))
 		if f, ok := w.(*os.File); !ok || !term.IsTerminal(int(f.Fd())) {
@@ -170,18 +170,19 @@ func showRestore(ctx context.Context, w io.Writer, r restore.Options) (restore.R
 			stage := decor.Any(func(decor.Statistics) string {
 				mu.Lock()
 				defer mu.Unlock()
-				return stages[node]
-			}, decor.WC{W: 8, C: decor.DindentRight})
-			bars[node] = display.AddBar(0, mpb.PrependDecorators(decor.Name(string(node), decor.WCSyncSpaceR), stage), mpb.AppendDecorators(decor.Percentage()))
+				last := heard[node]
+				return last.describe(time.Now())
+			})
+			bars[node] = display.AddBar(0, mpb.PrependDecorators(decor.Name(string(node), decor.WCSyncSpaceR)), mpb.AppendDecorators(stage))
 		}
 	}
 	r.Progress = func(p restore.Progress) {
 		mu.Lock()
-		entered := stages[p.Node] != p.Stage
-		stages[p.Node] = p.Stage
-		if entered && display == nil {
-			fmt.Fprintf(w, "%s: %s\n", p.Node, p.Stage)
+		node, now := heard[p.Node], time.Now()
+		if node.note(p, now) && display == nil {
+			fmt.Fprintf(w, "%s: %s\n", p.Node, node.describe(now))
 		}
+		heard[p.Node] = node
 		mu.Unlock()
 		if bar := bars[p.Node]; bar != nil {
 			bar.SetTotal(max(p.Total, 1), p.Stage == restore.StageDone)

@@ -19,6 +19,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/pace"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -49,6 +50,8 @@ type Progress struct {
 	// Rows and Bytes count what this attempt has stored.
 	Rows  int64 `json:"rows"`
 	Bytes int64 `json:"bytes"`
+	// Start is where this attempt began the stage.
+	Start pace.Start `json:"-"`
 }
 
 // copier is one attempt at a copy.
@@ -309,7 +312,10 @@ func inParallel[Job any](ctx context.Context, workers []*pgx.Conn, jobs []Job, d
 }
 
 func (c *copier) startStage(stage string, done, total int64) {
-	c.report(func(p *Progress) { p.Stage, p.Done, p.Total = stage, done, total })
+	c.report(func(p *Progress) {
+		p.Stage, p.Done, p.Total = stage, done, total
+		p.Start = pace.Start{At: time.Now(), Done: done, Bytes: p.Bytes}
+	})
 }
 
 func (c *copier) report(update func(*Progress)) {

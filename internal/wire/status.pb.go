@@ -1328,14 +1328,17 @@ func (x *Applying) GetRepeatedFailure() string {
 
 // Copy is seed.Progress.
 type Copy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stage         string                 `protobuf:"bytes,1,opt,name=stage,proto3" json:"stage,omitempty"`
-	Done          int64                  `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
-	Total         int64                  `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
-	Rows          int64                  `protobuf:"varint,4,opt,name=rows,proto3" json:"rows,omitempty"`
-	Bytes         int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Reason        string                 `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`                              // the gap in the stream that called for it, if one did
-	LastFailure   *Failure               `protobuf:"bytes,7,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"` // what ended the last attempt
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Stage       string                 `protobuf:"bytes,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	Done        int64                  `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
+	Total       int64                  `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
+	Rows        int64                  `protobuf:"varint,4,opt,name=rows,proto3" json:"rows,omitempty"`
+	Bytes       int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Reason      string                 `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`                              // the gap in the stream that called for it, if one did
+	LastFailure *Failure               `protobuf:"bytes,7,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"` // what ended the last attempt
+	// Of the present stage. 0 means unknown.
+	BytesPerS     int64 `protobuf:"varint,8,opt,name=bytes_per_s,json=bytesPerS,proto3" json:"bytes_per_s,omitempty"`
+	LeftMs        int64 `protobuf:"varint,9,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1417,6 +1420,20 @@ func (x *Copy) GetLastFailure() *Failure {
 		return x.LastFailure
 	}
 	return nil
+}
+
+func (x *Copy) GetBytesPerS() int64 {
+	if x != nil {
+		return x.BytesPerS
+	}
+	return 0
+}
+
+func (x *Copy) GetLeftMs() int64 {
+	if x != nil {
+		return x.LeftMs
+	}
+	return 0
 }
 
 var File_internal_wire_status_proto protoreflect.FileDescriptor
@@ -1570,7 +1587,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\x10repeated_failure\x18n \x01(\tR\x0frepeatedFailure\x1a:\n" +
 	"\fChangesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc1\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xfa\x01\n" +
 	"\x04Copy\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x03R\x04done\x12\x14\n" +
@@ -1578,7 +1595,9 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\x04rows\x18\x04 \x01(\x03R\x04rows\x12\x14\n" +
 	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x127\n" +
-	"\flast_failure\x18\a \x01(\v2\x14.tidemark.v1.FailureR\vlastFailure2L\n" +
+	"\flast_failure\x18\a \x01(\v2\x14.tidemark.v1.FailureR\vlastFailure\x12\x1e\n" +
+	"\vbytes_per_s\x18\b \x01(\x03R\tbytesPerS\x12\x17\n" +
+	"\aleft_ms\x18\t \x01(\x03R\x06leftMs2L\n" +
 	"\x06Status\x12B\n" +
 	"\bDescribe\x12\x1a.tidemark.v1.StatusRequest\x1a\x1a.tidemark.v1.ProcessStatusB/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
 

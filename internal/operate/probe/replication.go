@@ -2,6 +2,7 @@ package probe
 
 import (
 	"strings"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/audit/verify"
 	"github.com/tidemark-db/tidemark/internal/database"
@@ -32,8 +33,9 @@ func Applying(p session.Progress) *wire.Applying {
 		Sessions: p.Sessions, Batches: p.Batches, ApplyMs: p.ApplyTime.Milliseconds(), RepeatedFailure: p.RepeatedFailure(),
 	}
 	if p.Stage == session.Copying {
+		pace := p.Copy.Start.Until(time.Now(), p.Copy.Done, p.Copy.Total, p.Copy.Bytes)
 		a.Copy = &wire.Copy{Stage: p.Copy.Stage, Done: p.Copy.Done, Total: p.Copy.Total, Rows: p.Copy.Rows, Bytes: p.Copy.Bytes, Reason: p.Gap,
-			LastFailure: Failure(p.CopyErr)}
+			LastFailure: Failure(p.CopyErr), BytesPerS: pace.BytesPerSecond, LeftMs: pace.LeftMillis}
 	}
 	var all, most int64
 	for schema, changes := range p.LastBatch {

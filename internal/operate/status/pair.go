@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/operate/probe"
+	"github.com/tidemark-db/tidemark/internal/pace"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/standby/apply"
 	"github.com/tidemark-db/tidemark/internal/standby/session"
@@ -140,7 +141,7 @@ func (p pair) broken() (Holdup, bool) {
 		return h, true
 	}
 	if c := a.GetCopy(); c != nil && (c.Stage != "" || a.GetFailure() == nil) {
-		cause := fmt.Sprintf("copying: %s, %d%%", cmp.Or(c.Stage, "starting"), p.copy().Percent())
+		cause := p.copy().After(fmt.Sprintf("copying: %s, %d%%", cmp.Or(c.Stage, "starting"), p.copy().Percent()))
 		if c.Reason != "" {
 			cause += " (" + c.Reason + ")"
 		}
@@ -269,7 +270,7 @@ func (p pair) copy() *Copy {
 	if c == nil {
 		return nil
 	}
-	return &Copy{c.Stage, c.Done, c.Total, c.Rows, c.Bytes}
+	return &Copy{c.Stage, c.Done, c.Total, c.Rows, c.Bytes, pace.Pace{BytesPerSecond: c.BytesPerS, LeftMillis: c.LeftMs}}
 }
 
 func (p pair) describe(r *Report) Node {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/pace"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/standby/session"
 )
@@ -157,6 +158,7 @@ type Copy struct {
 	Total int64  `json:"total"`
 	Rows  int64  `json:"rows"`
 	Bytes int64  `json:"bytes"`
+	pace.Pace
 }
 
 // Percent is of the present stage.
