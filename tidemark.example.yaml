@@ -76,6 +76,7 @@ failover:
   automatic: false # true gives up the commits that had not crossed the link, without asking anybody
   after: 7s        # for so long no node of the primary has renewed its lease; at least the lease
   max_loss: 1s     # it leaves the decision to you if the secured watermark lies further before the last renewal
+  suspend_max_loss: false # true lets commits with tidemark.max_loss through after any failover, unprotected until the rejoin
 
 # etcd decides who may write. It needs a member at a third site: two regions alone cannot tell a loss from a cut link.
 etcd:

@@ -193,6 +193,7 @@ func (t *attempt) commit(ctx context.Context, steps []step) (err error) {
 		steps = append(steps, commitAfter(t.client.Clock()))
 	} else {
 		steps = append(steps, commitAsHome(t.client.Clock(), t.gid, t.tickets()))
+		defer t.commitPartsOnceDecided(ctx)()
 	}
 	t.receipt.Outcome, t.receipt.Timestamp, err = t.commitLeg(ctx, t.home, steps)
 	return err
@@ -210,6 +211,9 @@ func (t *attempt) commitLeg(ctx context.Context, l *leg, steps []step) (Outcome,
 		return Unknown, 0, x.err
 	case receipt.timestamp == 0 && receipt.epoch == fenced:
 		return Refused, 0, errFenced
+	}
+	if l == t.home {
+		t.receipt.Unprotected = receipt.unprotected
 	}
 	return Committed, receipt.timestamp, x.readErr
 }
@@ -243,12 +247,17 @@ func (t *attempt) finish(ctx context.Context, failed bool) {
 				t.client.Observe(Timestamp(clock))
 			}
 		case t.receipt.Outcome == Committed:
-			_, err = conn.Exec(ctx, fmt.Sprintf("COMMIT PREPARED '%s@%d'", t.gid, t.receipt.Timestamp))
+			err = t.commitPart(ctx, l, t.receipt.Timestamp)
 		case t.receipt.Outcome == Refused:
 			_, err = conn.Exec(ctx, "ROLLBACK PREPARED '"+t.gid+"'")
 		}
 		return err
 	})
+}
+
+func (t *attempt) commitPart(ctx context.Context, l *leg, ts Timestamp) error {
+	_, err := l.conn.Exec(ctx, fmt.Sprintf("COMMIT PREPARED '%s@%d'", t.gid, ts))
+	return err
 }
 
 // eachLeg works on the legs at once, and returns the first one's failure.

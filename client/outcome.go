@@ -14,7 +14,7 @@ type Outcome int
 const (
 	// Refused means that nothing was committed, on any node. It is safe to run the transaction again.
 	Refused Outcome = iota
-	// Committed means that all of it is durable. A failover can still lose it, and then says so.
+	// Committed means that all of it is durable. Without [Client.WithMaxLoss] a failover can still lose it, and then says so.
 	Committed
 	// Unknown means that the commit was sent and no answer came. All of it happened or none did; look before retrying.
 	Unknown
@@ -43,6 +43,8 @@ type Receipt struct {
 	// Timestamp is set if the transaction was committed and tried to write, even if it changed no row. It is in every sync
 	// point whose U is at or above it.
 	Timestamp Timestamp
+	// Unprotected says that it was committed only because an operator has suspended tidemark.max_loss. A failover can lose it.
+	Unprotected bool
 	// Node, Server and Cluster say where the commit was sent, or would have been.
 	Node, Server, Cluster string
 }
@@ -51,6 +53,8 @@ func (r Receipt) explain(cause error) error {
 	switch {
 	case cause == nil:
 		return nil
+	case r.Outcome == Refused && sqlState(cause) == refusalCode:
+		return fmt.Errorf("%w: %w: %w", ErrRefused, ErrMaxLoss, cause)
 	case r.Outcome == Refused:
 		return fmt.Errorf("%w: %w", ErrRefused, cause)
 	case r.Outcome == Unknown:

@@ -36,6 +36,8 @@ type nodeReceipt struct {
 	clock     Timestamp // at or above all that it read and wrote
 	epoch     int64
 	ticket    string // of a PREPARE
+	// unprotected comes from a notice of its own.
+	unprotected bool
 }
 
 func commitAfter(after Timestamp) step {
@@ -52,8 +54,13 @@ func prepareAs(gid string) step {
 
 // keepReceipt handles a connection's notices. The node's own comes after any that a statement could raise.
 func keepReceipt(conn *pgconn.PgConn, notice *pgconn.Notice) {
-	if notice.Code == receiptCode {
+	switch notice.Code {
+	case receiptCode:
 		conn.CustomData()[receiptKey] = notice
+	case unprotectedCode:
+		conn.CustomData()[unprotectedCode] = notice
+	case decidedCode:
+		passDecisionOn(conn, notice)
 	}
 }
 
@@ -61,13 +68,14 @@ func keepReceipt(conn *pgconn.PgConn, notice *pgconn.Notice) {
 func sendToEnd(ctx context.Context, conn *pgx.Conn, steps []step) (exchange, nodeReceipt) {
 	kept := conn.PgConn().CustomData()
 	delete(kept, receiptKey)
+	delete(kept, unprotectedCode)
 	x := send(ctx, conn, steps)
 	if x.err != nil {
 		return x, nodeReceipt{}
 	}
 	if notice, ok := kept[receiptKey].(*pgconn.Notice); ok {
 		if receipt, ok := parseReceipt(notice.Message); ok {
-			receipt.ticket = notice.Detail
+			receipt.ticket, receipt.unprotected = notice.Detail, kept[unprotectedCode] != nil
 			return x, receipt
 		}
 	}

@@ -24,16 +24,24 @@ type Part struct {
 // so their errors cannot be relied on to stop it: make the statement itself fail, or use Transact. The batches must not
 // begin or end a transaction, but a node's first may start with SET TRANSACTION.
 func (c *Client) Commit(ctx context.Context, parts ...Part) (Receipt, error) {
+	return Protected{client: c}.Commit(ctx, parts...)
+}
+
+// Commit is [Client.Commit] with the bound.
+func (p Protected) Commit(ctx context.Context, parts ...Part) (Receipt, error) {
 	shards := make([]string, len(parts))
 	for i, part := range parts {
 		shards[i] = part.Shard
 	}
-	return c.run(ctx, shards, func(t *attempt) (err error) {
+	return p.client.run(ctx, shards, func(t *attempt) (err error) {
 		steps := make([]step, 0, 8)
 		for i, part := range parts {
 			l, later := t.legOf[i], t.legOf[i+1:]
 			if !l.begun {
 				l.begun, steps = true, append(steps, step{sql: `BEGIN`})
+				if p.setting != "" {
+					steps = append(steps, step{sql: p.setting})
+				}
 			}
 			if steps, err = stepsOf(ctx, l.conn.Conn(), part.Batch, steps); err != nil {
 				return err
@@ -80,13 +88,21 @@ func (tx Tx) On(shard string) Querier {
 // Of the options, IsoLevel, AccessMode and DeferrableMode are used, and hold on each node separately. With pgx.ReadOnly,
 // several nodes need no two-phase commit.
 func (c *Client) Transact(ctx context.Context, shards []string, options pgx.TxOptions, work func(Tx) error) (Receipt, error) {
+	return Protected{client: c}.Transact(ctx, shards, options, work)
+}
+
+// Transact is [Client.Transact] with the bound.
+func (p Protected) Transact(ctx context.Context, shards []string, options pgx.TxOptions, work func(Tx) error) (Receipt, error) {
 	begin := "BEGIN"
 	if options.IsoLevel != "" {
 		begin += " ISOLATION LEVEL " + string(options.IsoLevel)
 	}
 	begin = strings.Join([]string{begin, string(options.AccessMode), string(options.DeferrableMode)}, " ")
+	if p.setting != "" {
+		begin += "; " + p.setting
+	}
 
-	return c.run(ctx, shards, func(t *attempt) error {
+	return p.client.run(ctx, shards, func(t *attempt) error {
 		if err := eachLeg(t.legs, func(l *leg) error {
 			_, err := l.conn.Exec(ctx, begin)
 			return err

@@ -64,6 +64,7 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [A fence that outlives the database](lost-enrolment.md)
 - [A fence that is closed by default, and the hook that fences a region](a-fence-that-is-closed-by-default.md)
 - [One table of checks for status, the dry run and the handoff](one-table-of-checks.md)
+- [Commits that cannot be lost](commits-that-cannot-be-lost.md)
 - [A sequence skips only what is known to fit](sequences-skip-what-is-known-to-fit.md)
 - [What real Patroni showed](patroni.md)
 - [Moving shards and retiring nodes](resharding.md)

@@ -29,7 +29,7 @@ request_memory(void)
 	if (next_shmem_request)
 		next_shmem_request();
 	RequestAddinShmemSpace(CACHELINEALIGN(sizeof(TmShared)) + flights_size() +
-						   CACHELINEALIGN(tm_prepared_size()));
+						   CACHELINEALIGN(tm_prepared_size()) + CACHELINEALIGN(tm_secured_size()));
 	RequestNamedLWLockTranche("tidemark", 2);
 }
 
@@ -89,6 +89,7 @@ attach_memory(void)
 {
 	bool		found;
 	void	   *prepared;
+	void	   *secured;
 
 	if (next_shmem_startup)
 		next_shmem_startup();
@@ -98,6 +99,8 @@ attach_memory(void)
 	tm_flights = ShmemInitStruct("tidemark flights", flights_size(), &found);
 	prepared = ShmemInitStruct("tidemark prepared", tm_prepared_size(), &found);
 	tm_prepared_attach(prepared, found);
+	secured = ShmemInitStruct("tidemark secured", tm_secured_size(), &found);
+	tm_secured_attach(secured, found);
 	if (!found)
 	{
 		init_shared(tm_shared);

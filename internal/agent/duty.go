@@ -19,6 +19,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/lease"
+	"github.com/tidemark-db/tidemark/internal/maxloss"
 	"github.com/tidemark-db/tidemark/internal/primary/resolver"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/enrol"
@@ -192,6 +193,9 @@ func (d duty) takeSide(ctx context.Context, conn *pgx.Conn, side fleet.Side) err
 		}
 		return promote.Open(ctx, d.leaseEnv(), conn, d.role, promote.Archive{Refill: refill, Preserve: d.archiver.Preserve, OwedBase: d.archiver.OwedBase})
 	}
+	if err := maxloss.TellOfSwitchover(ctx, conn, d.role); err != nil {
+		return err
+	}
 	if err := rejoin.Follow(ctx, d.leaseEnv(), conn, d.role, d.standing.set, d.preserveHistory); err != nil || d.role.Publishes() {
 		return err
 	}
@@ -282,6 +286,7 @@ func (d duty) leaseEnv() lease.Env {
 
 func (d duty) startPrimary(ctx context.Context, group *errgroup.Group) {
 	group.Go(func() error { return d.feedTwin(ctx) })
+	group.Go(func() error { return maxloss.Teller{Server: d.server, Store: d.store, Role: d.role}.Run(ctx, d.log) })
 	if slices.Contains(coordinator.Listeners(d.role), d.server.Node) {
 		group.Go(func() error { return d.status.KeepRecentPoints(ctx, d.store) })
 	}

@@ -49,6 +49,7 @@ func TestMistakesGetAHintAndTheirExitCode(t *testing.T) {
 	mistakes := [][]string{
 		{"staus"}, {"status", "extra"}, {"agent"}, {"points", "--last", "x"}, {"points", "--last", "1", "--from", "1"}, {"status", "--log-level", "loud"},
 		{"-c", "absent.yaml", "status"}, {"-c", "cli_test.go", "doctor"}, {"-c", example, "agent", "--server", "nobody"}, {"-c", example, "--as", "nobody", "status"},
+		{"max-loss", "pause"}, {"-c", example, "max-loss", "suspend", "--for", "-1s"}, {"-c", example, "max-loss", "suspend", "--reason", "two\nlines"},
 	}
 	walk(newRoot(&options{}), func(cmd *cobra.Command) {
 		mistakes = append(mistakes, append(strings.Fields(cmd.CommandPath())[1:], "--no-such-flag"))

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/maxloss"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/store"
@@ -338,7 +339,7 @@ func (o *options) driveHandoff(ctx context.Context, d *deployment, drains handof
 		}
 		if h.Kind == fleet.Failover {
 			if p.U < h.Secured {
-				fmt.Fprintf(w, "That is %v below the secured watermark.\n", h.Secured.Sub(p.U).Round(time.Millisecond))
+				fmt.Fprintf(w, "That is %v below the secured watermark. The commits in between are lost. %s\n", h.Secured.Sub(p.U).Round(time.Millisecond), maxloss.MayBeLost)
 			}
 			fmt.Fprintf(w, "\"tidemark unapplied\" lists what %s had received after U.\n", h.To)
 			fmt.Fprintf(w, "%s is fenced. When it is back, \"tidemark rejoin\" lists what it committed after U.\n", v.Role.Standby)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/lease"
+	"github.com/tidemark-db/tidemark/internal/maxloss"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/truetime"
 )
@@ -139,6 +140,17 @@ func (r *handoffRun) describe() {
 	}
 	r.facts.Gaps.Describe(w)
 	r.facts.DescribeAccepted(w, r.wish)
+	if r.kind == fleet.Failover && !r.plan.Needless && !r.plan.Unfit() {
+		r.describeMaxLoss(w)
+	}
+}
+
+// describeMaxLoss says what a failover means for commits with tidemark.max_loss. It is no objection, since a failover without consent keeps them.
+func (r *handoffRun) describeMaxLoss(w io.Writer) {
+	if r.wish.AcceptLoss {
+		fmt.Fprintf(w, "With --accept-loss, this may give up commits below the secured watermark. %s\n", maxloss.MayBeLost)
+	}
+	fmt.Fprintln(w, `Until the rejoin, the new primary refuses commits with tidemark.max_loss, unless that is suspended: see "tidemark max-loss suspend".`)
 }
 
 // printPlan ends a run that changes nothing. It fails as the real one would.

@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/lease"
+	"github.com/tidemark-db/tidemark/internal/maxloss"
 	"github.com/tidemark-db/tidemark/internal/partner"
 	"github.com/tidemark-db/tidemark/internal/primary/gossip"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
@@ -181,6 +182,8 @@ func coordinatorCommand(o *options) *cobra.Command {
 			return gossip.StandIn(ctx, cfg, self.Cluster, d.store.WatchRole(ctx), d.transport, clock)
 		})
 		group.Go(func() error { return lease.KeepVigil(ctx, leases, name) })
+		overseer := maxloss.Overseer{Store: d.store, Log: o.log, Clock: clock, AfterFailover: cfg.Failover.SuspendMaxLoss}
+		group.Go(func() error { return overseer.Run(ctx) })
 		return firstCause(formatHolds, group.Wait())
 	})
 }

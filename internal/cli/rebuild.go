@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/lease"
+	"github.com/tidemark-db/tidemark/internal/maxloss"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/rebuild"
 	"github.com/tidemark-db/tidemark/internal/truetime"
@@ -126,6 +127,7 @@ func describeRebuild(w io.Writer, plan rebuild.Plan) {
 	if role := plan.Role; role.Reign == role.Epoch {
 		fmt.Fprintf(w, "%s stays the primary with all that it has committed, and the newest sync point is %d.\n", role.Primary, plan.Head.Number)
 		fmt.Fprintf(w, "If %s has been the primary meanwhile, what it committed is lost. \"tidemark rejoin\" lists that, and makes it the standby.\n", role.Standby)
+		fmt.Fprintln(w, maxloss.MayBeLost)
 	} else {
 		fmt.Fprintf(w, "By the servers' records %s is the primary, since epoch %d, and the newest sync point is %d.\n", role.Primary, role.Reign, plan.Head.Number)
 	}
@@ -177,6 +179,7 @@ the standby, and is refused if it fails.`,
 			return problem.New(problem.Refused, "cannot unfence %q: a handoff has revoked its epoch", role.Primary).WithHint(`"tidemark status" shows more.`)
 		}
 		fmt.Fprintf(o.commentary(), "%s will take writes again, in epoch %d. If anybody has promoted %s, both will.\n", role.Primary, role.Epoch, role.Standby)
+		fmt.Fprintf(o.commentary(), "If nobody can vouch for one of its disks, it goes on without the commits that this may lack. %s\n", maxloss.MayBeLost)
 		told := map[string]any{"primary": role.Primary, "epoch": role.Epoch}
 		if c.dryRun {
 			told["dry_run"] = true

@@ -22,6 +22,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/lease"
+	"github.com/tidemark-db/tidemark/internal/maxloss"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/role/rejoin"
@@ -94,6 +95,14 @@ file each time. If it is stopped, the agents carry on.`,
 		} else {
 			fmt.Fprintf(o.commentary(), "Rejoin of %s. %d nodes will save, and then undo, what they committed after sync point %d (%s).\n",
 				role.Standby, len(missing), origin.Number, origin.U.Time().Format(milliseconds))
+			began, err := d.store.Standing(cmd.Context(), role.Reign-1)
+			if err != nil {
+				return err
+			}
+			// Without the record of an ordinary failover that reached the watermark, nothing shows that all secured commits were kept.
+			if h := began.Handoff; role.Diverged && (h.Secured == 0 || h.Secured > origin.U || h.AcceptLoss) {
+				fmt.Fprintln(o.commentary(), maxloss.MayBeLost)
+			}
 		}
 		if c.dryRun {
 			return o.print(result, func(w io.Writer) { fmt.Fprintln(w, "Nothing was changed.") })

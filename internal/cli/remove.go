@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidemark-db/tidemark/internal/maxloss"
 	"github.com/tidemark-db/tidemark/internal/role/enrol"
 )
 
@@ -41,6 +42,10 @@ Stop applications from committing across nodes first: nothing finishes their aba
 			defer removal.Close()
 			role := removal.Role
 			fmt.Fprintf(o.commentary(), "This ends replication from %s to %s for good, and erases the ledger's head and the record of handoffs.\n", role.Primary, role.Standby)
+			fmt.Fprintln(o.commentary(), "Afterwards no standby protects any commit, and one with tidemark.max_loss is refused: reset that setting first.")
+			if err := maxloss.Object(cmd.Context(), d.config, d.store, role, "remove Tidemark"); err != nil {
+				return err
+			}
 			if c.dryRun {
 				return o.print(map[string]any{"primary": role.Primary, "dry_run": true}, func(w io.Writer) { fmt.Fprintln(w, "Nothing was changed.") })
 			}

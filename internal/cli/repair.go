@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
+	"github.com/tidemark-db/tidemark/internal/maxloss"
 	"github.com/tidemark-db/tidemark/internal/operate/status"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
@@ -167,6 +168,9 @@ The command returns once the node's agent has the order. "tidemark status" shows
 			if role.Phase != fleet.Open {
 				return problem.New(problem.Refused, "cannot copy a node during a handoff").WithHint("Wait until it is over.")
 			}
+			if err := maxloss.Object(ctx, d.config, d.store, role, "copy a node again"); err != nil {
+				return err
+			}
 			requireReplaceable := func() error {
 				if acceptUnarchived {
 					return nil
@@ -187,7 +191,7 @@ The command returns once the node's agent has the order. "tidemark status" shows
 				"It also drops the roles that the primary lacks, apart from those in tidemark.local_roles.\n"+
 				"Until that is done there are no new sync points, and node %s could not take part in a failover.\n", server.Name, role.Primary, node)
 			fmt.Fprintf(o.commentary(), "It empties the node's spools, so commits that are secured and not yet in a sync point are then only on %s.\n"+
-				"If the stream has stopped because the primary's log has forked, the commits that the primary lacks are given up.\n", role.Primary)
+				"If the stream has stopped because the primary's log has forked, the commits that the primary lacks are given up.\n%s\n", role.Primary, maxloss.MayBeLost)
 			if !consent.dryRun {
 				if err := consent.ask(cmd); err != nil {
 					return err

@@ -102,7 +102,7 @@ func newRoot(o *options) *cobra.Command {
 	}
 	group("Looking", statusCommand(o), consoleCommand(o), pointsCommand(o), handoffsCommand(o))
 	group("Handing over", switchoverCommand(o), withForce(o, failoverCommand(o)), rejoinCommand(o), unappliedCommand(o), lostWritesCommand(o))
-	group("After a disaster", rebuildCommand(o), unfenceCommand(o))
+	group("After a disaster", rebuildCommand(o), unfenceCommand(o), maxLossCommand(o))
 	group("Proving and mending", verifyCommand(o), repairCommand(o), replaceCommand(o), recopyCommand(o), proofCommand(o))
 	group("Going back", restoreCommand(o), archiveCommand(o), holdCommand(o))
 	group("Setting up", certsCommand(o), doctorCommand(o), initCommand(o), upgradeCommand(o), retireCommand(o), removeCommand(o), releaseCloneCommand(o))

@@ -12,6 +12,9 @@ type Failover struct {
 	After time.Duration `yaml:"after,omitempty"`
 	// MaxLoss is the furthest that the secured watermark may lie before the last renewal.
 	MaxLoss time.Duration `yaml:"max_loss,omitempty"`
+	// SuspendMaxLoss suspends the setting tidemark.max_loss after each failover, so that such commits resume with all others. It is off because a second
+	// disaster before the rejoin could lose them. Turn it on if refusing them costs more. See journal/commits-that-cannot-be-lost.md.
+	SuspendMaxLoss bool `yaml:"suspend_max_loss,omitempty"`
 }
 
 // DefaultFailover is what a configuration has that does not mention it.

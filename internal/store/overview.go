@@ -23,6 +23,8 @@ type Overview struct {
 	Removed bool
 	// Secured is the secured watermark. It is never below the head's U.
 	Secured fleet.Timestamp
+	// Suspension is that of tidemark.max_loss, or nil if none is in force.
+	Suspension *Suspension
 	// Leaders has the admitted leader of each node, by cluster and node.
 	Leaders map[[2]string]fleet.ServerName
 	// Elected has the clusters whose elected coordinator is in touch with etcd.
@@ -38,6 +40,7 @@ func (s *Store) Overview(ctx context.Context) (o Overview, err error) {
 		clientv3.OpGet(s.roleKey()), clientv3.OpGet(s.headKey()), clientv3.OpGet(leaders, clientv3.WithPrefix()), s.readLastPoints(),
 		clientv3.OpGet(s.securedKey()),
 		clientv3.OpGet(s.coordinatorKey(""), clientv3.WithPrefix(), clientv3.WithKeysOnly()),
+		clientv3.OpGet(s.suspensionsKey()),
 		clientv3.OpGet(s.removalKey(), clientv3.WithCountOnly()), // the last
 	})
 	if err != nil {
@@ -56,6 +59,11 @@ func (s *Store) Overview(ctx context.Context) (o Overview, err error) {
 		return o, err
 	}
 	o.Secured = secured.Through
+	var suspensions Suspensions
+	if _, err = decodeReply(reply, 6, &suspensions); err != nil {
+		return o, err
+	}
+	o.Suspension = suspensions.InForce(o.Role.Reign)
 	o.Leaders = map[[2]string]fleet.ServerName{}
 	for _, kv := range reply.Responses[2].GetResponseRange().GetKvs() {
 		var leader Leader

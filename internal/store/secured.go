@@ -10,8 +10,8 @@ import (
 
 func (s *Store) securedKey() string { return s.prefix + "secured" }
 
-// securedRecord is what etcd holds. It is written only while the watermark is ahead of the ledger, so it is usually old.
-type securedRecord struct {
+// SecuredRecord is what etcd holds. It is written only while the watermark is ahead of the ledger, so it is usually old.
+type SecuredRecord struct {
 	Reign    fleet.Epoch     `json:"reign"`
 	Through  fleet.Timestamp `json:"through"`
 	Stranded bool            `json:"stranded,omitempty"`
@@ -38,7 +38,7 @@ type Secured struct {
 }
 
 func decodeSecured(reply *clientv3.TxnResponse, i int, role fleet.Role, head fleet.Marker) (Secured, error) {
-	var record securedRecord
+	var record SecuredRecord
 	revision, err := decodeReply(reply, i, &record)
 	secured := Secured{Through: head.U, Under: role.Revision, revision: revision}
 	if record.Reign == role.Reign {
@@ -68,13 +68,18 @@ func (s *Store) Secured(ctx context.Context) (Secured, error) {
 	return now.Secured, err
 }
 
+// WatchSecured yields the stored watermark as it changes. It may be of an earlier reign, or below the ledger's head.
+func (s *Store) WatchSecured(ctx context.Context) <-chan SecuredRecord {
+	return watch(ctx, s, s.securedKey(), func(*SecuredRecord, int64) {})
+}
+
 // Secure raises the watermark if the authority holds and the watermark is still the one that the caller last read. The
 // second comparison keeps a late copy of an earlier request from taking it back. It gives the watermark as it then stands.
 func (s *Store) Secure(ctx context.Context, a Authority, last Secured, through fleet.Timestamp, stranded bool) (Secured, error) {
 	if a.Role.Phase == fleet.Revoked {
 		return last, lapsed(a)
 	}
-	record := securedRecord{Reign: a.Role.Reign, Through: last.Through, Stranded: stranded, RaisedUnder: last.RaisedUnder}
+	record := SecuredRecord{Reign: a.Role.Reign, Through: last.Through, Stranded: stranded, RaisedUnder: last.RaisedUnder}
 	if through > last.Through {
 		record.Through = through
 		record.RaisedUnder = a.Role.Revision

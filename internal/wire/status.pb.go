@@ -623,7 +623,8 @@ type Database struct {
 	// On a primary, a few of the tables and sequences that should be replicated and are not.
 	Strays []string `protobuf:"bytes,80,rep,name=strays,proto3" json:"strays,omitempty"`
 	// It has stopped its writes for good, in the epoch of its lease.
-	Sealed        bool `protobuf:"varint,110,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Sealed        bool     `protobuf:"varint,110,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	MaxLoss       *MaxLoss `protobuf:"bytes,190,opt,name=max_loss,json=maxLoss,proto3" json:"max_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -840,6 +841,123 @@ func (x *Database) GetSealed() bool {
 	return false
 }
 
+func (x *Database) GetMaxLoss() *MaxLoss {
+	if x != nil {
+		return x.MaxLoss
+	}
+	return nil
+}
+
+// MaxLoss is a row of tidemark.max_loss_state().
+type MaxLoss struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	AskedLately bool                   `protobuf:"varint,1,opt,name=asked_lately,json=askedLately,proto3" json:"asked_lately,omitempty"`
+	Secured     int64                  `protobuf:"varint,2,opt,name=secured,proto3" json:"secured,omitempty"`
+	Suspended   bool                   `protobuf:"varint,3,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	// A commit has been refused in the last minute, and the watermark is still too old.
+	Refusing      bool  `protobuf:"varint,4,opt,name=refusing,proto3" json:"refusing,omitempty"`
+	Waits         int64 `protobuf:"varint,5,opt,name=waits,proto3" json:"waits,omitempty"`
+	WaitedUs      int64 `protobuf:"varint,6,opt,name=waited_us,json=waitedUs,proto3" json:"waited_us,omitempty"`
+	Refusals      int64 `protobuf:"varint,7,opt,name=refusals,proto3" json:"refusals,omitempty"`
+	CutOff        int64 `protobuf:"varint,8,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	Unprotected   int64 `protobuf:"varint,9,opt,name=unprotected,proto3" json:"unprotected,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MaxLoss) Reset() {
+	*x = MaxLoss{}
+	mi := &file_internal_wire_status_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MaxLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MaxLoss) ProtoMessage() {}
+
+func (x *MaxLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_status_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MaxLoss.ProtoReflect.Descriptor instead.
+func (*MaxLoss) Descriptor() ([]byte, []int) {
+	return file_internal_wire_status_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *MaxLoss) GetAskedLately() bool {
+	if x != nil {
+		return x.AskedLately
+	}
+	return false
+}
+
+func (x *MaxLoss) GetSecured() int64 {
+	if x != nil {
+		return x.Secured
+	}
+	return 0
+}
+
+func (x *MaxLoss) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
+}
+
+func (x *MaxLoss) GetRefusing() bool {
+	if x != nil {
+		return x.Refusing
+	}
+	return false
+}
+
+func (x *MaxLoss) GetWaits() int64 {
+	if x != nil {
+		return x.Waits
+	}
+	return 0
+}
+
+func (x *MaxLoss) GetWaitedUs() int64 {
+	if x != nil {
+		return x.WaitedUs
+	}
+	return 0
+}
+
+func (x *MaxLoss) GetRefusals() int64 {
+	if x != nil {
+		return x.Refusals
+	}
+	return 0
+}
+
+func (x *MaxLoss) GetCutOff() int64 {
+	if x != nil {
+		return x.CutOff
+	}
+	return 0
+}
+
+func (x *MaxLoss) GetUnprotected() int64 {
+	if x != nil {
+		return x.Unprotected
+	}
+	return 0
+}
+
 // Pins is database.Pins: what the server remembers of etcd.
 type Pins struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -859,7 +977,7 @@ type Pins struct {
 
 func (x *Pins) Reset() {
 	*x = Pins{}
-	mi := &file_internal_wire_status_proto_msgTypes[6]
+	mi := &file_internal_wire_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +989,7 @@ func (x *Pins) String() string {
 func (*Pins) ProtoMessage() {}
 
 func (x *Pins) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_status_proto_msgTypes[6]
+	mi := &file_internal_wire_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +1002,7 @@ func (x *Pins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pins.ProtoReflect.Descriptor instead.
 func (*Pins) Descriptor() ([]byte, []int) {
-	return file_internal_wire_status_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Pins) GetIdentity() string {
@@ -964,7 +1082,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_wire_status_proto_msgTypes[7]
+	mi := &file_internal_wire_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1094,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_status_proto_msgTypes[7]
+	mi := &file_internal_wire_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1107,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_wire_status_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Hold) GetName() string {
@@ -1043,7 +1161,7 @@ type Shipping struct {
 
 func (x *Shipping) Reset() {
 	*x = Shipping{}
-	mi := &file_internal_wire_status_proto_msgTypes[8]
+	mi := &file_internal_wire_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1173,7 @@ func (x *Shipping) String() string {
 func (*Shipping) ProtoMessage() {}
 
 func (x *Shipping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_status_proto_msgTypes[8]
+	mi := &file_internal_wire_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1186,7 @@ func (x *Shipping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipping.ProtoReflect.Descriptor instead.
 func (*Shipping) Descriptor() ([]byte, []int) {
-	return file_internal_wire_status_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Shipping) GetConnected() bool {
@@ -1151,7 +1269,7 @@ type Applying struct {
 
 func (x *Applying) Reset() {
 	*x = Applying{}
-	mi := &file_internal_wire_status_proto_msgTypes[9]
+	mi := &file_internal_wire_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1281,7 @@ func (x *Applying) String() string {
 func (*Applying) ProtoMessage() {}
 
 func (x *Applying) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_status_proto_msgTypes[9]
+	mi := &file_internal_wire_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1294,7 @@ func (x *Applying) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Applying.ProtoReflect.Descriptor instead.
 func (*Applying) Descriptor() ([]byte, []int) {
-	return file_internal_wire_status_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Applying) GetStage() string {
@@ -1345,7 +1463,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_wire_status_proto_msgTypes[10]
+	mi := &file_internal_wire_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1475,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_status_proto_msgTypes[10]
+	mi := &file_internal_wire_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1488,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_wire_status_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Copy) GetStage() string {
@@ -1502,7 +1620,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\x05point\x18\x02 \x01(\x04R\x05point\x12.\n" +
 	"\afailure\x18\x03 \x01(\v2\x14.tidemark.v1.FailureR\afailure\x12\x1f\n" +
 	"\vawaits_base\x18\x04 \x01(\bR\n" +
-	"awaitsBase\"\xcf\a\n" +
+	"awaitsBase\"\x81\b\n" +
 	"\bDatabase\x12.\n" +
 	"\afailure\x18\x01 \x01(\v2\x14.tidemark.v1.FailureR\afailure\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\tR\x06shards\x12\x18\n" +
@@ -1532,9 +1650,20 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\x15unconfirmed_wal_bytes\x183 \x01(\x03R\x13unconfirmedWalBytes\x12%\n" +
 	"\x04pins\x18< \x01(\v2\x11.tidemark.v1.PinsR\x04pins\x12\x16\n" +
 	"\x06strays\x18P \x03(\tR\x06strays\x12\x16\n" +
-	"\x06sealed\x18n \x01(\bR\x06sealedB\n" +
+	"\x06sealed\x18n \x01(\bR\x06sealed\x120\n" +
+	"\bmax_loss\x18\xbe\x01 \x01(\v2\x14.tidemark.v1.MaxLossR\amaxLossB\n" +
 	"\n" +
-	"\b_partner\"\x9c\x02\n" +
+	"\b_partner\"\x8a\x02\n" +
+	"\aMaxLoss\x12!\n" +
+	"\fasked_lately\x18\x01 \x01(\bR\vaskedLately\x12\x18\n" +
+	"\asecured\x18\x02 \x01(\x03R\asecured\x12\x1c\n" +
+	"\tsuspended\x18\x03 \x01(\bR\tsuspended\x12\x1a\n" +
+	"\brefusing\x18\x04 \x01(\bR\brefusing\x12\x14\n" +
+	"\x05waits\x18\x05 \x01(\x03R\x05waits\x12\x1b\n" +
+	"\twaited_us\x18\x06 \x01(\x03R\bwaitedUs\x12\x1a\n" +
+	"\brefusals\x18\a \x01(\x03R\brefusals\x12\x17\n" +
+	"\acut_off\x18\b \x01(\x03R\x06cutOff\x12 \n" +
+	"\vunprotected\x18\t \x01(\x03R\vunprotected\"\x9c\x02\n" +
 	"\x04Pins\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12%\n" +
 	"\x0eidentity_since\x18\x02 \x01(\x04R\ridentitySince\x12#\n" +
@@ -1613,7 +1742,7 @@ func file_internal_wire_status_proto_rawDescGZIP() []byte {
 	return file_internal_wire_status_proto_rawDescData
 }
 
-var file_internal_wire_status_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_wire_status_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_wire_status_proto_goTypes = []any{
 	(*StatusRequest)(nil), // 0: tidemark.v1.StatusRequest
 	(*ProcessStatus)(nil), // 1: tidemark.v1.ProcessStatus
@@ -1621,54 +1750,56 @@ var file_internal_wire_status_proto_goTypes = []any{
 	(*Disk)(nil),          // 3: tidemark.v1.Disk
 	(*Chore)(nil),         // 4: tidemark.v1.Chore
 	(*Database)(nil),      // 5: tidemark.v1.Database
-	(*Pins)(nil),          // 6: tidemark.v1.Pins
-	(*Hold)(nil),          // 7: tidemark.v1.Hold
-	(*Shipping)(nil),      // 8: tidemark.v1.Shipping
-	(*Applying)(nil),      // 9: tidemark.v1.Applying
-	(*Copy)(nil),          // 10: tidemark.v1.Copy
-	nil,                   // 11: tidemark.v1.ProcessStatus.WrongClocksMsEntry
-	nil,                   // 12: tidemark.v1.Applying.ChangesEntry
-	(*Marker)(nil),        // 13: tidemark.v1.Marker
-	(*Kept)(nil),          // 14: tidemark.v1.Kept
-	(*SlowPoint)(nil),     // 15: tidemark.v1.SlowPoint
-	(*LateMark)(nil),      // 16: tidemark.v1.LateMark
+	(*MaxLoss)(nil),       // 6: tidemark.v1.MaxLoss
+	(*Pins)(nil),          // 7: tidemark.v1.Pins
+	(*Hold)(nil),          // 8: tidemark.v1.Hold
+	(*Shipping)(nil),      // 9: tidemark.v1.Shipping
+	(*Applying)(nil),      // 10: tidemark.v1.Applying
+	(*Copy)(nil),          // 11: tidemark.v1.Copy
+	nil,                   // 12: tidemark.v1.ProcessStatus.WrongClocksMsEntry
+	nil,                   // 13: tidemark.v1.Applying.ChangesEntry
+	(*Marker)(nil),        // 14: tidemark.v1.Marker
+	(*Kept)(nil),          // 15: tidemark.v1.Kept
+	(*SlowPoint)(nil),     // 16: tidemark.v1.SlowPoint
+	(*LateMark)(nil),      // 17: tidemark.v1.LateMark
 }
 var file_internal_wire_status_proto_depIdxs = []int32{
-	13, // 0: tidemark.v1.ProcessStatus.point:type_name -> tidemark.v1.Marker
-	11, // 1: tidemark.v1.ProcessStatus.wrong_clocks_ms:type_name -> tidemark.v1.ProcessStatus.WrongClocksMsEntry
-	14, // 2: tidemark.v1.ProcessStatus.second_spools:type_name -> tidemark.v1.Kept
+	14, // 0: tidemark.v1.ProcessStatus.point:type_name -> tidemark.v1.Marker
+	12, // 1: tidemark.v1.ProcessStatus.wrong_clocks_ms:type_name -> tidemark.v1.ProcessStatus.WrongClocksMsEntry
+	15, // 2: tidemark.v1.ProcessStatus.second_spools:type_name -> tidemark.v1.Kept
 	5,  // 3: tidemark.v1.ProcessStatus.database:type_name -> tidemark.v1.Database
 	2,  // 4: tidemark.v1.ProcessStatus.duty_failure:type_name -> tidemark.v1.Failure
-	8,  // 5: tidemark.v1.ProcessStatus.shipping:type_name -> tidemark.v1.Shipping
-	9,  // 6: tidemark.v1.ProcessStatus.applying:type_name -> tidemark.v1.Applying
+	9,  // 5: tidemark.v1.ProcessStatus.shipping:type_name -> tidemark.v1.Shipping
+	10, // 6: tidemark.v1.ProcessStatus.applying:type_name -> tidemark.v1.Applying
 	3,  // 7: tidemark.v1.ProcessStatus.data_disk:type_name -> tidemark.v1.Disk
 	3,  // 8: tidemark.v1.ProcessStatus.state_disk:type_name -> tidemark.v1.Disk
 	4,  // 9: tidemark.v1.ProcessStatus.chores:type_name -> tidemark.v1.Chore
 	2,  // 10: tidemark.v1.ProcessStatus.lease_failure:type_name -> tidemark.v1.Failure
-	15, // 11: tidemark.v1.ProcessStatus.slow_points:type_name -> tidemark.v1.SlowPoint
-	13, // 12: tidemark.v1.ProcessStatus.recent_points:type_name -> tidemark.v1.Marker
-	13, // 13: tidemark.v1.ProcessStatus.proposed_points:type_name -> tidemark.v1.Marker
-	13, // 14: tidemark.v1.ProcessStatus.overheard_point:type_name -> tidemark.v1.Marker
+	16, // 11: tidemark.v1.ProcessStatus.slow_points:type_name -> tidemark.v1.SlowPoint
+	14, // 12: tidemark.v1.ProcessStatus.recent_points:type_name -> tidemark.v1.Marker
+	14, // 13: tidemark.v1.ProcessStatus.proposed_points:type_name -> tidemark.v1.Marker
+	14, // 14: tidemark.v1.ProcessStatus.overheard_point:type_name -> tidemark.v1.Marker
 	2,  // 15: tidemark.v1.Chore.failure:type_name -> tidemark.v1.Failure
 	2,  // 16: tidemark.v1.Database.failure:type_name -> tidemark.v1.Failure
-	7,  // 17: tidemark.v1.Database.prepared:type_name -> tidemark.v1.Hold
-	7,  // 18: tidemark.v1.Database.blocker:type_name -> tidemark.v1.Hold
-	7,  // 19: tidemark.v1.Database.applier:type_name -> tidemark.v1.Hold
-	7,  // 20: tidemark.v1.Database.oldest_writer:type_name -> tidemark.v1.Hold
-	6,  // 21: tidemark.v1.Database.pins:type_name -> tidemark.v1.Pins
-	16, // 22: tidemark.v1.Shipping.late_marks:type_name -> tidemark.v1.LateMark
-	2,  // 23: tidemark.v1.Shipping.failure:type_name -> tidemark.v1.Failure
-	2,  // 24: tidemark.v1.Applying.failure:type_name -> tidemark.v1.Failure
-	10, // 25: tidemark.v1.Applying.copy:type_name -> tidemark.v1.Copy
-	12, // 26: tidemark.v1.Applying.changes:type_name -> tidemark.v1.Applying.ChangesEntry
-	2,  // 27: tidemark.v1.Copy.last_failure:type_name -> tidemark.v1.Failure
-	0,  // 28: tidemark.v1.Status.Describe:input_type -> tidemark.v1.StatusRequest
-	1,  // 29: tidemark.v1.Status.Describe:output_type -> tidemark.v1.ProcessStatus
-	29, // [29:30] is the sub-list for method output_type
-	28, // [28:29] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	8,  // 17: tidemark.v1.Database.prepared:type_name -> tidemark.v1.Hold
+	8,  // 18: tidemark.v1.Database.blocker:type_name -> tidemark.v1.Hold
+	8,  // 19: tidemark.v1.Database.applier:type_name -> tidemark.v1.Hold
+	8,  // 20: tidemark.v1.Database.oldest_writer:type_name -> tidemark.v1.Hold
+	7,  // 21: tidemark.v1.Database.pins:type_name -> tidemark.v1.Pins
+	6,  // 22: tidemark.v1.Database.max_loss:type_name -> tidemark.v1.MaxLoss
+	17, // 23: tidemark.v1.Shipping.late_marks:type_name -> tidemark.v1.LateMark
+	2,  // 24: tidemark.v1.Shipping.failure:type_name -> tidemark.v1.Failure
+	2,  // 25: tidemark.v1.Applying.failure:type_name -> tidemark.v1.Failure
+	11, // 26: tidemark.v1.Applying.copy:type_name -> tidemark.v1.Copy
+	13, // 27: tidemark.v1.Applying.changes:type_name -> tidemark.v1.Applying.ChangesEntry
+	2,  // 28: tidemark.v1.Copy.last_failure:type_name -> tidemark.v1.Failure
+	0,  // 29: tidemark.v1.Status.Describe:input_type -> tidemark.v1.StatusRequest
+	1,  // 30: tidemark.v1.Status.Describe:output_type -> tidemark.v1.ProcessStatus
+	30, // [30:31] is the sub-list for method output_type
+	29, // [29:30] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_status_proto_init() }
@@ -1686,7 +1817,7 @@ func file_internal_wire_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_status_proto_rawDesc), len(file_internal_wire_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

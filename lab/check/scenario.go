@@ -64,6 +64,7 @@ func Scenarios() []Scenario {
 		tamperScenarios(),
 		copyScenarios(),
 		handoffScenarios(),
+		maxLossScenarios(),
 		readinessScenarios(),
 		automaticScenarios(),
 		roleScenarios(),

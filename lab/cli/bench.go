@@ -20,7 +20,7 @@ func benchCommand() *cobra.Command {
 	var week bench.WeekOptions
 	var events []string
 	var workload string
-	var drain, cost, audit, growth bool
+	var drain, cost, audit, growth, maxLoss bool
 	var backlog, memoryMiB int64
 	var cores, rounds int
 	cmd := &cobra.Command{
@@ -40,8 +40,8 @@ func benchCommand() *cobra.Command {
 			if err := completeBench(&o); err != nil {
 				return err
 			}
-			if o.Name == bench.LargeSize && (drain || cost || o.Peer != bench.Tidemark) {
-				return problem.New(problem.BadConfig, "cannot measure the size large with --drain, --cost or --peer").WithHint("Leave those out.")
+			if o.Name == bench.LargeSize && (drain || cost || maxLoss || o.Peer != bench.Tidemark) {
+				return problem.New(problem.BadConfig, "cannot measure the size large with --drain, --cost, --max-loss or --peer").WithHint("Leave those out.")
 			}
 			if o.PrimaryDir != "" && !cost {
 				return problem.New(problem.BadConfig, "cannot use --primary-dir without --cost").WithHint("Use --dir.")
@@ -87,6 +87,9 @@ func benchCommand() *cobra.Command {
 				case audit:
 					report, err := bench.Audit(cmd.Context(), o, max(rounds, 1))
 					return report, report.Violations, err
+				case maxLoss:
+					report, err := bench.MaxLoss(cmd.Context(), o)
+					return report, report.Violations, err
 				case growth:
 					report, err := bench.Growth(cmd.Context(), o)
 					return report, report.Violations, err
@@ -128,8 +131,10 @@ func benchCommand() *cobra.Command {
 	flags.IntVar(&rounds, "rounds", 3, "with --cost or --audit: rounds of runs")
 	flags.BoolVar(&audit, "audit", false, "measure keyed reads of the past, and restore and deep verification beside pg_dump and pg_restore")
 	flags.BoolVar(&growth, "growth", false, "check that history, spool and etcd stay flat under a short retention")
-	cmd.MarkFlagsMutuallyExclusive("drain", "cost", "audit", "growth")
-	cmd.MarkFlagsMutuallyExclusive("peer", "audit", "growth")
+	flags.BoolVar(&maxLoss, "max-loss", false, "measure commits with tidemark.max_loss = 0, and one hot row beside synchronous replication")
+	cmd.MarkFlagsMutuallyExclusive("workload", "max-loss")
+	cmd.MarkFlagsMutuallyExclusive("drain", "cost", "audit", "growth", "max-loss")
+	cmd.MarkFlagsMutuallyExclusive("peer", "audit", "growth", "max-loss")
 	return cmd
 }
 

@@ -136,7 +136,8 @@ const (
 	WrongReport     Rule = "wrong-report"     // the report has what was not lost, or part of a transfer
 
 	// P6: what crossed the link is kept.
-	LostSecured Rule = "lost-secured" // a failover went below the secured watermark without consent
+	LostSecured   Rule = "lost-secured"   // a failover went below the secured watermark without consent
+	LostProtected Rule = "lost-protected" // or lost a transfer that was acknowledged under tidemark.max_loss = 0
 
 	// What operators and auditors are told.
 	WrongStatus Rule = "wrong-status" // status said what was not so
@@ -197,6 +198,7 @@ func Judge(h History) (Verdict, error) {
 	book := newBook(&v, h, reigns)
 	judgeStrays(&v, h, reigns)
 	judgeSecured(&v, h, reigns)
+	judgeProtected(&v, h, reigns, points)
 	judgeStatuses(&v, h, points)
 	judgeWatermarks(&v, h, points)
 	book.judgeStalls(h.Stalls)

@@ -286,6 +286,10 @@ func TestEachRuleCanFail(t *testing.T) {
 		"the failover falls short of it":             {func(s *story) { s.secure(260) }, []Rule{LostSecured}},
 		"it falls short with consent":                {func(s *story) { s.secure(260); s.Handoffs[0].Accepted = true }, nil},
 
+		"a protected transfer is kept": {func(s *story) { s.Transfers[cross].Protected, s.Transfers[maybeLost].Protected = true, true }, nil},
+		"a protected transfer is lost": {func(s *story) { s.Transfers[lost].Protected = true }, []Rule{LostProtected}},
+		"it is lost with consent":      {func(s *story) { s.Transfers[lost].Protected, s.Handoffs[0].Accepted = true, true }, nil},
+
 		"the watermark goes back": {func(s *story) {
 			s.Statuses = []Status{{Asked: 600, Answered: 610, Epoch: 2, Secured: 590}, {Asked: 620, Answered: 630, Epoch: 2, Secured: 580}}
 		}, []Rule{WrongStatus}},

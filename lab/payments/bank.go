@@ -28,6 +28,7 @@ type Receipt struct {
 	Outcome         Outcome
 	Timestamp       int64
 	Cluster, Server string
+	Protected       bool // as in Transfer
 }
 
 // Bounds says that a shard owns the accounts from First up to, but without, End.
@@ -119,6 +120,7 @@ func (b *Bank) Commit(ctx context.Context, t *Transfer) error {
 		receipt, err := b.fleet.Commit(ctx, b.statements(*routes, t))
 		t.Ended = time.Now().UnixMicro()
 		t.Outcome, t.Timestamp, t.Cluster, t.Server = receipt.Outcome, receipt.Timestamp, receipt.Cluster, receipt.Server
+		t.Protected = receipt.Protected
 		if t.Outcome != Refused || !moved(err) {
 			return err
 		}

@@ -13,17 +13,20 @@ import (
 )
 
 // clientFleet is a Tidemark deployment, used as an application would use it.
-type clientFleet struct{ *client.Client }
+type clientFleet struct {
+	*client.Client
+	protected bool
+}
 
 // OpenClient connects through the client package. It takes every server of both clusters, and keeps some
-// connections warm to each that is not a primary.
-func OpenClient(servers []Server, connections, warm int) (Fleet, error) {
-	config := client.Config{Connections: connections, Warm: warm, Tracer: pauser{}}
+// connections warm to each that is not a primary, if the load says so.
+func OpenClient(servers []Server, connections int, load Load) (Fleet, error) {
+	config := client.Config{Connections: connections, Warm: load.Warm, Tracer: pauser{}}
 	for _, s := range servers {
 		config.Servers = append(config.Servers, client.Server{Node: s.Node, Conninfo: s.Conninfo, Name: s.Name, Cluster: s.Cluster})
 	}
 	c, err := client.New(config)
-	return clientFleet{c}, err
+	return clientFleet{c, load.Protected}, err
 }
 
 func (f clientFleet) Commit(ctx context.Context, statements []Statement) (Receipt, error) {
@@ -32,8 +35,12 @@ func (f clientFleet) Commit(ctx context.Context, statements []Statement) (Receip
 		parts[i] = client.Part{Shard: s.Shard, Batch: new(pgx.Batch)}
 		parts[i].Batch.Queue(s.SQL, s.Args...)
 	}
-	told, err := f.Client.Commit(ctx, parts...)
-	receipt := Receipt{Timestamp: int64(told.Timestamp), Cluster: told.Cluster, Server: told.Server}
+	commit := f.Client.Commit
+	if f.protected {
+		commit = f.WithMaxLoss(0).Commit
+	}
+	told, err := commit(ctx, parts...)
+	receipt := Receipt{Timestamp: int64(told.Timestamp), Cluster: told.Cluster, Server: told.Server, Protected: f.protected && !told.Unprotected}
 	switch told.Outcome {
 	case client.Committed:
 		receipt.Outcome = Acknowledged

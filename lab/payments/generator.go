@@ -31,6 +31,8 @@ type Load struct {
 	Cluster string
 	// Unreplicated says that nothing replicates the servers, so nobody needs to know where a commit lies in the WAL.
 	Unreplicated bool
+	// Protected gives every transfer tidemark.max_loss = 0.
+	Protected bool
 	// Workers is how many transfers may be in flight for each node.
 	Workers int
 	// Warm is how many connections are kept ready to each server that is not a primary.

@@ -39,6 +39,8 @@ type Transfer struct {
 	Ended int64 // when the client had its outcome
 
 	Outcome Outcome
+	// Protected says that it had tidemark.max_loss = 0, and that the client was not told of a suspension.
+	Protected bool
 	// Timestamp is the commit timestamp of an acknowledged transfer. Without Tidemark it is a WAL position of Server.
 	Timestamp       int64
 	Cluster, Server string // where the commit went, if it went anywhere

@@ -76,7 +76,7 @@ func openFleet(ctx context.Context, lab *rig.Lab, load payments.Load, connection
 		return payments.OpenPlain(ctx, load.Layout, addresses(lab.Leaders(topology.East)), connections)
 	}
 	servers := slices.DeleteFunc(lab.Servers(), func(s rig.Server) bool { return load.Cluster != "" && s.Cluster != load.Cluster })
-	return payments.OpenClient(addresses(servers), connections, load.Warm)
+	return payments.OpenClient(addresses(servers), connections, load)
 }
 
 // planOnce spares each connection from planning each of its statements five times before it settles on a plan.

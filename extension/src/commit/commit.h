@@ -27,10 +27,13 @@ typedef struct TmTicket
 	int64		epoch;			/* 0 if the node needed no lease */
 	int64		floor;
 	int64		part;			/* the number by which its node knows the part */
+	int			max_loss_ms;	/* that the part has asked for */
 } TmTicket;
 
 #define TM_GID_PREFIX "tidemark:"
 #define TM_TICKET_SIZE 256
+/* tidemark.max_loss is off. */
+#define TM_ANY_LOSS (-1)
 
 /* absent.c */
 extern void tm_absent_init(void);
@@ -43,6 +46,17 @@ extern void tm_decision_make(const char *gid, ArrayType *tickets);
 extern bool tm_decision_pending(void);
 extern void tm_decision_write(int64 ts);
 extern void tm_decision_forget(void);
+
+/* max_loss.c */
+extern int	tm_max_loss_ms;
+extern void tm_max_loss_init(void);
+extern void tm_max_loss_ask(int ms);
+extern int	tm_max_loss_asked(void);
+extern void tm_max_loss_before_write(void);
+extern void tm_max_loss_before_finding(void);
+extern void tm_max_loss_check(int64 ts);
+extern void tm_max_loss_begin(int64 ts, bool tells_decision);
+extern void tm_max_loss_end(bool committed, bool top_level);
 
 /* nextval.c */
 extern void tm_nextval_init(void);
@@ -90,12 +104,17 @@ extern bool tm_agent_has_committed(const char *gid, int64 ts);
 /* receipt.c */
 extern void tm_receipt_init(void);
 extern void tm_receipt_ask(TransactionStmtKind kind, ParamListInfo arguments);
+extern bool tm_receipt_is_wanted(void);
 extern void tm_receipt_give(bool succeeded, int64 ts, int64 floor);
 
 /* reply.c */
 extern void tm_reply_init(void);
 extern void tm_reply_hold(int64 reign, bool needs_listener, XLogRecPtr record);
 extern void tm_reply_await(void);
+
+/* secured.c */
+extern Size tm_secured_size(void);
+extern void tm_secured_attach(void *memory, bool found);
 
 /* stamp.c */
 

@@ -162,6 +162,7 @@ tm_decision_make(const char *gid, ArrayType *texts)
 	{
 		check_epoch(lfirst(cell));
 		tm_clock_observe(((TmTicket *) lfirst(cell))->floor);
+		tm_max_loss_ask(((TmTicket *) lfirst(cell))->max_loss_ms);
 	}
 	if (!tm_decision_pending())
 	{

@@ -90,6 +90,12 @@ tm_receipt_ask(TransactionStmtKind kind, ParamListInfo arguments)
 	receipt.wanted = true;
 }
 
+bool
+tm_receipt_is_wanted(void)
+{
+	return receipt.wanted;
+}
+
 /*
  * After the transaction has ended.  "ts" is its timestamp and "floor" that of a
  * prepared one, or 0.  It still holds its locks, so we must not wait for the

@@ -150,10 +150,14 @@ tm_reply_await(void)
 static void
 on_release(ResourceReleasePhase phase, bool committed, bool top_level, void *arg)
 {
-	if (phase != RESOURCE_RELEASE_AFTER_LOCKS || !top_level)
+	if (phase != RESOURCE_RELEASE_AFTER_LOCKS)
 		return;
-	tm_reply_await();
-	tm_order_await(committed);
+	if (top_level)
+	{
+		tm_reply_await();
+		tm_order_await(committed);
+	}
+	tm_max_loss_end(committed, top_level);
 }
 
 /* Sleeps until a value reaches "goal", and says whether it did so by the monotonic time "until". */

@@ -13,6 +13,7 @@
  *	6. ends its flight.
  *
  * The reply then waits until a second machine has heard of the commit: see reply.c.
+ * With tidemark.max_loss it waits for the other region too: see max_loss.c.
  *
  * The marker reads the clock and then the flights.  Either it sees the flight,
  * or step 2 comes after its reading.  A drain seals and then reads the flights.
@@ -306,6 +307,8 @@ before_commit(void)
 	writes = tm_writes();
 
 	tm_nextval_check();
+	if (writes.possible && !writes.fenced)
+		tm_max_loss_before_finding();
 	if ((!had_xid && !writes.fenced) || !tm_node_here())
 		return;
 
@@ -323,7 +326,10 @@ before_commit(void)
 	if (need == TM_NEED_NOTHING && tm_is_stalled())
 		local = true;
 	if (need == TM_NEED_OPEN)
+	{
 		tm_order_await_clock();
+		tm_max_loss_before_write();
+	}
 
 	/*
 	 * A write that changed nothing is given a timestamp too.  It has told its
@@ -332,6 +338,11 @@ before_commit(void)
 	ts = take_off(xid, need, !local);
 	if (!local)
 		commit.ts = ts;
+	if (need == TM_NEED_OPEN)
+	{
+		tm_max_loss_check(ts);
+		tm_max_loss_begin(ts, tm_decision_pending() && tm_receipt_is_wanted());
+	}
 	if (has_xid)
 	{
 		tm_decision_write(ts);
@@ -417,7 +428,10 @@ before_prepare(void)
 		ereport(ERROR,
 				(errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
 				 errmsg("cannot PREPARE a transaction that has operated on temporary objects")));
+	if (fenced)
+		tm_max_loss_before_write();
 	commit.floor = take_off(InvalidTransactionId, fenced ? TM_NEED_OPEN : TM_NEED_NOTHING, true);
+	tm_max_loss_check(commit.floor);
 	tm_prepared_before_prepare(commit.floor, holds_marks);
 	if (must_be_durable())
 		make_synchronous();
@@ -487,6 +501,12 @@ tm_finish_begin(bool committing, int64 ts)
 	{
 		commit.ts = ts != 0 ? ts : fresh;
 		stamp(commit.ts);
+	}
+	/* The home has decided, so this is never refused for tidemark.max_loss. */
+	if (committing && !tm_internal)
+	{
+		tm_max_loss_ask(tm_max_loss_ms);
+		tm_max_loss_begin(commit.ts, false);
 	}
 	if (must_be_durable())
 		make_synchronous();

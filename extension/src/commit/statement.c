@@ -130,6 +130,7 @@ tm_note_write(void)
 		tm_fence_check(TM_NEED_OPEN);
 		tm_check_reign();
 		writes.fenced = true;
+		tm_max_loss_ask(tm_max_loss_ms);
 	}
 }
 
@@ -278,8 +279,8 @@ on_executor_start(QueryDesc *query, int flags)
 		ListCell   *cell;
 
 		begin_statement();
-		/* Once it has written and is not fenced, there is nothing more to learn. */
-		if (!(flags & EXEC_FLAG_EXPLAIN_ONLY) && (!writes.fenced || XactReadOnly))
+		/* Once it has written and is not fenced, there is nothing more to learn but a new tidemark.max_loss. */
+		if (!(flags & EXEC_FLAG_EXPLAIN_ONLY) && (!writes.fenced || XactReadOnly || tm_max_loss_ms != tm_max_loss_asked()))
 		{
 			foreach(cell, tm_permissions(query->plannedstmt))
 				note_relation(((RTEPermissionInfo *) lfirst(cell))->relid,

@@ -6,7 +6,9 @@
  * client can use it twice.  So PREPARE draws a random code, and tells it only to
  * its own connection, in a ticket:
  *
- *	t1:<node>:<epoch>:<floor>:<code>:<check>
+ *	t1:<node>:<epoch>:<floor>:[<max_loss>:]<code>:<check>
+ *
+ * A part that has asked for tidemark.max_loss says so, since the home gives the reply that counts.
  *
  * The SHA-256 of the identifier and of all before the check gives two values.
  * One is the check, by which the home refuses a ticket that is damaged or was
@@ -58,14 +60,17 @@ tm_ticket_issue(const char *gid, int64 floor)
 {
 	char		code[CODE_BYTES];
 	char		hex[2 * CODE_BYTES + 1];
+	char		max_loss[16] = "";
 	int			length;
 
+	if (tm_max_loss_asked() != TM_ANY_LOSS)
+		snprintf(max_loss, sizeof(max_loss), "%d:", tm_max_loss_asked());
 	if (!pg_strong_random(code, sizeof(code)))
 		elog(ERROR, "could not generate a random number");
 	hex[hex_encode(code, sizeof(code), hex)] = '\0';
 	LWLockAcquire(tm_shared->lock, LW_SHARED);
-	length = snprintf(last_ticket, sizeof(last_ticket), TICKET_FORMAT "%s:" INT64_FORMAT ":" INT64_FORMAT ":%s:",
-					  tm_shared->name, tm_mode() == TM_ARMED ? tm_get(&tm_shared->epoch) : 0, floor, hex);
+	length = snprintf(last_ticket, sizeof(last_ticket), TICKET_FORMAT "%s:" INT64_FORMAT ":" INT64_FORMAT ":%s%s:",
+					  tm_shared->name, tm_mode() == TM_ARMED ? tm_get(&tm_shared->epoch) : 0, floor, max_loss, hex);
 	LWLockRelease(tm_shared->lock);
 	Assert(length + CHECK_LENGTH < sizeof(last_ticket));
 	return digest(gid, last_ticket, length, last_ticket + length);
@@ -122,13 +127,18 @@ parse(const char *text, TmTicket *ticket)
 {
 	const char *node = text + strlen(TICKET_FORMAT);
 	const char *rest;
+	const size_t tail = 2 * CODE_BYTES + 1 + CHECK_LENGTH;
+	int64		max_loss = TM_ANY_LOSS;
 
 	if (strncmp(text, TICKET_FORMAT, strlen(TICKET_FORMAT)) != 0 || (rest = strchr(node, ':')) == NULL)
 		return false;
 	ticket->node = pnstrdup(node, rest - node);
-	return (rest = read_number(rest + 1, &ticket->epoch)) != NULL &&
-		(rest = read_number(rest, &ticket->floor)) != NULL &&
-		strlen(rest) == 2 * CODE_BYTES + 1 + CHECK_LENGTH;
+	if ((rest = read_number(rest + 1, &ticket->epoch)) == NULL || (rest = read_number(rest, &ticket->floor)) == NULL)
+		return false;
+	if (strlen(rest) > tail && (rest = read_number(rest, &max_loss)) == NULL)
+		return false;
+	ticket->max_loss_ms = Min(max_loss, PG_INT32_MAX);
+	return strlen(rest) == tail;
 }
 
 /* On the home.  An error never quotes the ticket, which may be another client's. */

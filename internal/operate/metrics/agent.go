@@ -65,6 +65,12 @@ func (s scrape) primary(db *wire.Database, ship *wire.Shipping) {
 	s.flag("tidemark_twin_connected", "Whether the twin has a stream open.", ship.Connected)
 	s.counter("tidemark_decoded_bytes_total", "Changes shipped, before compression.", float64(ship.DecodedBytes))
 	s.counter("tidemark_sent_bytes_total", "Changes shipped, after compression.", float64(ship.SentBytes))
+	loss := db.MaxLoss
+	s.counter("tidemark_max_loss_waits_total", "Replies that have waited for the secured watermark.", float64(loss.GetWaits()))
+	s.counter("tidemark_max_loss_wait_seconds_total", "How long they have waited.", float64(loss.GetWaitedUs())/1e6)
+	s.counter("tidemark_max_loss_unknown_total", "Those waits that ended with a closed connection.", float64(loss.GetCutOff()))
+	s.counter("tidemark_max_loss_refusals_total", "Commits that tidemark.max_loss has refused.", float64(loss.GetRefusals()))
+	s.counter("tidemark_max_loss_unprotected_total", "Replies that a suspension has let through.", float64(loss.GetUnprotected()))
 }
 
 func (s scrape) standby(a *wire.Applying) {

@@ -57,6 +57,7 @@ func (s scrape) deployment(r *status.Report) {
 		s.failover(r)
 		s.gauge("tidemark_catch_up_seconds", "About how long a failover would spend applying the spools.", float64(r.CatchUpMillis)/1000)
 	}
+	s.flag("tidemark_max_loss_suspended", "Whether tidemark.max_loss is suspended.", r.Suspension != nil)
 	named := 0
 	for _, h := range r.HoldingBack {
 		shards := []string{""}

@@ -132,6 +132,7 @@ SELECT json_build_object(
     'lease_in_doubt', s.lease_ms > 0 AND tidemark.lease_wall_ms() = 0,
     'partner', (SELECT partner FROM tidemark.hearing() WHERE s.writable AND s.lease_ms > 0 AND NOT has_replica),
     'sealed', s.sealed_epoch >= s.epoch AND s.epoch > 0,
+    'max_loss', (SELECT row_to_json(m) FROM tidemark.max_loss_state() m WHERE s.side = 'primary'),
     'write_stall', tidemark.write_stall(), 'mark_stall', tidemark.mark_stall(),
     'unconfirmed_wal_bytes', greatest(0, flushed - slot.confirmed_flush_lsn),
     'oldest_writer', (

@@ -68,6 +68,7 @@ func Diagnose(s *Survey) *Report {
 		r.Nodes = append(r.Nodes, node)
 	}
 	r.Verified, r.Archived = d.doneThrough(wire.ChoreVerify), d.doneThrough(wire.ChoreArchive)
+	d.describeMaxLoss()
 	d.findWarnings()
 	d.describeSecured()
 	d.describeFailover()

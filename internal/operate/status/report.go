@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/pace"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/standby/session"
+	"github.com/tidemark-db/tidemark/internal/store"
 )
 
 // Verdict is the one word with which a report opens.
@@ -65,6 +66,8 @@ type Report struct {
 	SecuredAgeMillis int64           `json:"secured_age_ms"`
 	// SecuredAlone has the nodes whose part in Secured would not outlive their one machine, each with the reason.
 	SecuredAlone map[fleet.NodeName]string `json:"secured_alone,omitempty"`
+	// Suspension is that of tidemark.max_loss, while one is in force.
+	Suspension *store.Suspension `json:"max_loss_suspension,omitempty"`
 	// CostMillis is the span of commits that a failover would lose: from Secured to the primary's last renewal of a lease. Unlike
 	// SecuredAgeMillis it stops growing when the primary is lost. It is null if that renewal is not known.
 	CostMillis *int64 `json:"failover_cost_ms"`

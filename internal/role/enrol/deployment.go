@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
+	"github.com/tidemark-db/tidemark/internal/maxloss"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
@@ -140,6 +141,11 @@ func Plan(ctx context.Context, cfg *config.Config, s *store.Store, primary fleet
 	}
 	if len(added) > 0 && role.Phase != fleet.Open {
 		return role, nil, problem.New(problem.Refused, "cannot add nodes during a handoff").WithHint("Try again when it has ended.")
+	}
+	if len(added) > 0 {
+		if err := maxloss.Object(ctx, cfg, s, role, "add a node"); err != nil {
+			return role, nil, err
+		}
 	}
 	return role.Add(added...), added, nil
 }

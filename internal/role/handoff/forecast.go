@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/maxloss"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/standby/apply"
 	"github.com/tidemark-db/tidemark/internal/standby/session"
@@ -143,8 +144,8 @@ func (p Planner) foresee(ctx context.Context, plan *Plan) error {
 // losses are those that catching up cannot avoid.
 func (f Forecast) losses(role fleet.Role) (losses []string) {
 	if len(f.Obstacles) > 0 && f.Applied < f.Secured {
-		losses = append(losses, fmt.Sprintf("%s cannot catch up to the secured watermark (%s). Up to %v of changes that it has received would be lost.",
-			role.Standby, f.Obstacles[0], f.Secured.Sub(f.Applied).Round(time.Millisecond)))
+		losses = append(losses, fmt.Sprintf("%s cannot catch up to the secured watermark (%s). Up to %v of changes that it has received would be lost. %s",
+			role.Standby, f.Obstacles[0], f.Secured.Sub(f.Applied).Round(time.Millisecond), maxloss.MayBeLost))
 	}
 	if len(f.Latecomers) > 0 {
 		losses = append(losses, fmt.Sprintf("%s is still being added, and would be retired with all that it holds. It may have had a share in any "+
@@ -153,8 +154,8 @@ func (f Forecast) losses(role fleet.Role) (losses []string) {
 	}
 	if why := f.shortOfLostWatermark(role); why != "" {
 		losses = append(losses, fmt.Sprintf("The secured watermark was lost with etcd, and may have been up to %v above the newest sync point. "+
-			"%s cannot be shown to reach that (%s), so this failover may leave secured changes behind.",
-			role.LostWatermark.Sub(f.Applied).Round(time.Millisecond), role.Standby, why))
+			"%s cannot be shown to reach that (%s), so this failover may leave secured changes behind. %s",
+			role.LostWatermark.Sub(f.Applied).Round(time.Millisecond), role.Standby, why, maxloss.MayBeLost))
 	}
 	return losses
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/maxloss"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
@@ -160,7 +161,7 @@ func lossesAt(target fleet.Marker, course fleet.Course, now store.Standing) (los
 		if target.Number < min(now.Role.FirstNumber, now.Head.Number) { // a rebuild's gap may lie between them
 			points = fmt.Sprintf("the published sync points up to %d", now.Head.Number)
 		}
-		losses = append(losses, fmt.Sprintf("Going to %s gives up %v of commits that had crossed the link, and %s.",
+		losses = append(losses, fmt.Sprintf("Going to %s gives up %v of commits that had crossed the link, even those with tidemark.max_loss, and %s.",
 			Describe(target), now.Secured.Through.Sub(target.U).Round(time.Millisecond), points))
 	}
 	if course != fleet.Across {
@@ -168,7 +169,7 @@ func lossesAt(target fleet.Marker, course fleet.Course, now store.Standing) (los
 	}
 	if lost := now.Role.LostWatermark; lost > max(now.Secured.Through, target.U) {
 		losses = append(losses, fmt.Sprintf("The secured watermark was lost with etcd, and may have been up to %v above that sync point. "+
-			"This failover cannot catch up, so it may leave secured changes behind.", lost.Sub(target.U).Round(time.Millisecond)))
+			"This failover cannot catch up, so it may leave secured changes behind. %s", lost.Sub(target.U).Round(time.Millisecond), maxloss.MayBeLost))
 	}
 	if joining := now.Role.Uncovered(now.Head.Marker, now.Head.Under); len(joining) > 0 {
 		losses = append(losses, fmt.Sprintf("%s is still being added, and would be retired with all that it holds. "+

@@ -1,0 +1,252 @@
+/*
+ * max_loss.c
+ *		Bounds what the loss of the primary's region can take from a client.
+ *
+ * Replication is asynchronous, so a failover loses the commits above the secured
+ * watermark (secured.c).  A transaction that sets tidemark.max_loss is answered
+ * only once its timestamp is within that span of the watermark (withhold.c).  At 0
+ * no failover loses it, unless an operator accepts that.
+ *
+ * When the watermark stops, every connection would fill with a transaction that has
+ * committed and cannot be answered.  So such a transaction is then refused before
+ * it commits, unless an operator has suspended the setting.
+ *
+ * See journal/commits-that-cannot-be-lost.md.
+ */
+#include "postgres.h"
+
+#include "miscadmin.h"
+#include "utils/guc.h"
+#include "utils/wait_event.h"
+
+#include "commit/secured.h"
+#include "gate/gate.h"
+
+#define ERRCODE_NOT_PROTECTED MAKE_SQLSTATE('T','M','0','0','1')
+
+/* How long after the first question a fresh watermark may take to come, as after a start or a switchover. */
+#define FIRST_NEWS_US	(3 * USECS_PER_SEC)
+#define FIRST_NEWS_POLL_MS 50
+
+int			tm_max_loss_ms = TM_ANY_LOSS;
+static char *max_loss_text;
+
+/* This transaction's. */
+static int	asked_ms = TM_ANY_LOSS;
+static struct
+{
+	int64		reign;
+	int64		goal;			/* for the watermark, or 0 */
+	int64		decided_at;
+}			reply;
+
+/*
+ * A client whose commit had no answer tries again, and finds the row there.  That
+ * acknowledges the first commit, so it must wait as that did.  It does not wait at
+ * all while no commit does.  Those of an earlier life of the server are unknown.
+ */
+static int64
+goal_of_finding(void)
+{
+	int64		highest = Max(tm_get(&tm_secured->highest_goal), tm_shared->boot_ceiling);
+	int64		own = tm_clock_peek() - asked_ms * INT64CONST(1000);
+
+	return Min(highest, own);
+}
+
+static void
+on_conflict(void)
+{
+	if (asked_ms != TM_ANY_LOSS && tm_mode() == TM_ARMED)
+		tm_withhold(tm_get(&tm_shared->reign), goal_of_finding(), 0);
+}
+
+/*
+ * The strictest value counts, of those in force at the transaction's writes and at
+ * its commit.  A function's SET clause has ended by the commit, and the other parts
+ * of a transaction across nodes bring theirs in their tickets.
+ */
+void
+tm_max_loss_ask(int ms)
+{
+	if (likely(ms == TM_ANY_LOSS))
+		return;
+	asked_ms = asked_ms == TM_ANY_LOSS ? ms : Min(asked_ms, ms);
+	tm_withhold_watch(on_conflict);
+	tm_secured_ask();
+}
+
+int
+tm_max_loss_asked(void)
+{
+	return asked_ms;
+}
+
+/* Would a commit at "ts" have to wait for a watermark that has stopped? */
+static bool
+is_refused(int64 ts, int64 goal)
+{
+	int64		reign = tm_get(&tm_shared->reign);
+	int64		through = tm_secured_through(reign);
+
+	return through < goal && ts - through > TM_STOPPED_AFTER_US && !tm_max_loss_is_suspended(reign);
+}
+
+static bool
+agent_is_telling(void)
+{
+	return tm_get(&tm_secured->reign) == tm_get(&tm_shared->reign) &&
+		tm_monotonic() - tm_get(&tm_secured->told_at) < TM_STOPPED_AFTER_US;
+}
+
+static void
+refuse(int64 ts)
+{
+	int64		through = tm_secured_through(tm_get(&tm_shared->reign));
+	const char *remedy = "\"tidemark status\" says what holds it back. To go on without that protection, run \"tidemark max-loss suspend\".";
+	const char *cause;
+
+	if (tm_mode() == TM_UNENROLLED)
+	{
+		cause = "This server is not enrolled, so it has no standby.";
+		remedy = "Run \"tidemark init\", or set tidemark.max_loss to off.";
+	}
+	else if (!agent_is_telling())
+		cause = "This server's agent does not say what is secured. It is down, or cannot reach etcd.";
+	else if (tm_secured->awaits_rejoin)
+	{
+		cause = "There has been a failover, and the other cluster is not a standby again yet.";
+		remedy = "Run \"tidemark rejoin\". To go on without that protection until then, run \"tidemark max-loss suspend\".";
+	}
+	else if (through == 0)
+		cause = "Nothing of this node is secured yet, because the standby's first copy is not complete.";
+	else
+		cause = psprintf("The secured watermark is %.1f s old. The link is cut or slow, or the standby does not receive.", (ts - through) / 1e6);
+	pg_atomic_fetch_add_u64(&tm_secured->refusals, 1);
+	pg_atomic_write_u64(&tm_secured->refused_at, tm_monotonic());
+	ereport(ERROR,
+			(errcode(ERRCODE_NOT_PROTECTED),
+			 errmsg("cannot commit: a failover could lose more than tidemark.max_loss, which is %d ms", asked_ms),
+			 errdetail_internal("%s", cause),
+			 errhint("Nothing was written. %s", remedy)));
+}
+
+/* The agent tells only once it is asked, and a primary that has just opened has shipped nothing yet. */
+static void
+await_first_news(bool writes)
+{
+	int64		until = tm_get(&tm_secured->asked_since) + FIRST_NEWS_US;
+
+	while (tm_monotonic() < until && tm_mode() == TM_ARMED && !(agent_is_telling() && tm_secured->awaits_rejoin))
+	{
+		int64		now = tm_clock_peek();
+
+		if (!is_refused(now, writes ? now - asked_ms * INT64CONST(1000) : goal_of_finding()))
+			break;
+		ConditionVariableTimedSleep(&tm_secured->told, FIRST_NEWS_POLL_MS, PG_WAIT_EXTENSION);
+	}
+	ConditionVariableCancelSleep();
+}
+
+/* An application's write is about to be committed or prepared.  It is not in flight yet, so it may wait. */
+void
+tm_max_loss_before_write(void)
+{
+	tm_max_loss_ask(tm_max_loss_ms);
+	if (unlikely(asked_ms != TM_ANY_LOSS))
+		await_first_news(true);
+}
+
+/* It has read the clock, and passed the fence. */
+void
+tm_max_loss_check(int64 ts)
+{
+	if (unlikely(asked_ms != TM_ANY_LOSS) && is_refused(ts, ts - asked_ms * INT64CONST(1000)))
+		refuse(ts);
+}
+
+/* It will commit at "ts", and is not visible yet.  With "tells_decision", see tm_withhold(). */
+void
+tm_max_loss_begin(int64 ts, bool tells_decision)
+{
+	if (likely(asked_ms == TM_ANY_LOSS))
+		return;
+	reply.reign = tm_get(&tm_shared->reign);
+	reply.goal = ts - asked_ms * INT64CONST(1000);
+	reply.decided_at = tells_decision ? ts : 0;
+	if (reply.goal > tm_secured_through(reply.reign))
+		tm_raise(&tm_secured->highest_goal, reply.goal);
+}
+
+/* A transaction is about to end whose function or procedure could have written, and may have found its work done. */
+void
+tm_max_loss_before_finding(void)
+{
+	if (likely(tm_max_loss_ms == TM_ANY_LOSS) || tm_internal || !tm_is_armed_primary())
+		return;
+	tm_max_loss_ask(tm_max_loss_ms);
+	await_first_news(false);
+	reply.reign = tm_get(&tm_shared->reign);
+	reply.goal = goal_of_finding();
+	if (is_refused(tm_clock_peek(), reply.goal))
+		refuse(tm_clock_peek());
+}
+
+/* A transaction or a subtransaction has ended, and has released its locks. */
+void
+tm_max_loss_end(bool committed, bool top_level)
+{
+	if (!committed)
+		tm_withhold_after_abort();
+	if (likely(asked_ms == TM_ANY_LOSS) || !top_level)
+		return;
+	if (committed && reply.goal > 0)
+		tm_withhold(reply.reign, reply.goal, reply.decided_at);
+	asked_ms = TM_ANY_LOSS;
+	memset(&reply, 0, sizeof(reply));
+}
+
+/* The setting is a text, because one of PostgreSQL's numbers cannot be "off". */
+static bool
+parse_max_loss(const char *text, int *ms)
+{
+	*ms = TM_ANY_LOSS;
+	if (pg_strcasecmp(text, "off") == 0 || strcmp(text, "-1") == 0)
+		return true;
+	return strchr(text, '-') == NULL && parse_int(text, ms, GUC_UNIT_MS, NULL);
+}
+
+static bool
+check_max_loss(char **text, void **extra, GucSource source)
+{
+	int			ms;
+
+	if (parse_max_loss(*text, &ms))
+		return true;
+	GUC_check_errhint("Give 0, a time of up to 24 days such as '500ms' or '5s', or off.");
+	return false;
+}
+
+static void
+assign_max_loss(const char *text, void *extra)
+{
+	(void) parse_max_loss(text, &tm_max_loss_ms);
+}
+
+void
+tm_max_loss_init(void)
+{
+	/*
+	 * At 0, an acknowledged commit survives the loss of the primary's region.  It is off by default, because such a reply takes
+	 * nearly two round trips of the link, and because any value makes writes stop when the standby is away.  Set 0 for chosen
+	 * transactions, and some seconds for a database whose loss must be bounded.  See journal/commits-that-cannot-be-lost.md.
+	 */
+	DefineCustomStringVariable("tidemark.max_loss",
+							   "Holds a commit's reply until the commit is within this time of the secured watermark.",
+							   "At 0, an acknowledged commit survives a failover.",
+							   &max_loss_text, "off", PGC_USERSET, 0, check_max_loss, assign_max_loss, NULL);
+	DefineCustomIntVariable("tidemark.max_loss_timeout",
+							"Closes the connection if a reply has waited this long for tidemark.max_loss.",
+							NULL, &tm_max_loss_timeout_ms, tm_max_loss_timeout_ms, 1, INT_MAX,
+							PGC_USERSET, GUC_UNIT_MS, NULL, NULL, NULL);
+}

@@ -1,0 +1,1 @@
+# Commits that cannot be lost
