@@ -34,6 +34,8 @@ const (
 	pieceBytes   = 256 << 10
 	// diskShare divides the room on the disk, which may also be the server's.
 	diskShare = 4
+	// ledgerPatience is what a silent etcd costs a segment.
+	ledgerPatience = time.Second
 )
 
 // follows reports whether the node still gains history under a role record.
@@ -82,7 +84,7 @@ func (a *Archiver) fetchArrears(ctx context.Context, twin config.Server, fetched
 		return err
 	}
 	through := *fetched
-	err = storeSegments(ctx, outbox, a.server.Node, func() (*wire.SegmentPiece, error) {
+	err = a.storeSegments(ctx, outbox, func() (*wire.SegmentPiece, error) {
 		piece, err := stream.Recv()
 		through = max(through, fleet.Timestamp(piece.GetToU()))
 		return piece, err
@@ -107,7 +109,7 @@ func (a *Archiver) outboxRoom(waiting *archive.Catalog) int64 {
 }
 
 // storeSegments keeps those that come whole, as far as there is room.
-func storeSegments(ctx context.Context, outbox archive.Outbox, node fleet.NodeName, next func() (*wire.SegmentPiece, error), room int64) error {
+func (a *Archiver) storeSegments(ctx context.Context, outbox archive.Outbox, next func() (*wire.SegmentPiece, error), room int64) error {
 	for {
 		first, err := next()
 		if err == io.EOF {
@@ -119,13 +121,33 @@ func storeSegments(ctx context.Context, outbox archive.Outbox, node fleet.NodeNa
 			return problem.New(archive.NoOutbox, "cannot keep a segment of %d bytes: the outbox is full", first.Size)
 		}
 		segment := archive.Segment{
-			Node: node, Size: first.Size,
+			Node: a.server.Node, Size: first.Size,
 			From: archive.Point{Number: first.From, U: fleet.Timestamp(first.FromU)}, To: archive.Point{Number: first.To, U: fleet.Timestamp(first.ToU)},
+		}
+		if err := a.requirePublished(ctx, segment); err != nil {
+			return err
 		}
 		if err := outbox.PutSegment(ctx, segment, &arriving{next: next, left: segment.Size}); err != nil {
 			return err
 		}
 	}
+}
+
+// requirePublished refuses a segment whose end the ledger denies. An archiver writes nothing that the archive's names already claim,
+// so one segment from a stolen twin that claimed future sync points would keep them all out of the archive. A second copy must not
+// depend on etcd, so its silence is no objection.
+func (a *Archiver) requirePublished(ctx context.Context, s archive.Segment) error {
+	if s.From.Number >= s.To.Number || s.From.U < 0 || s.To.U < 0 || s.Size <= 0 {
+		return problem.New(problem.Corrupt, "cannot keep a segment of %d bytes from sync point %d to %d", s.Size, s.From.Number, s.To.Number)
+	}
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
+	defer cancel()
+	markers, err := a.ledger.Markers(ctx, s.To.Number, 1)
+	// A later marker means that etcd has trimmed this one.
+	if err != nil || len(markers) > 0 && (markers[0].Number > s.To.Number || markers[0].U == s.To.U) {
+		return nil
+	}
+	return problem.New(problem.NoSuchPoint, "cannot keep a segment of the twin: the ledger has no sync point %d at its end", s.To.Number)
 }
 
 // arriving reads a segment's object from a stream, and fails unless it has the size that was announced.
