@@ -287,6 +287,7 @@ func (d duty) leaseEnv() lease.Env {
 func (d duty) startPrimary(ctx context.Context, group *errgroup.Group) {
 	group.Go(func() error { return d.feedTwin(ctx) })
 	group.Go(func() error { return maxloss.Teller{Server: d.server, Store: d.store, Role: d.role}.Run(ctx, d.log) })
+	group.Go(func() error { return d.releaseSecondSpools(ctx, d.role.Base.U) })
 	if slices.Contains(coordinator.Listeners(d.role), d.server.Node) {
 		group.Go(func() error { return d.status.KeepRecentPoints(ctx, d.store) })
 	}

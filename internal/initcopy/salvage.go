@@ -50,6 +50,12 @@ func Salvaging(ctx context.Context, q database.Querier) (salvaging bool, err err
 	return salvaging, err
 }
 
+// SalvagedFrom gives the U of the sync point that such a salvage has restored, or 0.
+func SalvagedFrom(ctx context.Context, q database.Querier) (u fleet.Timestamp, err error) {
+	err = q.QueryRow(ctx, `SELECT coalesce(max(c.ready_at), 0) FROM tidemark.copy c JOIN tidemark.node n ON c.salvaged_in = n.reign`).Scan(&u)
+	return u, err
+}
+
 // IsDueForSalvage reports whether a salvage is under way, or would be tried because the node has neither tables nor the start of a copy.
 func IsDueForSalvage(ctx context.Context, q database.Querier) (due bool, err error) {
 	err = q.QueryRow(ctx, `

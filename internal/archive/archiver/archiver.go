@@ -12,8 +12,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -152,15 +154,16 @@ func (a *Archiver) Holds(ctx context.Context, term history.Term, u fleet.Timesta
 	if err != nil {
 		return err
 	}
-	itinerary, err := a.newestItinerary(ctx, store, u)
+	itinerary, err := a.newestItinerary(ctx, store, u, math.MaxUint64)
 	if err != nil {
 		return err
 	}
 	return restore.Rehearse(ctx, a.config, store, itinerary, a.server, term)
 }
 
-// Last gives the node's newest restorable sync point, or zero, and where the later commits begin in the log of the primary that made it.
-func (a *Archiver) Last(ctx context.Context) (fleet.Marker, fleet.LSN, error) {
+// Last gives the node's newest restorable sync point through a number, or zero, and where the later commits begin in the log of the
+// primary that made it.
+func (a *Archiver) Last(ctx context.Context, through uint64) (fleet.Marker, fleet.LSN, error) {
 	if !a.Enabled() {
 		return fleet.Marker{}, 0, nil
 	}
@@ -177,7 +180,7 @@ func (a *Archiver) Last(ctx context.Context) (fleet.Marker, fleet.LSN, error) {
 			return fleet.Marker{}, 0, AwaitedBySalvage(a.server.Node, err)
 		}
 	}
-	itinerary, err := a.newestItinerary(ctx, store, 0)
+	itinerary, err := a.newestItinerary(ctx, store, 0, through)
 	if errors.Is(err, errNoBase) {
 		return fleet.Marker{}, 0, nil
 	} else if err != nil {
@@ -201,15 +204,15 @@ func (a *Archiver) Restore(ctx context.Context, conn *pgx.Conn, term history.Ter
 
 var errNoBase = errors.New("the archive has no base backup of the node yet")
 
-// newestItinerary fails if the node's newest restorable sync point lies below u.
-func (a *Archiver) newestItinerary(ctx context.Context, store *archive.Archive, u fleet.Timestamp) (*archive.Itinerary, error) {
+// newestItinerary fails if the node's newest restorable sync point through a number lies below u.
+func (a *Archiver) newestItinerary(ctx context.Context, store *archive.Archive, u fleet.Timestamp, through uint64) (*archive.Itinerary, error) {
 	ctx, cancel := context.WithTimeout(ctx, holdsPatience)
 	defer cancel()
 	catalog, err := store.CatalogFrom(ctx, a.server.Node, archive.Newest)
 	if err != nil {
 		return nil, err
 	}
-	runs := catalog.Restorable()
+	runs := slices.DeleteFunc(catalog.Restorable(), func(r archive.Run) bool { return r.From.Number > through })
 	if len(runs) == 0 {
 		return nil, errNoBase
 	}
@@ -217,7 +220,7 @@ func (a *Archiver) newestItinerary(ctx context.Context, store *archive.Archive, 
 	if newest.U < u {
 		return nil, fmt.Errorf("the archive ends at sync point %d", newest.Number)
 	}
-	route, err := catalog.RouteTo(newest.Number)
+	route, err := catalog.RouteTo(min(newest.Number, through))
 	if err != nil {
 		return nil, err
 	}

@@ -124,6 +124,18 @@ func (s *shift) writeAllFrom(ctx context.Context, at archive.Point) (written []a
 	return written, err
 }
 
+// HasDelivered reports whether the archive has all the published history up to u that this machine holds.
+func (a *Archiver) HasDelivered(ctx context.Context, u fleet.Timestamp) bool {
+	if a.Copies().Through < u {
+		return false
+	}
+	if _, err := os.Stat(a.outboxDir()); errors.Is(err, os.ErrNotExist) {
+		return true
+	}
+	waiting, err := archive.NewOutbox(a.outboxDir(), a.config).Catalog(ctx, a.server.Node)
+	return err == nil && len(waiting.Segments) == 0
+}
+
 // EmptyOutbox delivers whatever comes into the outbox, until ctx ends. It needs no server, and goes on if that stops leading.
 func (a *Archiver) EmptyOutbox(ctx context.Context) error {
 	if !a.Enabled() {

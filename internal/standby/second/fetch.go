@@ -63,6 +63,9 @@ func (all Sources) During(epoch fleet.Epoch) Sources {
 
 // Survey asks for the second spools of this agent's node.
 func (k *Keeper) Survey(ctx context.Context, role fleet.Role) Sources {
+	if !slices.Contains(role.Nodes, k.Node) { // it has been retired
+		role.Nodes = slices.Sorted(slices.Values(append(slices.Clone(role.Nodes), k.Node)))
+	}
 	candidates := partner.Keepers(k.config(), role, k.Cluster, k.Node)
 	all := make(Sources, 1+len(candidates))
 	if own, _, _ := k.find(ctx, k.Node); own != nil {
@@ -76,6 +79,26 @@ func (k *Keeper) Survey(ctx context.Context, role fleet.Role) Sources {
 		})
 	}
 	asking.Wait()
+	return all
+}
+
+// Release drops the node's second spools of streams that have ended, and reports whether none can be left.
+func (k *Keeper) Release(ctx context.Context, role fleet.Role) (all bool) {
+	all = true
+	for _, source := range k.Survey(ctx, role) {
+		var err error
+		switch {
+		case !hasEnded(role, k.Node, source.Reign):
+		case source.Name == k.Name:
+			var own *ward
+			if own, err = k.open(k.Node); err == nil {
+				err = own.clear()
+			}
+		default:
+			_, err = k.call(ctx, source.Candidate, streamTimeout, &wire.TendRequest{Order: wire.TendRequest_DROP, Reign: uint64(source.Reign)})
+		}
+		all = all && err == nil && !source.Silent
+	}
 	return all
 }
 

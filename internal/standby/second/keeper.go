@@ -161,9 +161,12 @@ func (k *Keeper) serve(ctx context.Context, role fleet.Role) error {
 }
 
 // tidy clears a spool that nobody will ask for. After a handoff that is so only once the node has opened, since it may have to be refilled first.
+// A node that has been promoted or retired may also owe the archive those commits, until it says otherwise or they would have expired.
 func (k *Keeper) tidy(ctx context.Context, role fleet.Role, w *ward) error {
-	switch held := w.frames.Holding().Reign; {
-	case held == 0 || held > role.Reign:
+	holding := w.frames.Holding()
+	mayOwe := k.Config.Archive.URL != "" && !role.Removed() && time.Since(holding.Received.Time()) < k.Config.Retention.Archive
+	switch held := holding.Reign; {
+	case held == 0 || held > role.Reign || mayOwe && hasEnded(role, w.node, held):
 		return nil
 	case !slices.Contains(role.Nodes, w.node) || role.Removed():
 	case held == role.Reign:
@@ -179,6 +182,11 @@ func (k *Keeper) tidy(ctx context.Context, role fleet.Role, w *ward) error {
 		return nil // its leader starts it afresh, or has it dropped
 	}
 	return w.clear()
+}
+
+// hasEnded reports whether a node has stopped following the stream of a reign for good.
+func hasEnded(role fleet.Role, node fleet.NodeName, reign fleet.Epoch) bool {
+	return reign != 0 && (reign < role.Reign || role.Keepers[node] != "")
 }
 
 func (k *Keeper) keepsFor(role fleet.Role, node fleet.NodeName) bool {
@@ -213,6 +221,10 @@ func (k *Keeper) Tend(ctx context.Context, request *wire.TendRequest) (*wire.Kep
 	case err != nil:
 		return nil, err
 	case request.Order == wire.TendRequest_LOOK:
+	case request.Order == wire.TendRequest_DROP && hasEnded(role, node, fleet.Epoch(request.Reign)):
+		if w != nil && w.frames.Holding().Reign == fleet.Epoch(request.Reign) {
+			err = w.clear()
+		}
 	case fleet.Epoch(request.Reign) != role.Reign || role.Standby != k.Cluster || node == k.Node || w == nil && !k.keepsFor(role, node):
 		return nil, problem.New(problem.Unreachable, "could not keep the second spool of node %q: %q is not its partner in reign %d", node, k.Name, request.Reign).
 			WithHint("This passes by itself after a start or a handoff. If not, give every process the same configuration.")

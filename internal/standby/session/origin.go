@@ -55,17 +55,22 @@ func CanSalvageOrigin(ctx context.Context, env Env, role fleet.Role) bool {
 
 // wayToOrigin leaves it to an ordinary refill to say what is wrong with the archive.
 func wayToOrigin(ctx context.Context, env Env, role fleet.Role) *salvageWay {
-	origin := role.Origin()
-	sources := env.Receiver.keeper.Survey(ctx, role).During(origin.Epoch)
-	if sources.Reach(origin.U-1) < origin.U {
-		return nil
+	way, _ := wayTo(ctx, env, env.Receiver.keeper.Survey(ctx, role), role.Origin())
+	return way
+}
+
+// wayTo gives nil if the archive has the sync point, or if no second spool leads there from what it has.
+func wayTo(ctx context.Context, env Env, surveyed second.Sources, point fleet.Marker) (*salvageWay, error) {
+	sources := surveyed.During(point.Epoch)
+	if sources.Reach(point.U-1) < point.U {
+		return nil, nil
 	}
-	last, resume, err := env.Archive.Last(ctx)
-	if err != nil || last.Number == 0 || last.Number >= origin.Number || sources.Reach(last.U) < origin.U {
-		return nil
+	last, resume, err := env.Archive.Last(ctx, point.Number)
+	if err != nil || last.Number == 0 || last.Number == point.Number || sources.Reach(last.U) < point.U {
+		return nil, err
 	}
 	if last.Epoch < sources[0].Reign {
 		resume = 0 // it is in the log of the primary before
 	}
-	return &salvageWay{last, fleet.Position{U: last.U, Resume: resume}, sources}
+	return &salvageWay{last, fleet.Position{U: last.U, Resume: resume}, sources}, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -99,14 +100,17 @@ func (s *session) salvage(ctx context.Context) (salvaged bool, err error) {
 }
 
 func (s *session) trySalvage(ctx context.Context) error {
-	restored, err := initcopy.Salvaging(ctx, s.conn)
-	if err != nil {
-		return err
-	}
 	surveyed := s.Receiver.keeper.Survey(ctx, s.role)
 	s.seconds, s.silentKeeper = surveyed.Of(s.role.Reign), ""
 	if i := slices.IndexFunc(surveyed, func(source second.Source) bool { return source.Silent }); i >= 0 {
 		s.silentKeeper = surveyed[i].Name
+	}
+	if err := s.salvageArrears(ctx, surveyed); err != nil {
+		return err
+	}
+	restored, err := initcopy.Salvaging(ctx, s.conn)
+	if err != nil {
+		return err
 	}
 	if restored {
 		s.head, err = s.lastHead(ctx)
@@ -133,7 +137,7 @@ func (s *session) restoreLastArchived(ctx context.Context) (bool, error) {
 	if err != nil || head.Number == 0 || head.Number <= s.role.Base.Number && s.seconds.Reach(head.U) == head.U {
 		return false, err
 	}
-	last, resume, err := s.Archive.Last(ctx)
+	last, resume, err := s.Archive.Last(ctx, math.MaxUint64)
 	if err != nil {
 		return false, err
 	}

@@ -71,9 +71,9 @@ type Archive interface {
 	// Holds gives nil if the node can be restored to the sync point at u or a later one, and else says why not. It rehearses
 	// that restore on the node's server, under term, in a transaction that it rolls back.
 	Holds(ctx context.Context, term history.Term, u fleet.Timestamp) error
-	// Last gives the newest sync point to which the node can be restored, and where the later commits begin in the log of the primary
+	// Last gives the newest sync point through a number to which the node can be restored, and where the later commits begin in the log of the primary
 	// that made it. The marker is zero if there is none. It fails with archiver.Awaited if a later answer may be a newer one.
-	Last(ctx context.Context) (fleet.Marker, fleet.LSN, error)
+	Last(ctx context.Context, through uint64) (fleet.Marker, fleet.LSN, error)
 	// Restore replaces the node's tables with those of a sync point, and opens its books there, for a salvage. conn took the term.
 	Restore(ctx context.Context, conn *pgx.Conn, term history.Term, point fleet.Marker, at fleet.Position) error
 }

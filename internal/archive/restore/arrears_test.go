@@ -1,0 +1,80 @@
+package restore_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/lab/objectstore"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/rig"
+)
+
+// withoutOutbox keeps an agent from fetching its twin's segments, as if it were down.
+func (s *site) withoutOutbox(server rig.Server) {
+	outbox := filepath.Join(s.Dir, "state", server.Name, "outbox")
+	pgtest.Eventually(s.T, "a file is in the outbox's place", func() bool {
+		return os.RemoveAll(outbox) == nil && os.WriteFile(outbox, nil, 0o600) == nil
+	})
+}
+
+func (s *site) awaitNoSecondSpool(cluster, node string) {
+	s.Helper()
+	pgtest.Eventually(s.T, "the second spools are dropped", func() bool {
+		files, _ := filepath.Glob(filepath.Join(s.Dir, "state", cluster+"*", "second", node, "ground"))
+		return len(files) == 0
+	})
+}
+
+func TestWhatAPromotedNodeOwesTheArchiveNeedsNeitherItsDiskNorItsTwin(t *testing.T) {
+	bucket := objectstore.Start(t)
+	s := startSite(t, rig.Options{Tune: func(c *config.Config) { c.Archive.URL = bucket.URL }}, createNotes)
+	ctx := t.Context()
+	s.archived()
+	s.withoutOutbox(s.Leaders("east")[0])
+	bucket.Set(objectstore.ReadOnly)
+	first := s.note("before a schema change")
+	s.write(`ALTER TABLE shard_0000.notes ADD amount int DEFAULT 7`)
+	second := s.note("after it")
+	s.handOver("switchover")
+	later := s.note("in the next reign")
+
+	pgtest.Must(t, s.Kill(ctx, "agent:west-n0"))
+	pgtest.Must(t, s.EmptyDisk(ctx, "server:west-n0"))
+	bucket.Set(objectstore.Well)
+	s.run(nil, "failover --yes --accept-loss --accept-unarchived")
+	s.primary = "east"
+	pgtest.Must(t, s.Start(ctx, "agent:west-n0"))
+	s.run(nil, "rejoin --yes --discard-unreported")
+	s.awaitRestorable(later)
+	s.expect(first, second, later, s.note("after the rejoin"))
+	s.run(nil, "verify --deep")
+
+	s.archived()
+	s.handOver("switchover")
+	s.awaitNoSecondSpool("west", "n0")
+}
+
+func TestWhatARetiredNodeOwesTheArchiveNeedsNeitherItsDiskNorItsTwin(t *testing.T) {
+	bucket := objectstore.Start(t)
+	r := startRetiring(t, rig.Options{Tune: func(c *config.Config) { c.Archive.URL = bucket.URL }})
+	ctx := t.Context()
+	r.withoutOutbox(r.Leaders("east")[2])
+	bucket.Set(objectstore.ReadOnly)
+	r.writeThird(`INSERT INTO public.diary VALUES ('while the archive is away')`)
+	diary := r.digest(r.Leaders("east")[2], "public.diary")
+	clock := ask[int64](r.site, r.Leaders("east")[2], `SELECT tidemark.clock()`)
+	pgtest.Eventually(t, "a sync point has the entry", func() bool { return int64(r.head().U) >= clock })
+	before := r.head()
+	r.dropThird()
+	last := r.lastOfThree(before)
+	r.fresh()
+
+	pgtest.Must(t, r.EmptyDisk(ctx, "server:west-n2"))
+	bucket.Set(objectstore.Well)
+	r.awaitRestorable(moment{Marker: last})
+	r.expectDiary(last, diary)
+	r.run(nil, "retire --node n2 --yes")
+	r.awaitNoSecondSpool("west", "n2")
+}
