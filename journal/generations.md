@@ -44,4 +44,7 @@ restore of `lab/migrate`, with more added and dropped columns than usual. Also 3
 | A drop, a row lost on the standby, `repair` | `rows_at` gave NULL for that row's dropped value. The repair rewrites the table first, which saved what the damage had left, so nothing counted as lost. | A repair casts doubt on saved values too, and `rows_at` refuses. |
 | A drop, a switchover, `DROP TYPE` of that column's type, a failover back | The undo looked for the type, and the rejoin asked for `--discard-unreported`. | A primary that steps down gives up its notes of dropped values. |
 
+**Damage in files that are set aside.** Reads of the past show it with no error until a scan has found it, just as for a table in use. But only `verify --point` looked there, so a `TRUNCATE` hid it from
+`verify --deep` and from the background scan. Both now hash those files, and put the sync points that need damaged ones in quarantine.
+
 **What is left.** That refusal narrows P1 (N55b). The lost value is only in the archive. The table's checksum from before the drop could at least show when nothing was lost.

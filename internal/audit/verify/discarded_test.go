@@ -37,3 +37,16 @@ func TestFilesThatAreSetAsideAreVerifiedAndQuarantined(t *testing.T) {
 		t.Fatal("the wrong sync points are refused")
 	}
 }
+
+func TestDamageThatNoScanFoundBeforeATruncateIsFoundAfterIt(t *testing.T) {
+	s := startSite(t, rig.Options{})
+	before := s.fresh()
+	s.tamper(`UPDATE shard_0000.cold SET note = 'x' WHERE id = 7`)
+	s.write(`SET tidemark.small_table_size = 0; TRUNCATE shard_0000.cold`)
+	after := s.fresh()
+	s.expect("--deep", "history shard_0000.cold")
+	if !s.refusesCold(before) {
+		t.Error("the damaged files can still be read")
+	}
+	s.expect(at(after))
+}

@@ -167,6 +167,9 @@ func (a *audit) check(ctx context.Context, request *wire.CheckRequest) (digest f
 	} else if quietly := a.aside(); err == nil && unexplained {
 		err = a.connected(ctx, func(conn *pgx.Conn) error { return quietly.checkHistory(ctx, conn, request.Shard) })
 	}
+	if err == nil && request.Deep {
+		err = a.checkSetAside(ctx, request.Shard)
+	}
 	if err == nil && (request.Schemas || request.Deep && request.Shard == "") {
 		err = a.checkSchemas(ctx)
 	}
