@@ -158,6 +158,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [A4g: a failover past a silent node ended a base snapshot that published sync points needed, and did not ask](A4g-a-silent-node-owes-a-base-snapshot.md)
 - [U1: a sync point that was not yet archived was lost with the disk of a node that had no replica](U1-a-point-that-is-not-yet-archived.md)
 - [U1b: sync points are lost with a node's disk if the archive is away or far behind, or the primary is lost too](U1b-a-lost-disk-and-an-archive-that-is-away.md)
+- [U1c: a lost disk that the archive still needed](U1c-a-disk-that-the-archive-still-needs.md)
 - [F20b: the last sync points fell into the rebuild's gap when etcd and the coordinators lost their disks together](F20b-the-nodes-store-each-proposal.md)
 - [F10d: numbers were published twice if the primary's agents were silent just when a coordinator asked them](F10d-a-primary-that-was-silent.md)
 - [F10e: a restored etcd repeated numbers if nobody who had seen the later ones could say so](F10e-nobody-remembers-the-ledger.md)

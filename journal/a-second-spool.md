@@ -60,7 +60,7 @@ The cost while all is well was not measured. The compressed stream is encrypted 
 
 ## What is left
 
-Neither of the first two is impossible to mend.
+The first two have since been [largely mended](U1c-a-disk-that-the-archive-still-needs.md).
 
 1. **A disk that is lost before the node's first base snapshot (U1c).** The rows of those sync points are on one disk. The copy would have to write them to the archive as they arrive, and so wait for the archive.
 2. **A node that has been promoted or retired** has the only usable copy of what it owes for 2 s, and for as long as its twin is away too. A restore would have to apply frames.

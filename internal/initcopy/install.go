@@ -40,7 +40,7 @@ func CopiedSchema(ctx context.Context, q database.Querier) (*wire.CopySchema, er
 	var stored []byte
 	err := q.QueryRow(ctx, `
 		SELECT schema FROM tidemark.copy
-		WHERE stage = $1 AND schema IS NOT NULL AND ARRAY(SELECT u FROM tidemark.batches WHERE opens) = '{0}'`, stageDone).Scan(&stored)
+		WHERE stage = $1 AND schema IS NOT NULL AND ARRAY(SELECT u FROM tidemark.batches WHERE opens) IN ('{0}', ARRAY[`+RewoundTo+`])`, stageDone).Scan(&stored)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil, nil
 	} else if err != nil {

@@ -44,6 +44,22 @@ func QueueSalvaging(statements *pgx.Batch, u fleet.Timestamp, hasSecrets bool) {
 		stageDone, int64(u), hasSecrets)
 }
 
+// BeginRewind asks for a new copy, until QueueRewound takes that back. Tables that are left half rewound fit no position in the stream.
+func BeginRewind(ctx context.Context, q database.Querier) error {
+	_, err := q.Exec(ctx, `UPDATE tidemark.copy SET wanted_in = reign`)
+	return err
+}
+
+// QueueRewound is QueueSalvaging for a copy that has been taken back to u. It keeps its schema, which the base snapshot will need.
+func QueueRewound(statements *pgx.Batch, u fleet.Timestamp) {
+	statements.Queue(`DELETE FROM tidemark.copy_snapshots`)
+	statements.Queue(`DELETE FROM tidemark.batches WHERE u = 0`)
+	statements.Queue(`UPDATE tidemark.copy SET ready_at = $1, salvaged_in = reign, wanted_in = CASE WHEN accepts_unarchived THEN wanted_in END`, int64(u))
+}
+
+// RewoundTo is SQL for the U at which the books of such a copy were opened. It is NULL, or the U of no such batch, for any other node.
+const RewoundTo = `(SELECT ready_at FROM tidemark.copy WHERE fingerprint IS NOT NULL AND NOT EXISTS (SELECT FROM tidemark.copy_snapshots))`
+
 // Salvaging reports whether the node's tables are those of a salvage in this reign.
 func Salvaging(ctx context.Context, q database.Querier) (salvaging bool, err error) {
 	err = q.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tidemark.copy c JOIN tidemark.node n ON c.salvaged_in = n.reign)`).Scan(&salvaging)

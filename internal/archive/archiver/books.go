@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
@@ -53,8 +54,9 @@ func noteBased(ctx context.Context, q database.Querier, u fleet.Timestamp) error
 // beginning is not pruned before it has a base snapshot.
 func UnbasedFrom(ctx context.Context, q database.Querier, role fleet.Role) (fleet.Timestamp, error) {
 	var opening fleet.Timestamp
-	var based bool
-	err := q.QueryRow(ctx, `SELECT u, based FROM tidemark.batches WHERE opens ORDER BY u DESC LIMIT 1`).Scan(&opening, &based)
+	var based, rewound bool
+	err := q.QueryRow(ctx, `SELECT u, based, u IS NOT DISTINCT FROM `+initcopy.RewoundTo+` FROM tidemark.batches WHERE opens ORDER BY u DESC LIMIT 1`).
+		Scan(&opening, &based, &rewound)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
 		return 0, nil
@@ -62,6 +64,8 @@ func UnbasedFrom(ctx context.Context, q database.Querier, role fleet.Role) (flee
 		return 0, err
 	case opening == 0:
 		return history.WholeFrom(ctx, q)
+	case rewound:
+		return opening, nil
 	case role.Forked() && opening == role.Base.U:
 		return opening + 1, nil
 	}

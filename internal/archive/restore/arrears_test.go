@@ -78,3 +78,26 @@ func TestWhatARetiredNodeOwesTheArchiveNeedsNeitherItsDiskNorItsTwin(t *testing.
 	r.run(nil, "retire --node n2 --yes")
 	r.awaitNoSecondSpool("west", "n2")
 }
+
+func TestSyncPointsOutliveADiskThatIsLostBeforeTheirBaseSnapshot(t *testing.T) {
+	bucket := objectstore.Start(t)
+	bucket.Set(objectstore.Failing)
+	s := startSite(t, rig.Options{Tune: func(c *config.Config) { c.Archive.URL = bucket.URL }}, createNotes)
+	ctx := t.Context()
+	s.note("before a schema change, which cannot be undone")
+	s.write(`ALTER TABLE shard_0000.notes ADD body text`, `UPDATE shard_0000.notes SET body = repeat(note, 100)`)
+	first := s.note("after it")
+	s.write(`UPDATE shard_0000.notes SET note = 'beside a value that the stream omits'`,
+		`INSERT INTO shard_0000.notes (note) SELECT repeat('in pieces', 50) FROM generate_series(1, 20000)`)
+	second := s.note("after a large transaction")
+
+	pgtest.Must(t, s.Kill(ctx, "agent:west-n0"))
+	pgtest.Must(t, s.EmptyDisk(ctx, "server:west-n0"))
+	s.write(`DELETE FROM shard_0000.notes WHERE id % 2 = 1`)
+	bucket.Set(objectstore.Well)
+	pgtest.Must(t, s.Start(ctx, "agent:west-n0"))
+	last := s.note("after the copy")
+	s.archived()
+	s.expect(first, second, last)
+	s.run(nil, "verify --deep")
+}

@@ -62,3 +62,12 @@ func (o *overlap) lacksSchemaChange(commit change.Commit, text []byte) (bool, er
 	}
 	return true, nil
 }
+
+// CopyLacks gives the test by which the stream after a copy decides whether to send a commit's change to a table.
+func CopyLacks(m *wire.Overlap) (func(change.Commit, change.TableID) bool, error) {
+	o, err := parseOverlap(m)
+	if err != nil {
+		return nil, err
+	}
+	return o.lacksRow, nil
+}

@@ -142,6 +142,11 @@ func (s *session) restoreLastArchived(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	s.Monitor.archiveAnswered()
+	if from := s.keptFrom(head); s.Archive.Enabled() && last.U < from && from < head.U {
+		if err := s.planRewind(); err != nil { // in case the twin's log does not lead on from the archive either
+			return false, err
+		}
+	}
 	if last.Number == 0 {
 		return false, nil
 	}
@@ -156,7 +161,7 @@ func (s *session) restoreLastArchived(ctx context.Context) (bool, error) {
 
 	s.Monitor.enter(Copying)
 	from, err := s.streamStart(ctx, last, resume)
-	if last.Number == s.head.Number && isFinal(err) {
+	if _, unplanned := os.Stat(s.rewindFile()); isFinal(err) && (last.Number == s.head.Number || unplanned == nil) {
 		return false, nil
 	} else if err != nil {
 		return false, err
@@ -186,7 +191,7 @@ func (s *session) streamStart(ctx context.Context, last fleet.Marker, resume fle
 	if from.U != last.U || from.Resume == 0 {
 		return from, fmt.Errorf("%w: the position of sync point %d in the twin's log is not known", errUnsalvageable, last.Number)
 	}
-	return from, s.streamAside(ctx, from, func(ctx context.Context, _ *spool.Spool, frames *spool.Reader) error {
+	return from, s.streamAside(ctx, from, s.head.U, func(ctx context.Context, _ *spool.Spool, frames *spool.Reader) error {
 		return frames.WaitBeyond(ctx, from.U)
 	})
 }
@@ -232,7 +237,7 @@ func (s *session) replayMissed(ctx context.Context) error {
 		return err
 	}
 	defer applier.Close()
-	return s.streamAside(ctx, state.Position, func(ctx context.Context, aside *spool.Spool, frames *spool.Reader) error {
+	return s.streamAside(ctx, state.Position, s.head.U, func(ctx context.Context, aside *spool.Spool, frames *spool.Reader) error {
 		for m, approve := range s.withChecks(ctx, missed) {
 			sealed, err := applier.Through(ctx, frames, m.U, approve)
 			if err == nil && sealed.Held {
@@ -247,9 +252,9 @@ func (s *session) replayMissed(ctx context.Context) error {
 	})
 }
 
-// streamAside runs work on the node's stream from a position. The frames go to a spool of their own, so that neither the secured
+// streamAside runs work on the node's stream from a position, through a U at least. The frames go to a spool of their own, so that neither the secured
 // watermark nor a replica comes to rest on a salvage that may yet fail.
-func (s *session) streamAside(ctx context.Context, from fleet.Position, work func(context.Context, *spool.Spool, *spool.Reader) error) error {
+func (s *session) streamAside(ctx context.Context, from fleet.Position, through fleet.Timestamp, work func(context.Context, *spool.Spool, *spool.Reader) error) error {
 	dir := filepath.Join(s.Config.StateDir, string(s.Server.Name), "salvage")
 	if err := os.RemoveAll(dir); err != nil {
 		return err
@@ -268,7 +273,7 @@ func (s *session) streamAside(ctx context.Context, from fleet.Position, work fun
 	defer receiving.Wait()
 	defer stop(nil)
 	receiving.Go(func() {
-		if err := s.fillAside(ctx, aside, max(s.head.U, from.U+1)); err != nil {
+		if err := s.fillAside(ctx, aside, max(through, from.U+1)); err != nil {
 			stop(err)
 		}
 	})

@@ -55,6 +55,9 @@ func (r *Receiver) need(role fleet.Role) second.Need {
 	case !r.checked || r.disowned:
 		needless = 0 // the tables may turn out to be older than the spool
 	case r.confirm.onReplica == nil:
+		if r.confirm.copies != nil && !r.standing().Refused {
+			needless = min(needless, archived.Restorable) // without a base snapshot, a lost disk needs the frames: see rewind.go
+		}
 	case r.standing().Refused:
 		needless = max(needless, replicated)
 	default:

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"os"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -119,6 +120,9 @@ func Run(ctx context.Context, env Env, role fleet.Role) (err error) {
 		return err
 	}
 	if err := s.copyIfEmpty(ctx); err != nil {
+		return err
+	}
+	if err := s.rewindIfPlanned(ctx); err != nil {
 		return err
 	}
 	if err := s.primeSpool(ctx); err != nil {
@@ -273,6 +277,11 @@ func (s *session) copyAsRequested(ctx context.Context) error {
 	accepted, err := initcopy.AcceptsUnarchived(ctx, s.conn)
 	if err != nil {
 		return err
+	}
+	if accepted {
+		if err := os.RemoveAll(s.rewindFile()); err != nil {
+			return err
+		}
 	}
 	// An operator may have ordered this copy because the node is damaged, so only a lack of room holds it back.
 	err = s.Archive.Preserve(ctx, s.role, 0)

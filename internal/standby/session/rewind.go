@@ -1,0 +1,225 @@
+package session
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/initcopy"
+	"github.com/tidemark-db/tidemark/internal/primary/ship"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/standby/apply"
+	"github.com/tidemark-db/tidemark/internal/standby/spool"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// A node that loses its disk before its base snapshot is stored has nothing to restore: a second spool holds only changes. But the twin
+// has the rows as they are now, and each change has its old row. So the node is copied, and the copy is rewound: the changes since the
+// first of the lost sync points are stored as history, and undone. From there it is an ordinary salvage, after which the archiver takes the
+// base snapshot. A schema change cannot be undone, so the copy is rewound only to the first sync point after the last of those.
+
+// rewindStep is about how many bytes of changes are folded together.
+const rewindStep = 8 << 20
+
+// rewindFile is empty. While it exists, the node's next copy is to be rewound.
+func (s *session) rewindFile() string {
+	return filepath.Join(s.Config.StateDir, string(s.Server.Name), "rewind")
+}
+
+func (s *session) planRewind() error {
+	if err := os.MkdirAll(filepath.Dir(s.rewindFile()), 0o700); err != nil {
+		return err
+	}
+	return os.WriteFile(s.rewindFile(), nil, 0o600)
+}
+
+// keptFrom gives where the newest unbroken run of frames in the second spools begins, or the head's U if that is lower. The twin's log has
+// whatever follows that run.
+func (s *session) keptFrom(head fleet.Marker) fleet.Timestamp {
+	from, end := head.U, fleet.Timestamp(0)
+	for _, source := range s.seconds {
+		end = max(end, source.Received)
+	}
+	for _, source := range s.seconds {
+		if source.Starts < end && s.seconds.Reach(source.Starts) == end {
+			from = min(from, source.Starts)
+		}
+	}
+	return from
+}
+
+// rewindIfPlanned comes between a copy and its first batch. Like salvage, it fails only if it should be tried again.
+func (s *session) rewindIfPlanned(ctx context.Context) error {
+	if _, err := os.Stat(s.rewindFile()); err != nil {
+		return nil
+	}
+	copied, found, err := history.Newest(ctx, s.conn, endOfTime)
+	if err != nil {
+		return err
+	}
+	if !found || copied.U != 0 || s.role.CatchingUp {
+		return os.Remove(s.rewindFile())
+	}
+	failure := s.rewind(ctx, copied)
+	mayPass := ctx.Err() != nil || problem.Has(failure, problem.Unreachable) || wire.Unanswered(failure)
+	if failure != nil && (mayPass || s.Monitor.noteFailedSalvage(isFinal(failure)) < salvageAttempts) {
+		return fmt.Errorf("could not rewind the copy to the sync points that the archive lacks: %w", failure)
+	}
+	s.Monitor.update(func(p *Progress) { p.failedSalvages = 0 })
+	if err := os.Remove(s.rewindFile()); err != nil {
+		return err
+	}
+	if failure != nil {
+		s.Log.Error("the sync points that this node had not archived can never be restored", "error", failure)
+		return failure // its connection may be broken
+	}
+	return s.copyIfEmpty(ctx) // which goes on with the salvage
+}
+
+func (s *session) rewind(ctx context.Context, copied history.Batch) (err error) {
+	s.Receiver.pause()
+	s.Monitor.enter(Copying)
+	s.seconds = s.Receiver.keeper.Survey(ctx, s.role).Of(s.role.Reign)
+	if s.head, err = s.lastHead(ctx); err != nil {
+		return err
+	}
+	for from := s.keptFrom(s.head); ; {
+		missed, err := s.missedPoints(ctx, from-1)
+		if err != nil {
+			return err
+		} else if len(missed) == 0 {
+			return fmt.Errorf("%w: they have no base snapshot, and the schema has changed since", errUnsalvageable)
+		}
+		state, err := history.Load(ctx, s.conn, copied)
+		if err != nil {
+			return err
+		}
+		state.Position = fleet.Position{U: missed[0].U}
+		if from, err = s.storeChangesSince(ctx, state); err != nil {
+			return err
+		} else if from != 0 {
+			continue
+		}
+		if err := s.undoTo(ctx, state, missed[0]); err != nil {
+			return fmt.Errorf("%w: %v", errUnsalvageable, err) // another attempt would cost another copy
+		}
+		return nil
+	}
+}
+
+// storeChangesSince makes history of the commits above state.U that the copy holds, and takes them out of the state's sums. If any of them changes
+// the schema, it stores nothing, and gives the timestamp of the last.
+func (s *session) storeChangesSince(ctx context.Context, state history.State) (schemaChanged fleet.Timestamp, err error) {
+	overlap, err := initcopy.Overlap(ctx, s.conn)
+	if err != nil {
+		return 0, err
+	} else if overlap == nil {
+		return 0, fmt.Errorf("%w: the copy is of an earlier reign", errUnsalvageable)
+	}
+	copyLacks, err := ship.CopyLacks(overlap)
+	if err != nil {
+		return 0, err
+	}
+	readyAt := fleet.Timestamp(overlap.ReadyAt)
+	tx, err := s.conn.Begin(ctx)
+	if err != nil {
+		return 0, err
+	}
+	defer tx.Rollback(ctx)
+	kept := &keptChanges{tx: tx, term: s.term, state: state, u: s.role.Grid.Ceil(readyAt), pairs: map[change.TableID][]change.Pair{}}
+	err = s.streamAside(ctx, state.Position, kept.u, func(ctx context.Context, _ *spool.Spool, frames *spool.Reader) error {
+		read := func(visit func(*wire.Frame) error) error { return frames.Read(ctx, kept.u, visit) }
+		return apply.EachChange(read, func(r *change.Record) error {
+			switch at := r.Commit.Timestamp; {
+			case at <= state.U || at > readyAt:
+			case r.Kind == change.KindSchema:
+				schemaChanged = max(schemaChanged, at)
+			case schemaChanged == 0 && !copyLacks(r.Commit, r.Table):
+				return kept.add(ctx, r)
+			}
+			return nil
+		})
+	})
+	if err != nil || schemaChanged != 0 {
+		return schemaChanged, err
+	}
+	if err := errors.Join(kept.store(ctx), initcopy.BeginRewind(ctx, tx)); err != nil {
+		return 0, err
+	}
+	return 0, tx.Commit(ctx)
+}
+
+// keptChanges stores changes as the history of one batch.
+type keptChanges struct {
+	tx    pgx.Tx
+	term  history.Term
+	state history.State
+	u     fleet.Timestamp
+
+	step   int32
+	pairs  map[change.TableID][]change.Pair
+	bytes  int
+	commit change.Commit
+}
+
+// add ends a step inside a transaction only if it must, because the rows there may break a deferred constraint.
+func (k *keptChanges) add(ctx context.Context, r *change.Record) error {
+	if k.bytes >= rewindStep && r.Commit != k.commit || k.bytes >= 4*rewindStep {
+		if err := k.store(ctx); err != nil {
+			return err
+		}
+	}
+	k.commit = r.Commit
+	k.bytes += len(r.Raw)
+	k.pairs[r.Table] = append(k.pairs[r.Table], change.Pair{Old: bytes.Clone(r.Row.Old), New: bytes.Clone(r.Row.New)})
+	return nil
+}
+
+func (k *keptChanges) store(ctx context.Context) error {
+	k.step++
+	statements := k.term.Statements()
+	for table, pairs := range k.pairs {
+		delta, effect := apply.Fold(pairs), k.state.Sum(table).Blank()
+		if err := effect.Apply(delta); err != nil {
+			return err
+		}
+		if k.state.Sum(table).Subtract(effect); len(delta) > 0 {
+			statements.Queue(`INSERT INTO tidemark.history (u, step, table_id, delta) VALUES ($1, $2, $3, $4)`, int64(k.u), k.step, int64(table), []byte(delta))
+		}
+	}
+	clear(k.pairs)
+	k.bytes = 0
+	return k.tx.SendBatch(ctx, statements).Close()
+}
+
+// undoTo leaves the node as a salvage that has just restored the sync point.
+func (s *session) undoTo(ctx context.Context, state history.State, point fleet.Marker) error {
+	s.Log.Warn("rewinding the copy, to salvage the sync points that have no base snapshot", "from", point.Number, "through", s.head.Number)
+	for id, sum := range state.Sums {
+		state.SetTable(id, sum)
+	}
+	for _, approve := range s.withChecks(ctx, []fleet.Marker{point}) {
+		if err := approve(state.Digest()); err != nil {
+			return err
+		}
+	}
+	if err := history.Undo(ctx, s.conn, s.term, point.U); err != nil {
+		return err
+	}
+	return pgx.BeginFunc(ctx, s.conn, func(tx pgx.Tx) error {
+		if err := errors.Join(history.Start(ctx, tx, s.term, state), history.SaveMarkers(ctx, tx, []fleet.Marker{point})); err != nil {
+			return err
+		}
+		statements := &pgx.Batch{}
+		initcopy.QueueRewound(statements, point.U)
+		return tx.SendBatch(ctx, statements).Close()
+	})
+}

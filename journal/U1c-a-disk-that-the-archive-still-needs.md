@@ -1,0 +1,43 @@
+# U1c: a lost disk that the archive still needed
+
+2027-01-08
+
+[The second spool](a-second-spool.md) left two ways in which a node with no replica lost published sync points with its disk.
+
+## A node that has been promoted or retired
+
+Its partner dropped the frames as soon as the node had opened or left. Until the twin had fetched the segments, which takes 2 s if the twin is up, they were on one disk.
+
+| Option | Why not |
+|---|---|
+| The node archives before it opens | It adds to every pause of writes, and no handoff may wait for an archive that is away. |
+| The partner takes the segments | The node would first have to write them, which after an outage of the archive takes minutes. |
+| **The partner keeps the frames until the node says that they are archived** | Chosen. It costs nothing while all is well. |
+
+An empty server of that node salvages them (`session/arrears.go`): a retired one at once, and a promoted one when a failover has made it a standby again. It then drops those tables, and is filled as usual. A
+partner that hears nothing drops the frames after `retention.archive`.
+
+## A node with no base snapshot
+
+A second spool has only changes, and a base snapshot of a real node takes hours.
+
+| Option | Why not |
+|---|---|
+| Sync points wait for the snapshot | They must go on while the archive is away, and the wait would add hours to every copy. |
+| The copy writes its rows to the archive | It does not help while the archive is away. |
+| The partner keeps the copy's rows | That is a replica's worth of disk, which these users have chosen not to have. |
+| **Copy the node again, and undo the kept changes** | Chosen (`session/rewind.go`). |
+
+The second spool of such a node now keeps its frames until a base snapshot leads to them, and not only until their segments are stored, unless it is full. The rewound tables are compared with the published
+checksum before anything is undone, if the other nodes answer. The price is that the fleet's sync points wait for the undo and the replay as well as for the copy.
+
+Our first version asked for a new copy in the ordinary way, in case it should die half rewound. That request also takes the apply term, so the undo failed, and the node was copied for ever.
+
+## What is left
+
+**This much cannot be mended.** Let the archive be away since the copy, and take two histories that differ only in one row, which the copy held and no later change touched. The row is on the primary and on the node's disk,
+and nowhere else: a checksum does not give it back. Now lose that disk, and either lose the primary, or let it truncate the row's large table, which logs no rows. What is left is the same in both histories, but for checksums,
+and a restore must give different rows. A lost slot is the same, since the row may have been deleted in the part of the log that is gone. The only ways out are a third copy of all rows, which is a replica, or sync points that wait for the archive.
+
+**This much could be, and is not.** The rewind stops at *any* schema change, also at one that destroys nothing, such as a new index. To pass one, the partner would have to keep a dump of the schema, and the rows would have to be
+moved into the old tables. Like any salvage, it also seals only the last 100,000 sync points again, and only those whose markers some server or etcd still has.
