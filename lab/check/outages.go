@@ -13,7 +13,6 @@ import (
 // playArchiveOutages takes the archive away, and then a standby node's disk. In the end the archive must have every sync point.
 func playArchiveOutages(ctx context.Context, r *Run) error {
 	for r.More() {
-		// A node that has no base snapshot yet has the only copy of its sync points.
 		if err := r.checkArchive(ctx); err != nil {
 			return err
 		}
@@ -61,4 +60,40 @@ func (r *Run) loseADiskWithoutTheArchive(ctx context.Context) error {
 		return err
 	}
 	return r.CaptureRestored(ctx, exposed)
+}
+
+// playMissingBases copies a standby node while the archive is away, and then takes its disk and restarts its twin's agent.
+func playMissingBases(ctx context.Context, r *Run) error {
+	folder := filepath.Join(r.options.Dir, "archive")
+	for r.More() {
+		if err := r.checkArchive(ctx); err != nil {
+			return err
+		}
+		node := r.Random.IntN(r.Layout.Nodes)
+		victim, twin := r.Lab.Leaders(r.Standby())[node], r.Lab.Leaders(r.Primary())[node]
+		r.Fault("archive-away", "then a copy of "+victim.Name+", and its disk")
+		if err := copying(placeOf(victim), func(ctx context.Context, r *Run) error {
+			if err := os.Rename(folder, folder+".away"); err != nil {
+				return err
+			}
+			_, err := r.Lab.Output(ctx, "recopy", "--node", victim.Node, "--yes", "--accept-unarchived")
+			return err
+		})(ctx, r); err != nil {
+			return err
+		}
+		exposed, err := r.AwaitFresh(ctx)
+		if err != nil {
+			return err
+		}
+		if err := copying(placeOf(victim), func(ctx context.Context, r *Run) error {
+			return errors.Join(r.Lab.EmptyDisk(ctx, "server:"+victim.Name), os.Rename(folder+".away", folder),
+				r.Linger(ctx, 0, 3*time.Second), r.Lab.Restart(ctx, "agent:"+twin.Name))
+		})(ctx, r); err != nil {
+			return err
+		}
+		if err := r.CaptureRestored(ctx, exposed); err != nil {
+			return err
+		}
+	}
+	return r.checkArchive(ctx)
 }

@@ -49,6 +49,14 @@ func restoreScenarios() []Scenario {
 		},
 		Play: playMerging,
 	}, {
+		Name: "no-base-snapshot", Summary: "a standby node loses its disk after a copy that the archive has not got; every sync point is restored",
+		Full: Extent{Faults: 6}, Short: Extent{Faults: 1},
+		Setup: func(s *Setup) {
+			small(s)
+			s.Lab.Tune = func(c *config.Config) { c.Archive.Every = time.Second }
+		},
+		Play: playMissingBases,
+	}, {
 		Name: "refill", Summary: "a standby node loses its disk or falls back during a region loss, and is refilled from the archive",
 		Full: Extent{Faults: 8}, Short: Extent{Faults: 4},
 		Setup: small,
