@@ -68,8 +68,10 @@ tls:
 
 # Optional. Commands for /bin/sh. docs/hooks.md says when each runs, and what it is told. By default there are none.
 hooks:
-  fence: ""   # stops the cluster or server in $TIDEMARK_FENCE, before a command relies on your word that it is down
-  timeout: 1m # then a hook is killed, and counts as failed
+  before_seal: "" # just before a switchover stops writes; if it fails, the switchover is aborted
+  after_open: ""  # once $TIDEMARK_TO takes writes in a new epoch; it is run until it succeeds
+  fence: ""       # stops the cluster or server in $TIDEMARK_FENCE, before a command relies on your word that it is down
+  timeout: 1m     # then a hook is killed, and counts as failed
 
 # Optional. The standby's coordinator can begin a failover by itself. Read docs/automatic-failover.md first.
 failover:

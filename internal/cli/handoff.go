@@ -126,6 +126,8 @@ type handoffResult struct {
 	// Ways and Advice are those of a dry run.
 	Ways   handoff.Ways `json:"ways,omitempty"`
 	Advice string       `json:"advice,omitempty"`
+	// HookFailure says why after_open had not succeeded when the command ended.
+	HookFailure string `json:"hook_failure,omitempty"`
 }
 
 // handoffFlags is the command line of switchover and failover.
@@ -273,6 +275,8 @@ const milliseconds = "2006-01-02 15:04:05.000 MST"
 func (o *options) driveHandoff(ctx context.Context, d *deployment, drains handoff.DrainWatcher, m *handoff.Machine, hold *handoff.Hold, asked fleet.HandoffKind, wish handoff.Wish, past bool, patience time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	opening := startAfterOpen(ctx, m.Hooks, m.Epoch+1)
+	defer opening.stop()
 	shown, waiting := 0, waitNotice{w: o.commentary()}
 	v, err := handoff.Drive(ctx, d.store, drains, m, func(v handoff.View, waitingFor string) {
 		hold.Follow(v.Handoff.Step())
@@ -301,6 +305,7 @@ func (o *options) driveHandoff(ctx context.Context, d *deployment, drains handof
 	case h.Step() == fleet.Aborted && asked == fleet.Failover:
 		return problem.New(problem.Superseded, "could not fail over: an aborted switchover ended epoch %d first", h.Epoch).WithHint("Run it again.")
 	case h.Step() == fleet.Aborted:
+		opening.await(ctx, v)
 		return problem.New(aborted, "could not switch over, and gave up because %s", h.Reason).
 			WithDetail("%s takes writes again, in epoch %d. Nothing was lost.", h.From, h.Epoch+1).WithHint(`"tidemark status" shows what holds it up.`)
 	case v.Role.Reign > h.Epoch+1 || v.Role.Phase == fleet.Revoked:
@@ -324,6 +329,7 @@ func (o *options) driveHandoff(ctx context.Context, d *deployment, drains handof
 				"Move them on with setval, if that matters.\n", untried)
 		}
 	}
+	result.HookFailure = opening.await(ctx, v)
 	return o.print(result, func(w io.Writer) {
 		p := h.Point
 		if h.Course == fleet.Back {

@@ -78,6 +78,7 @@ func (o *options) runHandoff(cmd *cobra.Command, flags handoffFlags) error {
 	defer hold.Close()
 	// The plan that was shown names the epoch, and has the earliest sight of the primary's silence.
 	machine := &handoff.Machine{Epoch: r.plan.Epoch, By: d.transport.Who().Name, Pulse: r.plan.Pulse, Recheck: r.planner.Recheck(r.wish.Disbelieve)}
+	machine.Hooks = d.commandHooks()
 	past := r.plan.Epoch < r.plan.Role.Epoch
 	if machine.Request, err = r.request(ctx, hold); err != nil {
 		return err
@@ -193,6 +194,7 @@ func (r *handoffRun) request(ctx context.Context, hold *handoff.Hold) (handoff.R
 	request.Kind, request.Deadline, request.Damaged = r.kind, r.left, r.facts.Damaged
 	request.Course, request.Target, request.At, request.Basis = r.plan.Course, r.plan.Target, r.wish.Time(), r.plan.Basis(r.wish)
 	request.FirstNumber = r.plan.FirstNumber
+	request.RunsBeforeSeal = r.d.config.Hooks.BeforeSeal != ""
 	return request, nil
 }
 

@@ -54,6 +54,8 @@ type Handoff struct {
 	Fork uint64 `json:"fork,omitempty"`
 	// Damaged are the tables that were in quarantine, and that the operator of a failover accepted.
 	Damaged []string `json:"damaged,omitempty"`
+	// RunsBeforeSeal says that the switchover stops no write until that hook has succeeded.
+	RunsBeforeSeal bool `json:"runs_before_seal,omitempty"`
 	// Reason says why a switchover was aborted.
 	Reason   string  `json:"reason,omitempty"`
 	Timeline []Entry `json:"timeline"`

@@ -23,7 +23,7 @@ const outputPatience = time.Second
 
 // Occasion is what a hook is told, in its environment.
 type Occasion struct {
-	// From is the primary now, and To is the primary afterwards, in Epoch. They are the same if the role does not move.
+	// From is the primary before, and To is the primary afterwards, in Epoch. They are the same if the role does not move.
 	From, To fleet.ClusterName
 	Epoch    fleet.Epoch
 	// Fence is the cluster or the server to be stopped. Only the hook "fence" gets it.
@@ -37,6 +37,14 @@ func (o Occasion) environment() []string {
 	}
 	return variables
 }
+
+// Failure says that a hook's command did not succeed.
+type Failure struct {
+	name  config.HookName
+	cause error
+}
+
+func (f *Failure) Error() string { return fmt.Sprintf("the hook %q failed: %v", f.name, f.cause) }
 
 // Run gives a hook's command to the shell, and fails unless it exits 0 within hooks.timeout. It does nothing if none is configured.
 func Run(ctx context.Context, hooks config.Hooks, name config.HookName, occasion Occasion, output io.Writer) error {
@@ -61,6 +69,6 @@ func Run(ctx context.Context, hooks config.Hooks, name config.HookName, occasion
 	case limited.Err() != nil:
 		err = fmt.Errorf("it did not end within %v, and was killed", hooks.Timeout)
 	}
-	return problem.New(problem.Refused, "cannot go on: the hook %q failed: %v", name, err).
+	return problem.New(problem.Refused, "cannot go on: %w", &Failure{name, err}).
 		WithHint("Mend what its output says, and run this again. hooks.%s and hooks.timeout are in the configuration.", name)
 }

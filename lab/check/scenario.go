@@ -65,6 +65,7 @@ func Scenarios() []Scenario {
 		copyScenarios(),
 		handoffScenarios(),
 		maxLossScenarios(),
+		hookScenarios(),
 		readinessScenarios(),
 		automaticScenarios(),
 		roleScenarios(),

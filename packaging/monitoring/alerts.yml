@@ -20,6 +20,14 @@ groups:
           summary: A node of the new primary cannot reach the promoted sync point, and takes no writes
           runbook: region-loss.md
 
+      - alert: TidemarkHookFailed
+        expr: max by (deployment) (tidemark_warnings{code="hook_failed"})
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: The hook after_open has not succeeded since the last handoff, so clients may not reach the primary
+          runbook: README.md
+
       - alert: TidemarkNoStandby
         expr: max by (deployment) (tidemark_verdict{verdict="no standby"})
         for: 15s

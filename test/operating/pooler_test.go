@@ -22,15 +22,20 @@ import (
 
 // startPooler puts PgBouncer, in transaction mode, before every leader. Each is a database of that name.
 func (d *deployment) startPooler() (conninfo func(server string) string) {
-	dir, port := labtest.Dir(d.t), pgtest.FreePort(d.t)
 	settings := "[databases]\n"
 	for _, server := range d.Servers() {
 		settings += strings.ReplaceAll(server.Name, "-", "_") + " = " + strings.Replace(server.Conninfo, " sslmode=disable", "", 1) + "\n"
 	}
+	return d.runPooler(labtest.Dir(d.t), settings, "")
+}
+
+// runPooler starts PgBouncer with some settings before the section [pgbouncer], and some more in it.
+func (d *deployment) runPooler(dir, settings, more string) (conninfo func(database string) string) {
+	port := pgtest.FreePort(d.t)
 	// Round robin makes sure that no client keeps its server connection by luck.
 	settings += fmt.Sprintf("[pgbouncer]\nlisten_addr = 127.0.0.1\nlisten_port = %d\nunix_socket_dir =\nauth_type = any\n"+
 		"pool_mode = transaction\ndefault_pool_size = 12\nmin_pool_size = 4\nserver_round_robin = 1\nlog_connections = 0\nlog_disconnections = 0\n", port)
-	args := []string{write(d.t, filepath.Join(dir, "pgbouncer.ini"), settings)}
+	args := []string{write(d.t, filepath.Join(dir, "pgbouncer.ini"), settings+more)}
 	if os.Geteuid() == 0 {
 		args = append([]string{"-u", "nobody"}, args...)
 	}
@@ -39,7 +44,7 @@ func (d *deployment) startPooler() (conninfo func(server string) string) {
 		return fmt.Sprintf("host=127.0.0.1 port=%d user=app sslmode=disable dbname=%s", port, strings.ReplaceAll(server, "-", "_"))
 	}
 	pgtest.Eventually(d.t, "PgBouncer listens", func() bool {
-		conn, err := pgx.Connect(d.t.Context(), conninfo(d.Servers()[0].Name))
+		conn, err := pgx.Connect(d.t.Context(), conninfo("pgbouncer"))
 		return err == nil && conn.Close(d.t.Context()) == nil
 	})
 	return conninfo

@@ -73,6 +73,7 @@ func Diagnose(s *Survey) *Report {
 	d.describeSecured()
 	d.describeFailover()
 	d.describeSlowest()
+	d.describeHooks()
 	d.checkRetired()
 	d.completeHints()
 	r.Verdict, r.Summary = d.conclude()

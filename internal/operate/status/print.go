@@ -30,6 +30,7 @@ func (r *Report) Print(w io.Writer, all bool) {
 	} else {
 		fmt.Fprintf(w, "%s -> %s: %s, %s\n", r.Primary, r.Standby, strings.ToUpper(string(r.Verdict)), r.Summary)
 		r.printFacts(w)
+		r.printHooks(w, all)
 		r.printFailover(w, all)
 		r.printAutomatic(w, all)
 	}

@@ -89,6 +89,9 @@ type Report struct {
 	// Slowest says what the slowest 1% of the sync points of the last two minutes waited for, the most frequent cause first.
 	Slowest []Wait `json:"slowest"`
 
+	// Hooks are those of the handoff that began this epoch.
+	Hooks []store.HookRun `json:"hooks,omitempty"`
+
 	// Verified and Archived are the newest sync points that every node has scanned its stored rows at, and has archived.
 	Verified uint64 `json:"verified_point"`
 	Archived uint64 `json:"archived_point"`

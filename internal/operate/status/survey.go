@@ -76,6 +76,8 @@ type Survey struct {
 	FinalRenewal *store.LastRenewal
 	// Records are what the checks of a failover need beyond the overview. It is nil if they could not be read.
 	Records *handoff.Records
+	// HookRuns are those of the present epoch, as far as they could be read.
+	HookRuns []store.HookRun
 
 	Etcd         []store.MemberHealth
 	Agents       map[fleet.ServerName]Answer
@@ -131,6 +133,7 @@ func Take(ctx context.Context, from Sources, patience time.Duration) *Survey {
 	s.readEtcd(ctx, from.Store, heard, func(role fleet.Role) {
 		watched = role.Reign
 		reading.Go(func() { s.readRecords(ctx, from.Store, role) })
+		reading.Go(func() { s.HookRuns, _ = from.Store.HookRuns(ctx, role.Epoch) })
 		watcher.Go(func() { s.watchLeases(watching, from.Store, role, patience) })
 	})
 	<-heard

@@ -38,6 +38,8 @@ func Drive(ctx context.Context, s *store.Store, watchDrains DrainWatcher, m *Mac
 	var drains <-chan Drains
 	asking, stopAsking := context.WithCancel(ctx)
 	defer stopAsking()
+	beforeSeal := m.Hooks.beforeSeal()
+	defer beforeSeal.stop()
 	for ticks := time.Tick(tick); ; {
 		draining := v.Role.Epoch == m.Epoch && v.Role.Phase == fleet.Draining
 		if draining && drains == nil {
@@ -53,6 +55,7 @@ func Drive(ctx context.Context, s *store.Store, watchDrains DrainWatcher, m *Mac
 		}
 		m.Pulse.Slew.Measure()
 		d := m.decide(ctx, s, &v)
+		beforeSeal.follow(ctx, v, d.WaitingFor)
 		progress(v, d.WaitingFor)
 		if v.Handoff.Over() {
 			return v, nil
@@ -100,6 +103,7 @@ func Drive(ctx context.Context, s *store.Store, watchDrains DrainWatcher, m *Mac
 		case v.Drains = <-drains:
 		case v.Opened = <-opened:
 		case v.Holding = <-holding:
+		case v.BeforeSeal = <-beforeSeal.records:
 		case <-ticks:
 		}
 	}
@@ -136,10 +140,10 @@ func (v *View) hear(news store.Standing) {
 
 // Assist drives every handoff that anyone begins, until ctx ends. Every coordinator runs it, elected or not, so that a
 // handoff neither depends on its command staying alive nor waits on that command's distance from etcd.
-func Assist(ctx context.Context, p Planner, leases *lease.Memory, name string, log *slog.Logger) error {
+func Assist(ctx context.Context, p Planner, leases *lease.Memory, hooks *Hooks, name string, log *slog.Logger) error {
 	recheck := &Recheck{planner: p, ask: p.pinsByAgents}
 	for refused := false; ; {
-		err := assistNext(ctx, p.Store, AskServers(p.Config), recheck, leases, name, log)
+		err := assistNext(ctx, p.Store, AskServers(p.Config), recheck, leases, hooks, name, log)
 		stale := problem.Has(err, database.StaleEtcd)
 		if stale && !refused {
 			log.Error("the handoff in etcd is not driven on", "error", err)
@@ -157,7 +161,7 @@ func Assist(ctx context.Context, p Planner, leases *lease.Memory, name string, l
 }
 
 // assistNext drives the newest handoff if it is not over, and else waits for the next.
-func assistNext(ctx context.Context, s *store.Store, watchDrains DrainWatcher, recheck *Recheck, leases *lease.Memory, name string, log *slog.Logger) error {
+func assistNext(ctx context.Context, s *store.Store, watchDrains DrainWatcher, recheck *Recheck, leases *lease.Memory, hooks *Hooks, name string, log *slog.Logger) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	role, err := s.Role(ctx)
@@ -184,7 +188,7 @@ func assistNext(ctx context.Context, s *store.Store, watchDrains DrainWatcher, r
 		}
 	}()
 	var logged fleet.Step
-	_, err = Drive(ctx, s, watchDrains, &Machine{Epoch: epoch, By: name, Pulse: leases.Silence().Pulse(epoch), Recheck: recheck}, func(v View, _ string) {
+	_, err = Drive(ctx, s, watchDrains, &Machine{Epoch: epoch, By: name, Pulse: leases.Silence().Pulse(epoch), Recheck: recheck, Hooks: hooks}, func(v View, _ string) {
 		if step := v.Handoff.Step(); step != logged {
 			logged = step
 			log.Info("handoff", "kind", v.Handoff.Kind, "epoch", epoch, "step", step)

@@ -29,6 +29,8 @@ type View struct {
 	Holding store.Reports // of the standby's nodes, after a failover's first fence
 	// Quarantined is read only when a switchover is about to seal or close, or a failover's second fence to close.
 	Quarantined []store.DamagedTable
+	// BeforeSeal is heard only by a process that has that hook.
+	BeforeSeal store.HookRun
 }
 
 // Request is what an operator asked for. A process that only finishes the handoffs of others has none.
@@ -45,6 +47,8 @@ type Request struct {
 	Basis Basis
 	// FirstNumber raises the role record's.
 	FirstNumber uint64
+	// RunsBeforeSeal goes into the record of a switchover.
+	RunsBeforeSeal bool
 	fleet.Consent
 }
 
@@ -58,6 +62,8 @@ type Machine struct {
 	Pulse lease.Pulse
 	// Recheck is what Drive asks before it makes a move.
 	Recheck *Recheck
+	// Hooks is nil in a process that runs none.
+	Hooks *Hooks
 
 	// quietSince is Pulse.QuietSince, once etcd refuses renewals and has shown that it allowed none after that.
 	quietSince time.Time
@@ -106,7 +112,8 @@ var moves = []move{
 	{"abort", steps{fleet.Announced, fleet.Sealing}, fleet.Aborting, metDamage, reopenForDamage},
 	{"close", steps{fleet.Sealing}, fleet.Closed, caughtUp, closeEpoch},
 	{"abort", steps{fleet.Announced, fleet.Sealing}, fleet.Aborting, overdue, reopen},
-	{"seal", steps{fleet.Announced}, fleet.Sealing, flowing, nil},
+	{"abort", steps{fleet.Announced}, fleet.Aborting, hookFailed, reopenForHook},
+	{"seal", steps{fleet.Announced}, fleet.Sealing, readyToSeal, nil},
 	{"accept indexes", steps{fleet.Closed}, fleet.Closed, acceptingIndexes, acceptIndexes},
 	{"swap", steps{fleet.Closed}, fleet.Swapped, silenced, swap},
 	{"finish", steps{fleet.Swapped}, fleet.Done, allOpen, nil},
@@ -267,6 +274,7 @@ func begin(s situation, m *store.Move, phase fleet.Phase) {
 
 func announce(s situation, m *store.Move) {
 	begin(s, m, fleet.Draining)
+	m.Handoff.RunsBeforeSeal = s.Request.RunsBeforeSeal
 	m.Handoff.Deadline = s.Request.Deadline
 }
 
@@ -283,7 +291,7 @@ func closeEpoch(_ situation, m *store.Move) { m.Role.Phase = fleet.Revoked }
 func reopen(s situation, m *store.Move) {
 	_, waitingFor := caughtUp(s)
 	if s.Handoff.Step() == fleet.Announced {
-		_, waitingFor = flowing(s)
+		_, waitingFor = readyToSeal(s)
 	}
 	m.Handoff.Reason = "it was still waiting for " + waitingFor
 	m.Role.Epoch, m.Role.Phase = s.Epoch+1, fleet.Open

@@ -1,0 +1,182 @@
+package operating
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/lab/labtest"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+// installRecipe sets a PgBouncer up as docs/hooks.md says, with a database for each node.
+func (d *deployment) installRecipe(dir string) (conninfo func(node string) string) {
+	for _, cluster := range []string{"east", "west"} {
+		databases := "[databases]\n"
+		for _, server := range d.Leaders(cluster) {
+			databases += server.Node + " = " + strings.Replace(server.Conninfo, " sslmode=disable", "", 1) + "\n"
+		}
+		if write(d.t, filepath.Join(dir, cluster+".ini"), databases); cluster == "east" {
+			write(d.t, filepath.Join(dir, "primary.ini"), databases)
+		}
+	}
+	conninfo = d.runPooler(dir, "%include "+filepath.Join(dir, "primary.ini")+"\n", "admin_users = app\nquery_wait_timeout = 0\n")
+	write(d.t, filepath.Join(dir, "settings"), fmt.Sprintf("console='%s'\npatience=50\n", conninfo("pgbouncer")))
+	return conninfo
+}
+
+// payers never try again, and never reconnect.
+type payers struct {
+	acknowledged atomic.Int64
+	stopping     atomic.Bool
+	running      sync.WaitGroup
+
+	mu      sync.Mutex
+	longest time.Duration
+}
+
+func (d *deployment) startPayers(pooled func(string) string) *payers {
+	p, ctx := &payers{}, d.t.Context()
+	for i := range 4 {
+		home, other := d.connect(pooled("n0")).PgConn(), d.connect(pooled("n1")).PgConn()
+		d.t.Cleanup(p.stop) // before the connections are closed
+		p.running.Go(func() {
+			for ; !p.stopping.Load(); time.Sleep(10 * time.Millisecond) {
+				began := time.Now()
+				err := pay(ctx, home, other, i%2 == 0)
+				if e := database.ServerError(err); e.Code == "40001" && e.SchemaName == "tidemark" {
+					continue // the machine has stalled between two steps, so an agent took the transaction for abandoned
+				} else if err != nil {
+					d.t.Errorf("a client got %v", err)
+					return
+				}
+				p.acknowledged.Add(1)
+				p.mu.Lock()
+				p.longest = max(p.longest, time.Since(began))
+				p.mu.Unlock()
+			}
+		})
+	}
+	return p
+}
+
+func pay(ctx context.Context, home, other *pgconn.PgConn, across bool) (err error) {
+	const insert = "INSERT INTO public.payments VALUES (1)"
+	send := func(conn *pgconn.PgConn, format string, args ...any) (lastValue string) {
+		var results []*pgconn.Result
+		if err == nil {
+			results, err = conn.Exec(ctx, fmt.Sprintf(format, args...)).ReadAll()
+		}
+		if err != nil || len(results[len(results)-1].Rows) == 0 {
+			return ""
+		}
+		return string(results[len(results)-1].Rows[0][0])
+	}
+	if !across {
+		send(home, insert)
+		return err
+	}
+	gid := "tidemark:n0:" + rand.Text()
+	send(home, "BEGIN; "+insert)
+	ticket := send(other, "BEGIN; "+insert+"; PREPARE TRANSACTION '%s'; SELECT tidemark.ticket()", gid)
+	stamp := send(home, "SELECT tidemark.decide('%s', '%s'); COMMIT; SELECT tidemark.last_commit_ts()", gid, ticket)
+	// An agent finishes the part if these fail.
+	if err != nil {
+		_ = home.Exec(ctx, "ROLLBACK").Close()
+		return err
+	}
+	_ = other.Exec(ctx, fmt.Sprintf("COMMIT PREPARED '%s@%s'", gid, stamp)).Close()
+	return nil
+}
+
+func (p *payers) awaitMore(t *testing.T) {
+	t.Helper()
+	before := p.acknowledged.Load()
+	pgtest.Eventually(t, "the clients commit", func() bool { return t.Failed() || p.acknowledged.Load() > before+20 })
+}
+
+func (p *payers) stop() {
+	p.stopping.Store(true)
+	p.running.Wait()
+}
+
+func TestTheRecipeForPgBouncerHidesASwitchoverAndFollowsAFailover(t *testing.T) {
+	t.Parallel()
+	ctx, dir := t.Context(), labtest.Dir(t)
+	recipe, err := filepath.Abs("../../contrib/pgbouncer/tidemark-pgbouncer")
+	must(t, err)
+	veto := filepath.Join(dir, "veto")
+	d := &deployment{t: t, Lab: labtest.Start(t, rig.Options{Nodes: 2, Shards: 2, RTT: 80 * time.Millisecond, Hooks: config.Hooks{
+		BeforeSeal: fmt.Sprintf(`%q %q pause $TIDEMARK_EPOCH && test ! -e %q`, recipe, dir, veto),
+		AfterOpen:  fmt.Sprintf(`%q %q follow $TIDEMARK_EPOCH $TIDEMARK_TO`, recipe, dir),
+	}})}
+	for _, server := range d.Leaders("east") {
+		d.exec(d.connect(server.Conninfo), `CREATE TABLE public.payments (amount int)`)
+	}
+	pooled := d.installRecipe(dir)
+	clients := d.startPayers(pooled)
+	clients.awaitMore(t)
+
+	_, err = d.switchOver("west")
+	must(t, err)
+	clients.awaitMore(t)
+	write(t, veto, "")
+	if _, err := d.switchOver("east"); err == nil || !strings.Contains(err.Error(), `"before_seal" failed`) {
+		t.Fatalf("with a hook that fails after it has paused the pooler, the switchover gave %v", err)
+	}
+	clients.awaitMore(t)
+
+	for args, refusal := range map[string]string{
+		"pause 3": "a later order", "follow 1 east": "a later order", "follow 9 north": "no north.ini", "pause": "usage", "pause x": "usage", "stop 9": "usage",
+	} {
+		if out, err := exec.CommandContext(ctx, recipe, append([]string{dir}, strings.Fields(args)...)...).CombinedOutput(); err == nil || !strings.Contains(string(out), refusal) {
+			t.Errorf("%s gave %v: %s", args, err, out)
+		}
+	}
+	clients.awaitMore(t)
+	clients.stop()
+	t.Logf("the longest transaction took %v", clients.longest)
+	if stored, err := trial.Ask[int64](ctx, d.Leaders("west")[0].Conninfo, `SELECT count(*) FROM public.payments`); err != nil || stored != clients.acknowledged.Load() {
+		t.Errorf("%d payments were acknowledged, and %d are there: %v", clients.acknowledged.Load(), stored, err)
+	}
+
+	// A transaction that stays open makes the pause fail, and the pooler go on. Later it hangs on the lost region.
+	open := d.connect(pooled("n0"))
+	d.exec(open, `BEGIN`)
+	write(t, filepath.Join(dir, "settings"), fmt.Sprintf("console='%s'\ntries=2\n", pooled("pgbouncer")))
+	if out, err := exec.CommandContext(ctx, recipe, dir, "pause", "4").CombinedOutput(); err == nil || !strings.Contains(string(out), "stayed open") {
+		t.Errorf("a pause beside an open transaction gave %v: %s", err, out)
+	}
+	writesTo := func(cluster string) {
+		t.Helper()
+		pgtest.Eventually(t, "the pooler writes to "+cluster, func() bool {
+			ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+			defer cancel()
+			return trial.Exec(ctx, pooled("n0"), `INSERT INTO public.payments VALUES (2)`) == nil
+		})
+	}
+	writesTo("west")
+	d.awaitPoint()
+	must(t, d.Pause(ctx, "west"))
+	d.tidemark("-c", d.SiteConfigPath("east"), "failover", "--to", "east", "--yes", "--accept-loss", "--accept-unarchived")
+	writesTo("east")
+	pgtest.Eventually(t, "the pooler has ended the connection that hung", func() bool {
+		ctx, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+		defer cancel()
+		_, err := open.PgConn().ReceiveMessage(ctx)
+		return !pgconn.Timeout(err)
+	})
+}
