@@ -185,8 +185,8 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 	}
 	cmd.Args = cobra.NoArgs
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		if f.deadline <= 0 {
-			return problem.New(problem.BadConfig, "cannot keep a deadline of %v", f.deadline).WithHint("Give a time such as 60s.")
+		if err := requireDeadline(f.deadline); err != nil {
+			return err
 		}
 		if !flags.Changed("hold-migrations") {
 			f.holdFor = f.deadline / 2
@@ -202,6 +202,13 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		return o.runHandoff(cmd, f)
 	}
 	return cmd
+}
+
+func requireDeadline(deadline time.Duration) error {
+	if deadline <= 0 {
+		return problem.New(problem.BadConfig, "cannot keep a deadline of %v", deadline).WithHint("Give a time such as 60s.")
+	}
+	return nil
 }
 
 // catchUp lets the standby work off its schema changes.
@@ -263,6 +270,9 @@ func describePlan(w io.Writer, kind fleet.HandoffKind, plan handoff.Plan, holdFo
 		}
 		fmt.Fprintf(w, "The last sync point so far is %d, with the commits up to %s (%v ago).\n",
 			plan.Head.Number, plan.Head.TrueU().Format(milliseconds), max(now.Sub(plan.Head.TrueU()), 0).Round(time.Millisecond))
+		if role.Paused() {
+			fmt.Fprintf(w, "%s is paused there. This ends the pause, and applies what came since. To leave that out, pass --point %d.\n", role.Standby, plan.Head.Number)
+		}
 		if plan.Forecast != nil {
 			plan.Forecast.Describe(w, role.Standby, now.Add(plan.Head.ClockAhead())) // it counts in timestamps
 		}

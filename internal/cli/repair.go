@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/operate/status"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
+	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
@@ -44,6 +45,9 @@ before it follows the primary there.`,
 			defer d.close()
 			role, err := d.store.Role(cmd.Context())
 			if err != nil {
+				return err
+			}
+			if err := store.RequireUnpaused(role, "repair"); err != nil && !consent.dryRun {
 				return err
 			}
 			// Another node's scan may wait for a schema change, which waits for the sync point that this damage holds back.
@@ -167,6 +171,9 @@ The command returns once the node's agent has the order. "tidemark status" shows
 			defer database.Close(conn)
 			if role.Phase != fleet.Open {
 				return problem.New(problem.Refused, "cannot copy a node during a handoff").WithHint("Wait until it is over.")
+			}
+			if err := store.RequireUnpaused(role, "copy a node again"); err != nil {
+				return err
 			}
 			if err := maxloss.Object(ctx, d.config, d.store, role, "copy a node again"); err != nil {
 				return err

@@ -33,7 +33,7 @@ type RoleVersion struct {
 	// Reign decides between two records of one epoch. An etcd that was restored from the middle of a switchover aborts
 	// it, and so reaches the same epoch with the old primary.
 	Reign Epoch
-	// Changes rises whenever a node is added or retired. It is afterRemoval for the record that "tidemark remove" has emptied.
+	// Changes rises whenever a node is added or retired, and at each pause and resumption. It is afterRemoval for the record that "tidemark remove" has emptied.
 	Changes int
 }
 
@@ -45,7 +45,7 @@ func (r Role) Removed() bool { return r.Epoch != 0 && len(r.Nodes) == 0 }
 
 // Version gives the record's place among all that the deployment has had.
 func (r Role) Version() RoleVersion {
-	v := RoleVersion{Identity: r.Identity.ID, Since: r.Identity.Since, Epoch: r.Epoch, Reign: r.Reign, Changes: len(r.Nodes) + 2*len(r.Retired)}
+	v := RoleVersion{Identity: r.Identity.ID, Since: r.Identity.Since, Epoch: r.Epoch, Reign: r.Reign, Changes: len(r.Nodes) + 2*len(r.Retired) + r.PauseChanges}
 	if r.Removed() {
 		v.Changes = afterRemoval
 	}

@@ -68,6 +68,9 @@ type Role struct {
 	CatchingUp bool `json:"catching_up,omitempty"`
 	// Aim is set only while CatchingUp, and only if the standby cannot apply all that it has received.
 	Aim Aim `json:"aim,omitzero"`
+	// Pause is set while the standby is held. PauseChanges counts the orders to pause and to resume, so that the later record can be told.
+	Pause        Pause `json:"pause,omitzero"`
+	PauseChanges int   `json:"pause_changes,omitempty"`
 	// Nodes are the members, sorted. Every marker covers exactly these, less any that Aim leaves out.
 	Nodes []NodeName `json:"nodes"`
 	// Added are the members that came after the first ones, in that order.

@@ -66,6 +66,7 @@ func Scenarios() []Scenario {
 		handoffScenarios(),
 		maxLossScenarios(),
 		hookScenarios(),
+		holdScenarios(),
 		readinessScenarios(),
 		automaticScenarios(),
 		roleScenarios(),

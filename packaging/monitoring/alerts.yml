@@ -110,12 +110,22 @@ groups:
       - alert: TidemarkSyncPointsStalled
         expr: >-
           min by (deployment) (tidemark_sync_point_age_seconds) > 30
+          unless on (deployment) tidemark_paused == 1
           unless on (deployment) ALERTS{alertname=~"Tidemark(PrimaryLost|PrimaryNodeDown|LinkCut|NoStandby|HandoffStuck)", alertstate="firing"}
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "The newest sync point is {{ $value | humanizeDuration }} old"
           runbook: stalled-sync-points.md
+
+      # A pause is no stall, but it can be forgotten. TidemarkNotSecured and TidemarkSlotNearItsLimit fire during one as ever.
+      - alert: TidemarkPaused
+        expr: max by (deployment) (tidemark_paused) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The standby is paused, and its spools and the primary's slots are filling
+          runbook: paused.md
 
       # Late sync points cost time in a failover. This costs data.
       - alert: TidemarkNotSecured
@@ -140,7 +150,7 @@ groups:
           runbook: failover-not-ready.md
 
       - alert: TidemarkHeldBack
-        expr: max by (deployment, node, shard, stage, code) (tidemark_holding_back{code!~"copying|primary_lost"})
+        expr: max by (deployment, node, shard, stage, code) (tidemark_holding_back{code!~"copying|primary_lost|paused"})
         for: 15s
         labels: {severity: warning}
         annotations:

@@ -37,6 +37,20 @@ tests:
           - exp_labels: {severity: critical, deployment: d}
             exp_annotations: {summary: The newest sync point is 1m 30s old, runbook: stalled-sync-points.md}
 
+  - name: a pause is told from a stall, and a failing hook is reported
+    interval: 15s
+    input_series:
+      - {series: 'tidemark_paused{deployment="d"}', values: 1x30}
+      - {series: 'tidemark_sync_point_age_seconds{deployment="d"}', values: 0+15x30}
+      - {series: 'tidemark_holding_back{deployment="d",stage="apply",code="paused"}', values: 1x30}
+      - {series: 'tidemark_warnings{deployment="e",code="hook_failed"}', values: 1x30}
+    promql_expr_test:
+      - expr: sum by (alertname, deployment) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="TidemarkPaused",deployment="d"}', value: 1}
+          - {labels: '{alertname="TidemarkHookFailed",deployment="e"}', value: 1}
+
   - name: a stall loses data only if the secured watermark stalls too
     interval: 15s
     input_series:

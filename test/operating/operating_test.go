@@ -81,14 +81,20 @@ func (d *deployment) await(what string, wanted func(*status.Report) bool) *statu
 // awaitPoint waits for a sync point that holds all that has been committed.
 func (d *deployment) awaitPoint() *status.Report {
 	d.t.Helper()
-	var latest int64
 	first := d.await("the primary takes writes", func(r *status.Report) bool { return r.Verdict != status.Fenced && r.Coordinator != "" })
-	for _, server := range d.Leaders(string(first.Primary)) {
+	latest := d.clock(string(first.Primary))
+	return d.await("a new sync point is published", func(r *status.Report) bool { return int64(r.Marker.U) >= latest })
+}
+
+// clock is at or above all that a cluster has committed.
+func (d *deployment) clock(cluster string) (latest int64) {
+	d.t.Helper()
+	for _, server := range d.Leaders(cluster) {
 		var clock int64
 		must(d.t, d.connect(server.Conninfo).QueryRow(d.t.Context(), `SELECT tidemark.clock()`).Scan(&clock))
 		latest = max(latest, clock)
 	}
-	return d.await("a new sync point is published", func(r *status.Report) bool { return int64(r.Marker.U) >= latest })
+	return latest
 }
 
 // daemon runs a program until the test is over.

@@ -114,6 +114,9 @@ func (r *Report) checkProcesses(cfg *config.Config, all *facts) {
 	if all.fleet == nil {
 		return
 	}
+	if role := all.fleet.Role; role.Paused() {
+		r.add(Processes, Warning, string(role.Standby), "the standby is paused, so its spools and the primary's slots are filling", `Run "tidemark resume".`)
+	}
 	wrong := all.fleet.WrongClocks()
 	for _, name := range slices.Sorted(maps.Keys(wrong)) {
 		if _, err := cfg.Server(fleet.ServerName(name)); err != nil { // a server's clock is read directly

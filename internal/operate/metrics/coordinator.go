@@ -53,6 +53,7 @@ func (s scrape) deployment(r *status.Report) {
 	if r.Point != 0 {
 		s.gauge("tidemark_sync_point", "The number of the newest sync point.", float64(r.Point))
 		s.gauge("tidemark_sync_point_age_seconds", "How old its U is.", r.Age().Seconds())
+		s.flag("tidemark_paused", "Whether an operator holds the standby at that sync point.", r.Paused)
 		s.gauge("tidemark_secured_age_seconds", "How old the secured watermark is: while the primary is alive, the work that a failover would lose.", r.SecuredAge().Seconds())
 		s.failover(r)
 		s.gauge("tidemark_catch_up_seconds", "About how long a failover would spend applying the spools.", float64(r.CatchUpMillis)/1000)

@@ -43,6 +43,7 @@ func Diagnose(s *Survey) *Report {
 		HoldingBack: []Holdup{}, Warnings: []Warning{}, Nodes: []Node{}, EtcdMembers: len(s.Etcd), At: s.At.UTC(),
 	}
 	r.PrimaryState = s.primaryState()
+	r.Paused = s.Role.Paused()
 	d := &diagnosis{Survey: s, report: r}
 	for _, member := range s.Etcd {
 		if member.Err == nil {
@@ -175,6 +176,9 @@ func (d *diagnosis) findHoldups() {
 		if stuck && (d.isLate() || h.Code == string(problem.Diverged)) {
 			r.HoldingBack = append(r.HoldingBack, h)
 		}
+	}
+	if len(r.HoldingBack) == 0 && d.Role.Paused() {
+		r.HoldingBack = append(r.HoldingBack, d.pauseHoldup())
 	}
 	if len(r.HoldingBack) == 0 && d.isLate() && len(d.pairs) > 0 {
 		r.HoldingBack = append(r.HoldingBack, d.leastPrompt())
@@ -328,6 +332,8 @@ func (d *diagnosis) conclude() (Verdict, string) {
 		return Copying, "waiting for the copy of " + d.culprits()
 	case d.linkIsCut():
 		return LinkCut, fmt.Sprintf("%s is alive and takes writes, but %s does not hear it", d.Role.Primary, d.Role.Standby)
+	case d.Role.Paused():
+		return Paused, d.describePause()
 	case d.isLate() && d.At.Sub(d.Head.Time) > LateAfter(d.Role):
 		return Stalled, "sync points are held back by " + d.culprits()
 	case d.isLate():

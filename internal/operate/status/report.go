@@ -26,6 +26,7 @@ const (
 	NoStandby     Verdict = "no standby"      // the old primary has not rejoined after a failover
 	Copying       Verdict = "copying"         // a node is making its copy
 	LinkCut       Verdict = "link cut"        // the primary is alive, and the standby does not hear it
+	Paused        Verdict = "paused"          // an operator holds the standby at one sync point
 	Stalled       Verdict = "stalled"         // no sync point has been published lately
 	Lagging       Verdict = "lagging"         // sync points are published, but they are old
 	Degraded      Verdict = "degraded"        // sync points are fresh, but something needs attention
@@ -54,6 +55,7 @@ type Report struct {
 	Standby    fleet.ClusterName `json:"standby"`
 	Epoch      fleet.Epoch       `json:"epoch"`
 	Phase      fleet.Phase       `json:"phase"`
+	Paused     bool              `json:"paused"`
 	// PrimaryState is what decides whether to fail over.
 	PrimaryState PrimaryState `json:"primary_state"`
 	// AgeMillis is how far the newest sync point's U lies in the past. It is 0 while Point is.

@@ -143,6 +143,9 @@ func Plan(ctx context.Context, cfg *config.Config, s *store.Store, primary fleet
 		return role, nil, problem.New(problem.Refused, "cannot add nodes during a handoff").WithHint("Try again when it has ended.")
 	}
 	if len(added) > 0 {
+		if err := store.RequireUnpaused(role, "add a node"); err != nil {
+			return role, nil, err
+		}
 		if err := maxloss.Object(ctx, cfg, s, role, "add a node"); err != nil {
 			return role, nil, err
 		}

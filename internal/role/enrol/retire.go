@@ -111,6 +111,8 @@ func (r Retirement) role(ctx context.Context) (fleet.Role, error) {
 		err = problem.New(problem.BadConfig, "cannot find node %q", r.Node).WithHint("Give --node one of %v.", role.Nodes)
 	case len(role.Nodes) == 1:
 		err = problem.New(problem.Refused, "cannot retire %q: it is the only node", r.Node).WithHint(`"tidemark remove" ends the deployment.`)
+	case role.Paused():
+		err = store.RequireUnpaused(role, "retire a node")
 	case role.Phase != fleet.Open:
 		err = problem.New(problem.Refused, "cannot retire a node during a handoff").WithHint("Try again when it has ended.")
 	default:

@@ -61,7 +61,7 @@ func Drive(ctx context.Context, s *store.Store, watchDrains DrainWatcher, m *Mac
 			return v, nil
 		}
 		if d.Outdated {
-			return v, outdated("a sync point has been published, or the members have changed")
+			return v, outdated("a sync point has been published, the members have changed, or the standby has been paused")
 		}
 		if d.Name != "" {
 			var now store.Standing

@@ -17,7 +17,7 @@ import (
 
 const (
 	// CommandsHeadStart is how long a coordinator leaves a hook to an operator's command, whose terminal then shows its output.
-	CommandsHeadStart = time.Second
+	CommandsHeadStart = 500 * time.Millisecond
 	// One node that stays closed must not keep the clients of the others waiting for after_open. After a failover they fail meanwhile,
 	// so the wait is short. After a switchover a pooler holds them, and they would fail only if they were let go too soon.
 	stragglerPatience           = 2 * time.Second

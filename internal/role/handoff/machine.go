@@ -128,7 +128,7 @@ type Decision struct {
 	Name       string
 	Move       store.Move
 	WaitingFor string
-	// Outdated says that the request can no longer be made, because its Basis does not hold, or a removal has left no members.
+	// Outdated says that the request can no longer be made, because its Basis does not hold, a removal has left no members, or the standby has been paused.
 	Outdated bool
 }
 
@@ -158,7 +158,7 @@ func (m *Machine) Step(now time.Time, v View) (d Decision) {
 			d.WaitingFor += waitingFor
 			continue
 		}
-		if row.name == "choose" && !m.Request.holds(v) || step == fleet.Unbegun && len(v.Role.Nodes) == 0 {
+		if row.name == "choose" && !m.Request.holds(v) || step == fleet.Unbegun && len(v.Role.Nodes) == 0 || row.name == "announce" && v.Role.Paused() {
 			return Decision{Outdated: true}
 		}
 		next := store.Move{Handoff: v.Handoff, Role: v.Role}
@@ -270,6 +270,7 @@ func begin(s situation, m *store.Move, phase fleet.Phase) {
 	m.Handoff.Consent = s.Request.Consent
 	m.Handoff.AcceptOutdatedIndexes = s.Request.acceptsIndexes(m.Handoff)
 	m.Role.Phase = phase
+	m.Role.Pause = fleet.Pause{} // only a failover begins under one
 }
 
 func announce(s situation, m *store.Move) {

@@ -198,6 +198,9 @@ func (p Planner) Switchover(ctx context.Context, to fleet.ClusterName, patience 
 		plan.Epoch, plan.Begun = last.Epoch, true
 		return plan, nil
 	}
+	if plan.unfit = store.RequireUnpaused(plan.Role, "switch over"); plan.unfit != nil {
+		return plan, nil
+	}
 	for giveUp := time.Now().Add(patience); ; {
 		unfit, err := p.assess(ctx, &plan)
 		if err != nil || unfit == nil || mayHold && len(plan.Replaying) > 0 {

@@ -92,6 +92,8 @@ func (d *Drain) requireRest(ctx context.Context) error {
 		why, next = "Tidemark is being removed", "remove"
 	case role.Phase != fleet.Open || len(last) > 0 && !last[0].Over():
 		why, next = "a handoff has not ended", "status"
+	case role.Paused():
+		why, next = "the standby is paused", "resume"
 	case role.AwaitsRejoin(head.Marker):
 		why, next = fmt.Sprintf("%s has not rejoined since the failover", role.Standby), "rejoin"
 	case head.Number == 0 || len(role.Uncovered(head.Marker, head.Under)) > 0:

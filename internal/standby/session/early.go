@@ -17,6 +17,9 @@ func (s *session) applyEarly(ctx context.Context, applier *apply.Applier, frames
 	if s.role.CatchingUp {
 		return nil // what is open now will never commit
 	}
+	if s.role.Paused() {
+		return nil
+	}
 	var group errgroup.Group
 	for range mostEarly {
 		group.Go(func() error {

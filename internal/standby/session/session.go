@@ -296,6 +296,9 @@ func (s *session) copyAsRequested(ctx context.Context) error {
 
 // copy runs one attempt at a copy. mayReplace is initcopy.Env's. The spools stay as they are until the old tables have gone.
 func (s *session) copy(ctx context.Context, mayReplace func(context.Context) error) error {
+	if err := store.RequireUnpaused(s.role, "copy this node again"); err != nil {
+		return err
+	}
 	s.Monitor.enter(FindingTwin)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

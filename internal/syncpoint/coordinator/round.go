@@ -92,6 +92,9 @@ func newRound(ctx context.Context, s *store.Store, log *slog.Logger, authority s
 		lacksHead: map[fleet.NodeName]bool{}, etcdRanSince: s.HasRunSince, opening: head.Number,
 	}
 	r.barrier.Limit(authority.Role.Aim.Through)
+	if authority.Role.Paused() {
+		r.barrier.Limit(head.U)
+	}
 	r.proposed.Store(int64(head.U))
 	r.ctx, r.fail = context.WithCancelCause(ctx)
 	r.renewals = func() (store.Renewals, error) { return s.Renewals(r.ctx, authority.Role, false) }

@@ -4,7 +4,7 @@ import { byId, el, facts, number, show, span, unknown, utc } from "./dom.js";
 import { drawHandoffs, drawPoints } from "./records.js";
 import { drawFocus, drawMap } from "./shards.js";
 
-const mild = ["degraded", "lagging", "copying", "handing over", "not initialised"];
+const mild = ["degraded", "lagging", "copying", "paused", "handing over", "not initialised"];
 const tone = (verdict) => (verdict === "healthy" ? "good" : mild.includes(verdict) ? "warn" : "bad");
 
 function drawVerdict(verdict, summary) {

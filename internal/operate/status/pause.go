@@ -1,0 +1,23 @@
+package status
+
+import "fmt"
+
+// pauseHoldup stands in for a cause when nothing but the pause holds the sync points back.
+func (d *diagnosis) pauseHoldup() Holdup {
+	return Holdup{
+		Region: d.Role.Standby, Shards: []string{}, Stage: StageApply, Code: "paused",
+		Cause: fmt.Sprintf("%s paused the standby %s ago", d.Role.Pause.By, span(max(d.At.Sub(d.Role.Pause.At), 0))),
+		Hint:  `Run "tidemark resume" before a spool is full, or a slot reaches max_slot_wal_keep_size.`,
+	}
+}
+
+func (d *diagnosis) describePause() string {
+	summary := fmt.Sprintf("an operator holds %s at sync point %d", d.Role.Standby, d.Head.Number)
+	if holdups := d.report.HoldingBack; len(holdups) > 0 && holdups[0].Code != d.pauseHoldup().Code {
+		return summary + ", and it would also be held back by " + d.culprits()
+	}
+	if warnings := d.report.Warnings; len(warnings) > 0 {
+		return summary + ", and " + warnings[0].Fact
+	}
+	return summary
+}
