@@ -25,6 +25,9 @@ extern bool tm_decodes_all_from(LogicalDecodingContext *ctx, XLogRecPtr from);
 /* decoders.c */
 extern void tm_decoders_init(void);
 
+/* farewell.c */
+extern void tm_farewell_init(void);
+
 /* plugin.c */
 extern bool tm_is_our_decoder(LogicalDecodingContext *ctx);
 
