@@ -17,13 +17,15 @@ import (
 )
 
 // switchOver asks until the switchover begins, since a busy machine can put the standby too far behind.
-func (d *deployment) switchOver(to string) (out []byte, err error) {
+func (d *deployment) switchOver(to string) (err error) {
 	d.t.Helper()
+	var out []byte
 	pgtest.Eventually(d.t, "a switchover begins", func() bool {
 		out, err = d.Output(d.t.Context(), "switchover", "--yes", "--to", to, "--deadline", "3m")
 		return err == nil || !strings.Contains(err.Error(), "Nothing was changed")
 	})
-	return out, err
+	d.t.Logf("%s", out)
+	return err
 }
 
 func warnsOf(code string) func(*status.Report) bool {
@@ -57,7 +59,7 @@ func TestHooksThatFailHangOrLoseTheirCommandDoNoHarm(t *testing.T) {
 	let("after_open", "true")
 	aborted := make(chan error, 1)
 	go func() {
-		_, err := d.switchOver("west")
+		err := d.switchOver("west")
 		aborted <- err
 	}()
 	awaitTold("before_seal east west 2", 1)
@@ -74,7 +76,7 @@ func TestHooksThatFailHangOrLoseTheirCommandDoNoHarm(t *testing.T) {
 	// Whichever process takes before_seal on first dies in it.
 	let("before_seal", `if mkdir died; then kill -KILL $PPID; fi`)
 	let("after_open", "exit 7")
-	_, _ = d.switchOver("west")
+	_ = d.switchOver("west")
 	awaitTold("before_seal east west 3", 2)
 	awaitTold("after_open east west 3", 3)
 	d.await("the status warns of the hook", warnsOf("hook_failed"))

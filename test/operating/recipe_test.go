@@ -106,6 +106,10 @@ func (p *payers) awaitMore(t *testing.T) {
 	t.Helper()
 	before := p.acknowledged.Load()
 	pgtest.Eventually(t, "the clients commit", func() bool { return t.Failed() || p.acknowledged.Load() > before+20 })
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	t.Logf("the longest transaction took %v", p.longest)
+	p.longest = 0
 }
 
 func (p *payers) stop() {
@@ -130,11 +134,11 @@ func TestTheRecipeForPgBouncerHidesASwitchoverAndFollowsAFailover(t *testing.T) 
 	clients := d.startPayers(pooled)
 	clients.awaitMore(t)
 
-	_, err = d.switchOver("west")
+	err = d.switchOver("west")
 	must(t, err)
 	clients.awaitMore(t)
 	write(t, veto, "")
-	if _, err := d.switchOver("east"); err == nil || !strings.Contains(err.Error(), `"before_seal" failed`) {
+	if err := d.switchOver("east"); err == nil || !strings.Contains(err.Error(), `"before_seal" failed`) {
 		t.Fatalf("with a hook that fails after it has paused the pooler, the switchover gave %v", err)
 	}
 	clients.awaitMore(t)
@@ -148,7 +152,6 @@ func TestTheRecipeForPgBouncerHidesASwitchoverAndFollowsAFailover(t *testing.T) 
 	}
 	clients.awaitMore(t)
 	clients.stop()
-	t.Logf("the longest transaction took %v", clients.longest)
 	if stored, err := trial.Ask[int64](ctx, d.Leaders("west")[0].Conninfo, `SELECT count(*) FROM public.payments`); err != nil || stored != clients.acknowledged.Load() {
 		t.Errorf("%d payments were acknowledged, and %d are there: %v", clients.acknowledged.Load(), stored, err)
 	}

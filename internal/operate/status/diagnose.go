@@ -170,6 +170,9 @@ func (d *diagnosis) findHoldups() {
 	}
 	for _, p := range d.pairs {
 		h, stuck := p.broken()
+		if !stuck && d.Role.Paused() {
+			h, stuck = p.lostSlotInPause()
+		}
 		if !stuck && !found {
 			h, stuck = p.slow()
 		}

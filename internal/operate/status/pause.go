@@ -1,6 +1,10 @@
 package status
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
 
 // pauseHoldup stands in for a cause when nothing but the pause holds the sync points back.
 func (d *diagnosis) pauseHoldup() Holdup {
@@ -20,4 +24,12 @@ func (d *diagnosis) describePause() string {
 		return summary + ", and " + warnings[0].Fact
 	}
 	return summary
+}
+
+// lostSlotInPause is needed because an agent whose twin's spool is full reads nothing, and so has not met the gap yet.
+// Only a slot that has been given up keeps less WAL than is unconfirmed.
+func (p pair) lostSlotInPause() (Holdup, bool) {
+	db := p.primary.database()
+	return p.holdup(p.primary, StageShip, string(problem.StreamGap), "the slot has passed max_slot_wal_keep_size during the pause, and is lost",
+		`The standby keeps its sync point. After "tidemark resume" this node is copied again.`), db.GetRetainedWalBytes() == 0 && db.GetUnconfirmedWalBytes() > 0
 }

@@ -55,6 +55,9 @@ func (c automaticCase) objections() Objections {
 	object := func(code, hint, reason string, args ...any) {
 		all = append(all, Objection{Code: code, Reason: fmt.Sprintf(reason, args...), Hint: hint})
 	}
+	if c.Role.Paused() {
+		object("paused", decideYourself, "An operator holds %s at sync point %d, and a failover would end that.", c.Role.Standby, c.Head.Number)
+	}
 	if c.upgrading {
 		object("upgrading", `Finish it with "tidemark upgrade". `+decideYourself, "An upgrade has stopped %s on purpose.", c.Role.Primary)
 	}
