@@ -63,6 +63,8 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [An etcd that is lost, and a failover with no quorum](rebuilding-etcd.md)
 - [A fence that outlives the database](lost-enrolment.md)
 - [A fence that is closed by default, and the hook that fences a region](a-fence-that-is-closed-by-default.md)
+- [Hooks that a pooler can follow](hooks-that-a-pooler-can-follow.md)
+- [Pausing the standby, and a checkpoint that a full spool held up](pausing-the-standby.md)
 - [One table of checks for status, the dry run and the handoff](one-table-of-checks.md)
 - [Commits that cannot be lost](commits-that-cannot-be-lost.md)
 - [A sequence skips only what is known to fit](sequences-skip-what-is-known-to-fit.md)

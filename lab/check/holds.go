@@ -13,7 +13,11 @@ import (
 func holdScenarios() []Scenario {
 	return []Scenario{{
 		Name: "paused-standby", Summary: "the standby is paused and stays at one sync point through kills; then it resumes, or the primary is lost",
-		Full: Extent{Faults: 20}, Short: Extent{Faults: 4}, Setup: fewShards,
+		Full: Extent{Faults: 20}, Short: Extent{Faults: 4},
+		Setup: func(s *Setup) {
+			fewShards(s)
+			s.Audit = true
+		},
 		Play: inTurn(pauseAndResume, pauseAndFailOver),
 	}}
 }
@@ -36,7 +40,8 @@ func (r *Run) holdThroughKill(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	victims := []string{"coordinator:" + r.Standby(), r.Pick(topology.Agent), r.Pick(topology.Etcd), "server:" + r.pickLeader(r.Standby()).Name}
+	victims := []string{"coordinator:" + r.Standby(), r.Pick(topology.Agent, topology.Clusters()...), r.Pick(topology.Etcd, topology.Sites()...),
+		"server:" + r.pickLeader(r.Standby()).Name}
 	if err := errors.Join(r.kill(ctx, victims[r.Random.IntN(len(victims))]), r.Mend(ctx)); err != nil {
 		return err
 	}
