@@ -68,6 +68,10 @@ tm_clock_hear(TmOtherClock *other, int64 source, int gain, int64 reading, int64 
 		other->greatest_lead = greatest_lead;
 	other->source = source;
 	SpinLockRelease(&other->mutex);
+	if (lost_time)
+		ereport(LOG,
+				(errmsg("the clock of this server's partner or replica has leapt ahead of its own"),
+				 errdetail("This machine may have been paused. Commits wait until its clock has been compared with the other nodes'.")));
 }
 
 /*
