@@ -190,6 +190,9 @@ def marker_hash(m):
     seconds, fraction, zone = re.fullmatch(r"(.{19})(?:\.(\d{1,6}))?(Z|[+-]\d\d:\d\d)", m["time"]).groups("")
     at = int(datetime.datetime.fromisoformat(seconds + zone.replace("Z", "+00:00")).timestamp()) * 10**6 + int(fraction.ljust(6, "0"))
     numbers = struct.pack(">6q", m["number"], m["epoch"], int(m["u"]), int(m["d"]), at, m["nodes"])
+    if "commits" in m:
+        rest = struct.pack(">2q", m.get("back_to", 0), int(m.get("lost_until", 0))) + bytes.fromhex(m["commits"])
+        return blake3(b"tidemark marker 2\0" + numbers + bytes.fromhex(m["checksum"] + m["previous"]) + rest).hex()
     back_to = struct.pack(">q", m["back_to"]) if m.get("back_to") else b""
     return blake3(b"tidemark marker 1\0" + numbers + bytes.fromhex(m["checksum"] + m["previous"]) + back_to).hex()
 

@@ -15,6 +15,19 @@ CREATE TABLE tidemark.history (
 CREATE INDEX history_order ON tidemark.history (u, step, table_id);
 ALTER TABLE tidemark.history ALTER delta SET STATISTICS 0;
 
+-- The commits of each batch, unfolded, for the archive: see docs/reference/commits.md. It is a queue, like history.
+CREATE TABLE tidemark.commits (
+    u       bigint NOT NULL,
+    page    int    NOT NULL,
+    records bytea  NOT NULL
+) WITH (
+    autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000, autovacuum_vacuum_cost_delay = 0, vacuum_truncate = false,
+    toast.autovacuum_vacuum_scale_factor = 0, toast.autovacuum_vacuum_threshold = 50000,
+    toast.autovacuum_vacuum_cost_delay = 0, toast.vacuum_truncate = false
+);
+CREATE INDEX commits_order ON tidemark.commits (u, page);
+ALTER TABLE tidemark.commits ALTER records SET STATISTICS 0;
+
 -- One row for each sealed batch. The oldest is the limit of reads at D.
 CREATE TABLE tidemark.batches (
     u          bigint  PRIMARY KEY,
@@ -25,7 +38,9 @@ CREATE TABLE tidemark.batches (
     is_full    boolean NOT NULL DEFAULT false,
     summary    bytea,
     opens      boolean NOT NULL DEFAULT false, -- no history leads to it from the batch before
-    based      boolean NOT NULL DEFAULT false  -- it opens, and the node has stored a base snapshot for the history after it
+    based      boolean NOT NULL DEFAULT false, -- it opens, and the node has stored a base snapshot for the history after it
+    link       bytea, -- the last one of the chain of commits
+    has_commits boolean NOT NULL DEFAULT false -- tidemark.commits has all that it did
 ) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000, vacuum_truncate = false);
 
 -- The ledger.
@@ -39,7 +54,9 @@ CREATE TABLE tidemark.markers (
     checksum bytea       NOT NULL,
     previous bytea       NOT NULL,
     back_to  bigint, -- in the record of a fork: the sync point whose rows it has
-    skipped  bigint      NOT NULL DEFAULT 0
+    skipped  bigint      NOT NULL DEFAULT 0,
+    commits  bytea, -- the roll-up of the nodes' chains of commits; NULL in a marker of version 1
+    lost_until bigint -- a failover may have given up commits above the sync point before, up to this timestamp
 ) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000, vacuum_truncate = false);
 CREATE INDEX markers_d ON tidemark.markers (d);
 
@@ -74,6 +91,7 @@ CREATE TABLE tidemark.turns (
 DO $$
 BEGIN
     ALTER TABLE tidemark.history ALTER delta SET COMPRESSION lz4;
+    ALTER TABLE tidemark.commits ALTER records SET COMPRESSION lz4;
 EXCEPTION WHEN feature_not_supported THEN
     NULL; -- This server was built without it.
 END $$;

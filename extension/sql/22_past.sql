@@ -1,6 +1,7 @@
 
 CREATE VIEW tidemark.sync_points AS
-    SELECT number, epoch, u, d, encode(checksum, 'hex') AS checksum, time, nodes, encode(previous, 'hex') AS previous, back_to, skipped
+    SELECT number, epoch, u, d, encode(checksum, 'hex') AS checksum, time, nodes, encode(previous, 'hex') AS previous, back_to, skipped,
+           encode(commits, 'hex') AS commits, lost_until
     FROM tidemark.markers WHERE number >= (SELECT coalesce(max(below), 0) FROM tidemark.marker_gaps); -- so it never shows a gap
 GRANT SELECT ON tidemark.sync_points TO PUBLIC;
 

@@ -199,14 +199,14 @@ func (k *checker) checkSegments(ctx context.Context, c *Catalog, i int) error {
 		if s.To == object.To {
 			later = c.Segments[i+1:]
 		}
-		if err := k.note(ctx, c, object.Key(), s.From.Number+1, s.To, k.checkSegment(ctx, s, later)); err != nil {
+		if err := k.note(ctx, c, object.Key(), s.From.Number+1, s.To, k.checkSegment(ctx, c, s, later)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (k *checker) checkSegment(ctx context.Context, s Segment, later []Segment) error {
+func (k *checker) checkSegment(ctx context.Context, c *Catalog, s Segment, later []Segment) error {
 	if _, err := readToEnd(k.ReadSegment(ctx, s)); err != nil {
 		return err
 	}
@@ -215,6 +215,9 @@ func (k *checker) checkSegment(ctx context.Context, s Segment, later []Segment) 
 		return err
 	}
 	if _, err := k.ContentsAt(ctx, s, s.To.U); err != nil {
+		return err
+	}
+	if err := k.checkCommits(ctx, c, index); err != nil {
 		return err
 	}
 	// Trust flows back from the ends, so a segment is judged by the one after it.

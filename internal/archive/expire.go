@@ -38,6 +38,9 @@ func (c *Catalog) Surplus(horizon fleet.Timestamp, holds []Hold) (bases []Base, 
 		}
 	}
 	for _, s := range c.Segments {
+		if slices.ContainsFunc(holds, func(h Hold) bool { return h.Onward && s.From.Number <= h.Point.Number && h.Point.Number < s.To.Number }) {
+			continue
+		}
 		if s.To.Number <= oldest && !slices.ContainsFunc(held, func(r Run) bool { return s.To.Number > r.From.Number && s.From.Number < r.To.Number }) {
 			segments = append(segments, s)
 		}

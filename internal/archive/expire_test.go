@@ -215,3 +215,12 @@ func TestTheFleetCanBeRestoredWhereEveryMemberCan(t *testing.T) {
 		t.Errorf("it gives %v", got)
 	}
 }
+
+func TestAHoldOnAnInstantKeepsTheSegmentAfterItsSyncPoint(t *testing.T) {
+	c := &Catalog{Bases: []Base{{At: point(1)}, {At: point(9)}}, Segments: []Segment{{From: point(1), To: point(3)}, {From: point(3), To: point(5)}}}
+	for onward, surplus := range map[bool]int{false: 1, true: 0} {
+		if _, segments := c.Surplus(point(9).U, []Hold{{Point: point(3), Onward: onward}}); len(segments) != surplus {
+			t.Errorf("with Onward %v, expiry takes %v", onward, segments)
+		}
+	}
+}

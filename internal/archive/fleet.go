@@ -44,9 +44,8 @@ func (v *View) Fleet(ctx context.Context, m fleet.Marker) ([]*Itinerary, error) 
 		parts = append(parts, checksum.Part{Name: string(it.Base.Node), Digest: it.Contents.Digest()})
 	}
 	if sum := checksum.RollUp(checksum.Fleet, parts); sum != m.Checksum {
-		return nil, problem.New(Damaged, "cannot trust the archive: its nodes do not add up to sync point %d", m.Number).
-			WithDetail("They give the checksum %s, and the marker has %s.", sum.Short(), m.Checksum.Short()).
-			WithHint(`Someone has rewritten an object. Keep the archive as evidence, and run "tidemark archive check".`)
+		return nil, Forged("its nodes do not add up to sync point %d", m.Number).
+			WithDetail("They give the checksum %s, and the marker has %s.", sum.Short(), m.Checksum.Short())
 	}
 	return found, nil
 }

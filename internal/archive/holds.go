@@ -36,6 +36,8 @@ type Hold struct {
 	// Earlier also keeps all that is still there from before the point. A running restore needs that, because a newer base
 	// may appear after it has chosen one.
 	Earlier bool `json:"earlier,omitempty"`
+	// Onward also keeps the commits up to the next sync point, for a hold on a time between the two.
+	Onward bool `json:"onward,omitempty"`
 	// Until is when the hold lapses by itself, or zero for never.
 	Until time.Time `json:"until,omitzero"`
 	// Missing says that the hold was deleted without being released, and is known only from its copy.

@@ -13,6 +13,9 @@ import (
 // SegmentPreamble is how many blocks of a segment come before its changes.
 const SegmentPreamble = 2
 
+// CommitsTable is in the place of a table's id in those of a segment's changes that are pages of commits.
+const CommitsTable = -1
+
 // Index is a segment's first block.
 type Index struct {
 	Segment
@@ -73,19 +76,25 @@ func (a *Archive) ContentsAt(ctx context.Context, s Segment, u fleet.Timestamp) 
 
 // ResumeAt gives where the commits above an itinerary's sync point begin in the log of the primary that made it, or 0.
 func (a *Archive) ResumeAt(ctx context.Context, it *Itinerary) (fleet.LSN, error) {
+	batch, err := a.BatchAt(ctx, it)
+	return fleet.LSN(batch.GetResume()), err
+}
+
+// BatchAt gives the batch of an itinerary's sync point, or nil.
+func (a *Archive) BatchAt(ctx context.Context, it *Itinerary) (*wire.ArchivedBatch, error) {
 	books := wire.SegmentBooks{Batches: []*wire.ArchivedBatch{it.Manifest.Batch}}
 	if len(it.Legs) > 0 {
 		books.Reset()
 		if err := a.segmentBlocks(ctx, it.Legs[len(it.Legs)-1].Segment, nil, &books); err != nil {
-			return 0, err
+			return nil, err
 		}
 	}
 	for _, b := range books.Batches {
 		if b.U == int64(it.Marker.U) {
-			return fleet.LSN(b.Resume), nil
+			return b, nil
 		}
 	}
-	return 0, nil
+	return nil, nil
 }
 
 // addUp gives the contents at the last batch.

@@ -193,7 +193,9 @@ func (it *Itinerary) extend(index *Index, start Point, hash fleet.Digest, end ui
 }
 
 // Has reports whether one of the segment's changes is on the route.
-func (l Leg) Has(c *wire.ArchivedChange) bool { return c.U > int64(l.Above) && c.U <= int64(l.Through) }
+func (l Leg) Has(c *wire.ArchivedChange) bool {
+	return c.Table != CommitsTable && c.U > int64(l.Above) && c.U <= int64(l.Through)
+}
 
 // eachIndex visits the segments' indexes in order.
 func (a *Archive) eachIndex(ctx context.Context, segments []Segment, visit func(*Index) error) error {

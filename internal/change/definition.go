@@ -111,6 +111,11 @@ func (s SchemaChange) Discards(id TableID) bool {
 	return slices.ContainsFunc(s.Discarded, func(g Generation) bool { return g.ID == id })
 }
 
+// Turns reports whether the change, in giving a table its next definition, alters the checksum of the rows that it has.
+func (s SchemaChange) Turns(was, next Definition) bool {
+	return len(s.UnloggedDrops[next.ID]) > 0 || !slices.Equal(was.Binding, next.Binding)
+}
+
 // UnloggedDrop is one of SchemaChange.UnloggedDrops, as the JSON has it.
 type UnloggedDrop struct {
 	ID     TableID  `json:"id"`

@@ -13,9 +13,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 )
 
-// The page's vectors were computed by the Python verifier.
-func TestTheVectorsOfTheReferencePage(t *testing.T) {
-	page, err := os.ReadFile("../../docs/reference/checksum.md")
+func vectorsIn(t *testing.T, name string) map[string]string {
+	page, err := os.ReadFile("../../docs/reference/" + name)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -23,6 +22,12 @@ func TestTheVectorsOfTheReferencePage(t *testing.T) {
 	for _, row := range regexp.MustCompile("(?m)^\\| `(\\w+)` \\|.*\\| `([0-9a-f]{12,})` \\|$").FindAllStringSubmatch(string(page), -1) {
 		documented[row[1]] = row[2]
 	}
+	return documented
+}
+
+// The page's vectors were computed by the Python verifier.
+func TestTheVectorsOfTheReferencePage(t *testing.T) {
+	documented := vectorsIn(t, "checksum.md")
 	bound := func(binding []change.ColumnID, images ...string) fleet.Digest {
 		sum := NewTable(binding)
 		for _, image := range images {

@@ -137,7 +137,8 @@ func holdCommand(o *options) *cobra.Command {
 		Short: "Keep a sync point in the archive beyond its retention",
 		Long: `Keep a sync point in the archive beyond its retention, until the hold is released or lapses.
 
-The hold keeps the base snapshot before the point, and the segments between the two. "tidemark archive list" shows holds.`,
+The hold keeps the base snapshot before the point, and the segments between the two. With --at it keeps the commits
+up to that time too. "tidemark archive list" shows holds.`,
 		Example: `  tidemark hold year-end --at 2026-12-31T23:59:59Z --reason "case 4417"
   tidemark hold year-end --release`,
 		Args: cobra.ExactArgs(1),
@@ -174,7 +175,7 @@ The hold keeps the base snapshot before the point, and the segments between the 
 func placeHold(ctx context.Context, choice restore.Choice, h *archive.Hold) error {
 	placed := false
 	_, _, err := choice.Find(ctx, func(m fleet.Marker) error {
-		h.Point = archive.PointOf(m)
+		h.Point, h.Onward = archive.PointOf(m), choice.At.After(m.U.Time())
 		holds, err := choice.Archive.Holds(ctx)
 		if i := slices.IndexFunc(holds, h.Same); i >= 0 {
 			// Also one that seems to have lapsed. This machine's clock may be ahead, and the hold all that keeps the point.
@@ -195,8 +196,8 @@ func placeHold(ctx context.Context, choice restore.Choice, h *archive.Hold) erro
 // renewHold replaces a hold by another of the same name and sync point. A stand-in keeps the point in between, since the archive's
 // objects cannot be changed.
 func renewHold(ctx context.Context, a *archive.Archive, old archive.Hold, h *archive.Hold) error {
-	h.Reason = cmp.Or(h.Reason, old.Reason)
-	if h.Until.Equal(old.Until) && h.Reason == old.Reason {
+	h.Reason, h.Onward = cmp.Or(h.Reason, old.Reason), h.Onward || old.Onward
+	if h.Until.Equal(old.Until) && h.Reason == old.Reason && h.Onward == old.Onward {
 		*h = old
 		h.Missing = false
 		return a.StoreHold(ctx, *h) // it may have lost one of its two objects

@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark-db/tidemark/internal/archive"
+	"github.com/tidemark-db/tidemark/internal/archive/restore"
 	"github.com/tidemark-db/tidemark/internal/audit/proof"
 	"github.com/tidemark-db/tidemark/internal/audit/verify"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -30,7 +31,7 @@ func (o *options) defaultProofKey() string {
 
 func proofCommand(o *options) *cobra.Command {
 	var point uint64
-	var out, report, keyPath string
+	var at, out, report, keyPath string
 	var recorded bool
 	cmd := &cobra.Command{
 		Use:   "proof",
@@ -39,10 +40,20 @@ func proofCommand(o *options) *cobra.Command {
 every table. It holds no rows. The sync point is verified first, and nothing is signed if that fails. One that
 the standby no longer has is verified from the archive.
 
+With --at it is of exactly the commits up to that microsecond, and ties them to the sync points on both sides. That
+reads the archive's rows.
+
 The first use makes an Ed25519 key. Give auditors the file beside it that ends in .pub.`,
 		Example: "  tidemark proof --point 812 --out 812.json --report 812.html",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			var when time.Time
+			var err error
+			if cmd.Flags().Changed("at") {
+				if when, err = parseTime(at); err != nil {
+					return err
+				}
+			}
 			d, err := o.connect()
 			if err != nil {
 				return err
@@ -58,7 +69,12 @@ The first use makes an Ed25519 key. Give auditors the file beside it that ends i
 			} else if created {
 				fmt.Fprintf(os.Stderr, "Made the signing key %s. Auditors need %s.\n", keyPath, proof.PublicPath(keyPath))
 			}
-			statement, err := gatherProof(cmd.Context(), d, point, !recorded)
+			var statement proof.Statement
+			if at != "" {
+				statement, err = o.gatherProofAt(cmd.Context(), d, when)
+			} else {
+				statement, err = gatherProof(cmd.Context(), d, point, !recorded)
+			}
 			if problem.Has(err, problem.NoSuchPoint) && point != 0 && d.config.Archive.URL != "" {
 				statement, err = o.gatherArchivedProof(cmd.Context(), d, point, !recorded)
 			}
@@ -84,6 +100,7 @@ The first use makes an Ed25519 key. Give auditors the file beside it that ends i
 		},
 	}
 	cmd.Flags().Uint64Var(&point, "point", 0, "the sync point's `number` (default: the newest)")
+	cmd.Flags().StringVar(&at, "at", "", atUsage)
 	cmd.Flags().StringVar(&out, "out", "", "write the bundle to this `file` (default: standard output)")
 	cmd.Flags().StringVar(&report, "report", "", "also write a one-page HTML report to this `file`")
 	cmd.Flags().StringVar(&keyPath, "key", "", "the signing key's `file` (default: proof.key, beside the configuration)")
@@ -91,6 +108,8 @@ The first use makes an Ed25519 key. Give auditors the file beside it that ends i
 	// to stored rows. Pass it if the auditor asks only what was recorded. It has no journal entry of its own;
 	// journal/deep-verification.md says why rows are read.
 	cmd.Flags().BoolVar(&recorded, "recorded", false, "sign the recorded digests without reading the rows again; the proof says so")
+	cmd.MarkFlagsMutuallyExclusive("at", "point")
+	cmd.MarkFlagsMutuallyExclusive("at", "recorded")
 	cmd.AddCommand(proofCheckCommand(o))
 	return cmd
 }
@@ -144,19 +163,45 @@ func (o *options) gatherArchivedProof(ctx context.Context, d *deployment, number
 	if err != nil {
 		return s, err
 	}
-	s = proof.Statement{
-		Deployment: d.config.Deployment, ExportedAt: time.Now().UTC(), ExportedBy: d.transport.Who().Name,
-		RowsChecked: checkRows, Marker: point,
+	if s, err = archivedStatement(ctx, d, point, itineraries); err == nil && checkRows {
+		s.RowsChecked, err = true, verify.ProveAll(ctx, a, itineraries)
 	}
-	if s.Chain, err = chainAfter(ctx, d, point); err != nil {
+	return s, err
+}
+
+// gatherProofAt is for a time, which may be that of a sync point.
+func (o *options) gatherProofAt(ctx context.Context, d *deployment, at time.Time) (s proof.Statement, err error) {
+	_, a, err := o.openArchive()
+	if err != nil {
 		return s, err
 	}
+	choice := restore.Choice{Archive: a, At: at, Ledger: d.store, Wait: restore.DefaultWait, Log: o.log}
+	point, itineraries, err := choice.Find(ctx, func(m fleet.Marker) error { return a.RequireKept(ctx, archive.PointOf(m)) })
+	if err != nil {
+		return s, err
+	}
+	instant, err := choice.Instant(ctx, itineraries)
+	if err != nil {
+		return s, err
+	}
+	if s, err = archivedStatement(ctx, d, point, itineraries); err != nil {
+		return s, err
+	}
+	if s.RowsChecked = true; instant == nil {
+		return s, verify.ProveAll(ctx, a, itineraries)
+	}
+	if err = instant.Prove(ctx, a); err == nil {
+		s.SetInstant(instant)
+	}
+	return s, err
+}
+
+func archivedStatement(ctx context.Context, d *deployment, point fleet.Marker, itineraries []*archive.Itinerary) (s proof.Statement, err error) {
+	s = proof.Statement{Deployment: d.config.Deployment, ExportedAt: time.Now().UTC(), ExportedBy: d.transport.Who().Name, Marker: point}
 	for _, it := range itineraries {
 		s.Nodes = append(s.Nodes, proof.NewNode(it.Base.Node, it.Contents))
 	}
-	if checkRows {
-		err = verify.ProveAll(ctx, a, itineraries)
-	}
+	s.Chain, err = chainAfter(ctx, d, point)
 	return s, err
 }
 
@@ -229,11 +274,15 @@ func writeProofReport(path string, bundle []byte, key ed25519.PublicKey) error {
 }
 
 func (o *options) printProof(s proof.Statement, key ed25519.PublicKey) error {
-	m := s.Marker
+	m, what := s.Marker, fmt.Sprint("Sync point ", s.Marker.Number)
+	if s.Instant != nil {
+		what = fmt.Sprintf("An instant between sync points %d and %d", m.Number, s.Chain[0].Number)
+	}
 	return o.print(map[string]any{
 		"ok": true, "point": m.Number, "u": m.U, "d": m.D, "checksum": m.Checksum, "rows": s.Rows(), "rows_checked": s.RowsChecked, "key": proof.Fingerprint(key),
+		"at": s.At(), "checksum_at": s.Checksum(),
 	}, func(w io.Writer) {
-		fmt.Fprintf(w, "Sync point %d of %s: OK, checksum %s\n%s rows on %s, as of %s\nSigned with the key %s\n", m.Number, s.Deployment,
-			m.Checksum.Short(), humanize.Comma(s.Rows()), english.Plural(len(s.Nodes), "node", ""), m.U.Time().Format(time.RFC3339Nano), proof.Fingerprint(key))
+		fmt.Fprintf(w, "%s of %s: OK, checksum %s\n%s rows on %s, as of %s\nSigned with the key %s\n", what, s.Deployment,
+			s.Checksum().Short(), humanize.Comma(s.Rows()), english.Plural(len(s.Nodes), "node", ""), s.At().Time().Format(time.RFC3339Nano), proof.Fingerprint(key))
 	})
 }

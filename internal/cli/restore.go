@@ -27,8 +27,13 @@ import (
 // stamp shows the time of a sync point.
 const stamp = "2006-01-02T15:04:05.000Z"
 
+// exactStamp shows an instant.
+const exactStamp = "2006-01-02T15:04:05.000000Z"
+
 // jobBytes is the memory for the blocks and loads that are in flight for one connection.
 const jobBytes = 64 << 20
+
+const atUsage = "exactly the commits at or before this `TIME`, such as 2027-01-31T23:59:59.999999Z"
 
 // pointFlags name a sync point by number or by time.
 type pointFlags struct {
@@ -39,7 +44,7 @@ type pointFlags struct {
 
 func (p *pointFlags) addFlags(cmd *cobra.Command) {
 	cmd.Flags().Uint64Var(&p.number, "point", 0, "the sync point's `number`")
-	cmd.Flags().StringVar(&p.at, "at", "", "the newest sync point at or before this `TIME`, such as 2027-01-31T23:59:59Z")
+	cmd.Flags().StringVar(&p.at, "at", "", atUsage)
 	cmd.Flags().DurationVar(&p.wait, "wait", restore.DefaultWait, "how long the archive may take to reach a new sync point")
 	cmd.MarkFlagsMutuallyExclusive("point", "at")
 }
@@ -96,13 +101,16 @@ func restoreCommand(o *options) *cobra.Command {
 	var r restore.Options
 	cmd := &cobra.Command{
 		Use:   "restore",
-		Short: "Bring a sync point back from the archive, into an empty cluster",
-		Long: `Bring a sync point back from the archive, into an empty cluster.
+		Short: "Bring a sync point or any instant back from the archive, into an empty cluster",
+		Long: `Bring a sync point or any instant back from the archive, into an empty cluster.
 
 The target is the first cluster in the file that --into names. It needs a node for each of the deployment's, with an empty
 database and the extension loaded. The restore ends by hashing every row that it stored and comparing that with the sync
 point's checksum. Until then the target refuses writes; afterwards it is an ordinary database. If the command is
 interrupted, run it again and it goes on. Neither cluster nor etcd has to be up.
+
+With --at the target gets exactly the commits up to that microsecond, on every node. They and the rows are checked against
+the sync points on both sides. A time that the archive cannot give exactly is refused, and the error names those two.
 
 Passwords, the options of foreign objects and custom settings are restored only if tls.dir has the node's keys: in
 ca.key, or in the file of one of its agents.`,
@@ -160,8 +168,12 @@ func showRestore(ctx context.Context, w io.Writer, r restore.Options) (restore.R
 	var mu sync.Mutex
 	var display *mpb.Progress
 	bars, heard := map[fleet.NodeName]*mpb.Bar{}, map[fleet.NodeName]restoring{}
-	r.Chosen = func(m fleet.Marker, nodes []fleet.NodeName) {
-		fmt.Fprintf(w, "Restoring sync point %d of epoch %d: the primary as of %s\n", m.Number, m.Epoch, m.U.Time().Format(stamp))
+	r.Chosen = func(m fleet.Marker, at fleet.Timestamp, nodes []fleet.NodeName) {
+		if at == m.U {
+			fmt.Fprintf(w, "Restoring sync point %d of epoch %d: the primary as of %s\n", m.Number, m.Epoch, m.U.Time().Format(stamp))
+		} else {
+			fmt.Fprintf(w, "Restoring sync point %d and the commits after it: the primary as of %s\n", m.Number, at.Time().Format(exactStamp))
+		}
 		if f, ok := w.(*os.File); !ok || !term.IsTerminal(int(f.Fd())) {
 			return
 		}
@@ -200,7 +212,13 @@ func showRestore(ctx context.Context, w io.Writer, r restore.Options) (restore.R
 }
 
 func printRestored(w io.Writer, r restore.Result) {
-	what := fmt.Sprintf("sync point %d", r.Point)
+	what, when, verdict := fmt.Sprintf("sync point %d", r.Point), r.U.Time().Format(stamp), "OK"
+	if r.NextPoint != 0 {
+		what, when = fmt.Sprintf("an instant between sync points %d and %d", r.Point, r.NextPoint), r.At.Time().Format(exactStamp)
+	}
+	if r.ChecksumAt != (fleet.Digest{}) {
+		verdict += ", checksum " + r.ChecksumAt.Short()
+	}
 	if r.Shard != "" {
 		what = r.Shard + " at " + what
 	}
@@ -208,8 +226,8 @@ func printRestored(w io.Writer, r restore.Result) {
 		fmt.Fprintf(w, "The target already had a finished restore of %s. Nothing was changed or checked.\n", what)
 		return
 	}
-	fmt.Fprintf(w, "Restored %s (%s): OK, checksum %s\nHashed %s rows (%s) of %d tables on %d nodes; it took %v\n",
-		what, r.U.Time().Format(stamp), r.Checksum.Short(), humanize.Comma(r.Rows), humanize.IBytes(uint64(r.Bytes)), r.Tables,
+	fmt.Fprintf(w, "Restored %s (%s): %s\nHashed %s rows (%s) of %d tables on %d nodes; it took %v\n",
+		what, when, verdict, humanize.Comma(r.Rows), humanize.IBytes(uint64(r.Bytes)), r.Tables,
 		r.Nodes-r.NodesDoneBefore, time.Duration(r.ElapsedMS)*time.Millisecond)
 	if len(r.Fenced) > 0 {
 		fmt.Fprintf(w, "The target of %s refuses writes, since it may be a server of the deployment. Only if no other cluster can be "+

@@ -50,6 +50,10 @@ type Marker struct {
 	Nodes    int       `json:"nodes"` // the checksum covers their names
 	Checksum Digest    `json:"checksum"`
 	Previous Digest    `json:"previous"`
+	// Commits rolls up the nodes' chains of commits. It is zero in a marker of version 1: one of format 1, or the record of a fork.
+	Commits Digest `json:"commits,omitzero"`
+	// LostUntil is set if a failover may have given up commits above the marker before. None of those is later than this.
+	LostUntil Timestamp `json:"lost_until,omitzero"`
 	// BackTo is set in the record of a fork. The rows are again those of the sync point with this number.
 	BackTo uint64 `json:"back_to,omitempty"`
 	// Skipped is how many numbers just below this one the ledger passes over. etcd was rebuilt there, and the lost one may
@@ -62,13 +66,19 @@ func (m Marker) Hash() Digest {
 	if m.Number == 0 {
 		return Digest{}
 	}
-	b := []byte("tidemark marker 1\x00")
+	b, chained := []byte("tidemark marker 1\x00"), m.Commits != Digest{} || m.LostUntil != 0
+	if chained {
+		b = []byte("tidemark marker 2\x00")
+	}
 	for _, n := range []uint64{m.Number, uint64(m.Epoch), uint64(m.U), uint64(m.D), uint64(m.Time.UnixMicro()), uint64(m.Nodes)} {
 		b = binary.BigEndian.AppendUint64(b, n)
 	}
 	b = append(append(b, m.Checksum[:]...), m.Previous[:]...)
-	if m.BackTo != 0 {
+	if chained || m.BackTo != 0 {
 		b = binary.BigEndian.AppendUint64(b, m.BackTo)
+	}
+	if chained {
+		b = append(binary.BigEndian.AppendUint64(b, uint64(m.LostUntil)), m.Commits[:]...)
 	}
 	return blake3.Sum256(b)
 }
@@ -79,6 +89,16 @@ func (m Marker) Next(epoch Epoch, u Timestamp, nodes int, checksum Digest, now t
 		Number: m.Number + 1, Epoch: epoch, U: u, D: max(TimestampAt(now), m.D+1, u+1),
 		Time: TimestampAt(now).Time(), Nodes: nodes, Checksum: checksum, Previous: m.Hash(),
 	}
+}
+
+// MarkerAfter is previous.Next for a sync point that the standby's nodes have sealed in this reign.
+func (r Role) MarkerAfter(previous Marker, u Timestamp, nodes int, checksum, commits Digest, now time.Time) Marker {
+	m := previous.Next(r.Epoch, u, nodes, checksum, now)
+	m.Commits = commits
+	if r.LostUntil > previous.U {
+		m.LostUntil = r.LostUntil
+	}
+	return m
 }
 
 // Follows reports whether m continues the ledger directly after previous.

@@ -61,6 +61,8 @@ type Role struct {
 	AcceptUnarchived bool `json:"accept_unarchived,omitempty"`
 	// Diverged says that the reign began with a failover, so Standby may hold commits beyond Base.
 	Diverged bool `json:"diverged,omitempty"`
+	// LostUntil is when that failover ended the reign before, if it gave up the commits beyond Base.
+	LostUntil Timestamp `json:"lost_until,omitempty"`
 	// EarlierLoss is the last failover before this reign. See LastLoss.
 	EarlierLoss Loss `json:"earlier_loss,omitzero"`
 	// CatchingUp is set in phase Revoked between a failover's two fences. The primary gets no more leases, but the standby

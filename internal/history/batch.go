@@ -16,25 +16,28 @@ type Batch struct {
 	Digest  fleet.Digest
 	Full    bool // whether Summary stands alone, or only amends the batch before
 	Summary []byte
+	// Link ends the chain of the node's commits through U. HasCommits says that tidemark.commits has all that the batch did.
+	Link       fleet.Digest
+	HasCommits bool
 }
 
 // Queue adds the statement that stores the batch.
 func (b Batch) Queue(statements *pgx.Batch) {
 	statements.Queue(`
-		INSERT INTO tidemark.batches (u, resume_lsn, mark, mark_lsn, digest, is_full, summary)
-		VALUES ($1, pg_lsn($2::bigint), $3, pg_lsn($4::bigint), $5, $6, $7)`,
-		int64(b.U), int64(b.Resume), int64(b.Anchor.Resolved), int64(b.Anchor.LSN), b.Digest[:], b.Full, b.Summary)
+		INSERT INTO tidemark.batches (u, resume_lsn, mark, mark_lsn, digest, is_full, summary, link, has_commits)
+		VALUES ($1, pg_lsn($2::bigint), $3, pg_lsn($4::bigint), $5, $6, $7, $8, $9)`,
+		int64(b.U), int64(b.Resume), int64(b.Anchor.Resolved), int64(b.Anchor.LSN), b.Digest[:], b.Full, b.Summary, b.Link[:], b.HasCommits)
 }
 
 // readBatches gives the batches that a tail of SQL selects.
 func readBatches(ctx context.Context, q database.Querier, tail string, args ...any) ([]Batch, error) {
 	rows, _ := q.Query(ctx, `
-		SELECT u, (resume_lsn - '0/0')::bigint, mark, (mark_lsn - '0/0')::bigint, digest, is_full, summary
+		SELECT u, (resume_lsn - '0/0')::bigint, mark, (mark_lsn - '0/0')::bigint, digest, is_full, summary, link, has_commits
 		FROM tidemark.batches `+tail, args...)
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (b Batch, err error) {
-		var digest []byte
-		err = row.Scan(&b.U, &b.Resume, &b.Anchor.Resolved, &b.Anchor.LSN, &digest, &b.Full, &b.Summary)
-		b.Digest = fleet.DigestFrom(digest)
+		var digest, link []byte
+		err = row.Scan(&b.U, &b.Resume, &b.Anchor.Resolved, &b.Anchor.LSN, &digest, &b.Full, &b.Summary, &link, &b.HasCommits)
+		b.Digest, b.Link = fleet.DigestFrom(digest), fleet.DigestFrom(link)
 		return b, err
 	})
 }

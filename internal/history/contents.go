@@ -46,6 +46,12 @@ func (c Contents) SetTable(id change.TableID, sum *checksum.Table) {
 	}
 }
 
+// Matches reports whether a table has this checksum.
+func (c Contents) Matches(id change.TableID, sum *checksum.Table) bool {
+	table, hasRows := c.Tables[id]
+	return !hasRows && sum.IsEmpty() || table == Table{sum.Rows(), sum.Digest()}
+}
+
 // Each column's share of a checksum takes 2 KiB, and a node may have ten thousand tables. Such a node keeps the shares only of
 // its large tables. If a small one loses a column, its rows are read again.
 const (

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // SaveMarkers copies an unbroken run of published markers into the node's table. Markers never change, so it needs no term.
@@ -19,9 +20,10 @@ func SaveMarkers(ctx context.Context, q database.Querier, markers []fleet.Marker
 	statements := &pgx.Batch{}
 	for _, m := range markers {
 		statements.Queue(`
-			INSERT INTO tidemark.markers (number, epoch, u, d, time, nodes, checksum, previous, back_to, skipped)
-			VALUES ($1, $2, $3, $4, $5, $6, $7, $8, nullif($9::bigint, 0), $10) ON CONFLICT DO NOTHING`,
-			int64(m.Number), int64(m.Epoch), int64(m.U), int64(m.D), m.Time, m.Nodes, m.Checksum[:], m.Previous[:], int64(m.BackTo), int64(m.Skipped))
+			INSERT INTO tidemark.markers (number, epoch, u, d, time, nodes, checksum, previous, back_to, skipped, commits, lost_until)
+			VALUES ($1, $2, $3, $4, $5, $6, $7, $8, nullif($9::bigint, 0), $10, $11, nullif($12::bigint, 0)) ON CONFLICT DO NOTHING`,
+			int64(m.Number), int64(m.Epoch), int64(m.U), int64(m.D), m.Time, m.Nodes, m.Checksum[:], m.Previous[:], int64(m.BackTo), int64(m.Skipped),
+			wire.NewMarker(m).Commits, int64(m.LostUntil))
 	}
 	statements.Queue(`
 		WITH closed AS (
@@ -45,11 +47,12 @@ func NewestGap(ctx context.Context, q database.Querier) (from, below uint64, err
 // Markers reads up to limit of the node's markers, from number from on. It needs only database.PeerLogin.
 func Markers(ctx context.Context, q database.Querier, from uint64, limit int) ([]fleet.Marker, error) {
 	rows, _ := q.Query(ctx, `
-		SELECT number, epoch, u, d, time, nodes, checksum, previous, coalesce(back_to, 0), skipped
+		SELECT number, epoch, u, d, time, nodes, checksum, previous, coalesce(back_to, 0), skipped, commits, coalesce(lost_until, 0)
 		FROM tidemark.peer_markers($1, $2)`, int64(from), limit)
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (m fleet.Marker, err error) {
-		var checksum, previous []byte
-		err = row.Scan(&m.Number, &m.Epoch, &m.U, &m.D, &m.Time, &m.Nodes, &checksum, &previous, &m.BackTo, &m.Skipped)
+		var checksum, previous, commits []byte
+		err = row.Scan(&m.Number, &m.Epoch, &m.U, &m.D, &m.Time, &m.Nodes, &checksum, &previous, &m.BackTo, &m.Skipped, &commits, &m.LostUntil)
+		m.Commits = fleet.DigestFrom(commits)
 		m.Time, m.Checksum, m.Previous = m.Time.In(time.UTC), fleet.DigestFrom(checksum), fleet.DigestFrom(previous)
 		return m, err
 	})

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/tidemark-db/tidemark/internal/problem"
@@ -37,6 +39,14 @@ func parseStatements(text []byte) (statements, error) {
 		return nil, fmt.Errorf("cannot read a schema change: %w", err)
 	}
 	return append(statements{first}, others...), nil
+}
+
+// join is the inverse of parseStatements.
+func (s statements) join() ([]byte, error) {
+	if len(s) > 1 {
+		s[0]["then"], _ = json.Marshal(s[1:]) // all of it has been parsed
+	}
+	return json.Marshal(s[0])
 }
 
 // texts are what a sealed value is bound to, so that it fits no other change.
@@ -82,6 +92,38 @@ func SealChange(text []byte, nodeKeys func() (sealing.Ring, error)) ([]byte, err
 	return json.Marshal(all[0])
 }
 
+// WithoutSecrets gives a schema change of the primary's less its secrets. It gives the same bytes every time, which SealChange does not.
+func WithoutSecrets(text []byte) ([]byte, error) {
+	if !bytes.Contains(text, []byte(`"`+secretPrefix)) {
+		return text, nil
+	}
+	all, err := parseStatements(text)
+	if err != nil {
+		return nil, err
+	}
+	for _, statement := range all {
+		maps.DeleteFunc(statement, func(name string, _ json.RawMessage) bool { return strings.HasPrefix(name, secretPrefix) })
+	}
+	return all.join()
+}
+
+// StandsFor reports whether a schema change in history is one of the primary's, as WithoutSecrets gives it, or an operator's replacement of that.
+func StandsFor(replayed, committed []byte) bool {
+	var got, want map[string]any
+	if json.Unmarshal(replayed, &got) != nil || json.Unmarshal(committed, &want) != nil {
+		return false
+	}
+	delete(got, "sealed")
+	delete(got, "format")
+	delete(want, "format")
+	if got["replaces"] == nil {
+		return reflect.DeepEqual(got, want)
+	}
+	return !slices.ContainsFunc([]string{"defined", "dropped", "discarded", "unlogged_drops"}, func(name string) bool {
+		return !reflect.DeepEqual(got[name], want[name])
+	})
+}
+
 // sealedHead is what a schema change in history says of its secrets.
 type sealedHead struct {
 	Format int    `json:"format"`
@@ -113,10 +155,7 @@ func OpenChange(text []byte, nodeKeys sealing.Ring) ([]byte, error) {
 	for i := range min(len(all), len(secrets)) {
 		maps.Copy(all[i], secrets[i])
 	}
-	if len(all) > 1 {
-		all[0]["then"], _ = json.Marshal(all[1:])
-	}
-	return json.Marshal(all[0])
+	return all.join()
 }
 
 // KeepsSecrets is false for a schema change that history took before version 2.0, which left secrets out.

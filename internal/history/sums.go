@@ -20,6 +20,7 @@ type State struct {
 	fleet.Position
 	Contents
 	Sums checksum.Tables
+	Link fleet.Digest // of the chain of commits
 }
 
 // Sum gives a table's checksum, creating it if need be.
@@ -69,11 +70,11 @@ func Start(ctx context.Context, q database.Querier, term Term, s State) error {
 	digest := s.Digest()
 	// After a reign with no sync point the node has this batch already, and the history below still leads to it.
 	statements.Queue(`
-		INSERT INTO tidemark.batches (u, resume_lsn, mark, mark_lsn, digest, is_full, summary, opens)
-		VALUES ($1, pg_lsn($2::bigint), $3, pg_lsn($4::bigint), $5, true, $6, true)
+		INSERT INTO tidemark.batches (u, resume_lsn, mark, mark_lsn, digest, is_full, summary, opens, link)
+		VALUES ($1, pg_lsn($2::bigint), $3, pg_lsn($4::bigint), $5, true, $6, true, $7)
 		ON CONFLICT (u) DO UPDATE SET (resume_lsn, mark, mark_lsn, digest, is_full, summary) =
 			(excluded.resume_lsn, excluded.mark, excluded.mark_lsn, excluded.digest, true, excluded.summary)`,
-		int64(s.U), int64(s.Resume), int64(s.Anchor.Resolved), int64(s.Anchor.LSN), digest[:], s.FullSummary())
+		int64(s.U), int64(s.Resume), int64(s.Anchor.Resolved), int64(s.Anchor.LSN), digest[:], s.FullSummary(), s.Link[:])
 	return q.SendBatch(ctx, statements).Close()
 }
 
@@ -97,7 +98,7 @@ func ReadCheckpoint(ctx context.Context, q database.Querier) (at fleet.Timestamp
 
 // Load rebuilds the state at a sealed batch, at or after the checkpoint, and checks it against that batch's digests.
 func Load(ctx context.Context, q database.Querier, b Batch) (s State, err error) {
-	s = State{Position: b.Position}
+	s = State{Position: b.Position, Link: b.Link}
 	if s.Contents, err = ContentsAt(ctx, q, b.U); err != nil {
 		return s, err
 	}

@@ -78,7 +78,7 @@ func Reset(ctx context.Context, conn *pgx.Conn, term history.Term) error {
 	}
 	statements := term.Statements()
 	// An older snapshot finds these empty too, so a read at D fails rather than miss its history.
-	statements.Queue(`TRUNCATE tidemark.batches, tidemark.history, tidemark.turns, tidemark.dropped_columns`)
+	statements.Queue(`TRUNCATE tidemark.batches, tidemark.history, tidemark.commits, tidemark.turns, tidemark.dropped_columns`)
 	statements.Queue(`DELETE FROM tidemark.sums`)
 	// A refill that was given up must not be resumed on top of what comes next.
 	statements.Queue(`DELETE FROM tidemark.restore`)

@@ -137,7 +137,11 @@ type ArchivedBatch struct {
 	Full    bool                   `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
 	Summary []byte                 `protobuf:"bytes,4,opt,name=summary,proto3" json:"summary,omitempty"`
 	// Where the commits above it begin in the log of the twin that sent it, or 0.
-	Resume        uint64 `protobuf:"varint,5,opt,name=resume,proto3" json:"resume,omitempty"`
+	Resume uint64 `protobuf:"varint,5,opt,name=resume,proto3" json:"resume,omitempty"`
+	// The last link of the chain of the node's commits. It is absent in format 1.
+	Link []byte `protobuf:"bytes,6,opt,name=link,proto3" json:"link,omitempty"`
+	// The segment has the batch's commits, and they are all that it did.
+	HasCommits    bool `protobuf:"varint,7,opt,name=has_commits,json=hasCommits,proto3" json:"has_commits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +211,20 @@ func (x *ArchivedBatch) GetResume() uint64 {
 	return 0
 }
 
+func (x *ArchivedBatch) GetLink() []byte {
+	if x != nil {
+		return x.Link
+	}
+	return nil
+}
+
+func (x *ArchivedBatch) GetHasCommits() bool {
+	if x != nil {
+		return x.HasCommits
+	}
+	return false
+}
+
 // ArchivedChanges is each later block of a segment, and each block of a base's part.
 type ArchivedChanges struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -252,7 +270,7 @@ func (x *ArchivedChanges) GetChanges() []*ArchivedChange {
 	return nil
 }
 
-// ArchivedChange is a delta of a table, or the JSON of a schema change. In a base, u is 0.
+// ArchivedChange is a delta of a table, the JSON of a schema change (table 0), or a page of commits (table -1). In a base, u is 0.
 type ArchivedChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	U     int64                  `protobuf:"varint,1,opt,name=u,proto3" json:"u,omitempty"`
@@ -507,13 +525,16 @@ const file_internal_wire_archive_proto_rawDesc = "" +
 	"passedOver\x12B\n" +
 	"\x0eschema_changes\x18\x03 \x03(\v2\x1b.tidemark.v1.ArchivedChangeR\rschemaChanges\"D\n" +
 	"\fSegmentBooks\x124\n" +
-	"\abatches\x18\x01 \x03(\v2\x1a.tidemark.v1.ArchivedBatchR\abatches\"{\n" +
+	"\abatches\x18\x01 \x03(\v2\x1a.tidemark.v1.ArchivedBatchR\abatches\"\xb0\x01\n" +
 	"\rArchivedBatch\x12\f\n" +
 	"\x01u\x18\x01 \x01(\x03R\x01u\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04full\x18\x03 \x01(\bR\x04full\x12\x18\n" +
 	"\asummary\x18\x04 \x01(\fR\asummary\x12\x16\n" +
-	"\x06resume\x18\x05 \x01(\x04R\x06resume\"H\n" +
+	"\x06resume\x18\x05 \x01(\x04R\x06resume\x12\x12\n" +
+	"\x04link\x18\x06 \x01(\fR\x04link\x12\x1f\n" +
+	"\vhas_commits\x18\a \x01(\bR\n" +
+	"hasCommits\"H\n" +
 	"\x0fArchivedChanges\x125\n" +
 	"\achanges\x18\x01 \x03(\v2\x1b.tidemark.v1.ArchivedChangeR\achanges\"v\n" +
 	"\x0eArchivedChange\x12\f\n" +

@@ -297,7 +297,9 @@ type Seal struct {
 	U      int64                  `protobuf:"varint,1,opt,name=u,proto3" json:"u,omitempty"`
 	Digest []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The primary's, for u or a later timestamp.
-	Word          *Word `protobuf:"bytes,3,opt,name=word,proto3" json:"word,omitempty"`
+	Word *Word `protobuf:"bytes,3,opt,name=word,proto3" json:"word,omitempty"`
+	// The last link of the chain of the node's commits.
+	Link          []byte `protobuf:"bytes,4,opt,name=link,proto3" json:"link,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,6 +351,13 @@ func (x *Seal) GetDigest() []byte {
 func (x *Seal) GetWord() *Word {
 	if x != nil {
 		return x.Word
+	}
+	return nil
+}
+
+func (x *Seal) GetLink() []byte {
+	if x != nil {
+		return x.Link
 	}
 	return nil
 }
@@ -437,6 +446,8 @@ type Marker struct {
 	Previous      []byte                 `protobuf:"bytes,8,opt,name=previous,proto3" json:"previous,omitempty"`
 	Skipped       uint64                 `protobuf:"varint,20,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	BackTo        uint64                 `protobuf:"varint,21,opt,name=back_to,json=backTo,proto3" json:"back_to,omitempty"`
+	Commits       []byte                 `protobuf:"bytes,9,opt,name=commits,proto3" json:"commits,omitempty"`
+	LostUntil     int64                  `protobuf:"varint,10,opt,name=lost_until,json=lostUntil,proto3" json:"lost_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +552,20 @@ func (x *Marker) GetBackTo() uint64 {
 	return 0
 }
 
+func (x *Marker) GetCommits() []byte {
+	if x != nil {
+		return x.Commits
+	}
+	return nil
+}
+
+func (x *Marker) GetLostUntil() int64 {
+	if x != nil {
+		return x.LostUntil
+	}
+	return 0
+}
+
 var File_internal_wire_barrier_proto protoreflect.FileDescriptor
 
 const file_internal_wire_barrier_proto_rawDesc = "" +
@@ -568,16 +593,17 @@ const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\x0fnotes_proposals\x18( \x01(\bR\x0enotesProposals\x12\x14\n" +
 	"\x05noted\x18) \x01(\fR\x05noted\x12\x1d\n" +
 	"\n" +
-	"lacks_head\x18* \x01(\bR\tlacksHead\"S\n" +
+	"lacks_head\x18* \x01(\bR\tlacksHead\"g\n" +
 	"\x04Seal\x12\f\n" +
 	"\x01u\x18\x01 \x01(\x03R\x01u\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12%\n" +
-	"\x04word\x18\x03 \x01(\v2\x11.tidemark.v1.WordR\x04word\"\xa1\x01\n" +
+	"\x04word\x18\x03 \x01(\v2\x11.tidemark.v1.WordR\x04word\x12\x12\n" +
+	"\x04link\x18\x04 \x01(\fR\x04link\"\xa1\x01\n" +
 	"\tDirective\x12\x16\n" +
 	"\x06gather\x18\x01 \x01(\bR\x06gather\x12\x18\n" +
 	"\atargets\x18\x02 \x03(\x03R\atargets\x121\n" +
 	"\tpublished\x18\x03 \x03(\v2\x13.tidemark.v1.MarkerR\tpublished\x12/\n" +
-	"\bproposal\x18( \x01(\v2\x13.tidemark.v1.MarkerR\bproposal\"\xec\x01\n" +
+	"\bproposal\x18( \x01(\v2\x13.tidemark.v1.MarkerR\bproposal\"\xa5\x02\n" +
 	"\x06Marker\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\f\n" +
@@ -588,7 +614,11 @@ const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\bchecksum\x18\a \x01(\fR\bchecksum\x12\x1a\n" +
 	"\bprevious\x18\b \x01(\fR\bprevious\x12\x18\n" +
 	"\askipped\x18\x14 \x01(\x04R\askipped\x12\x17\n" +
-	"\aback_to\x18\x15 \x01(\x04R\x06backTo2\x80\x01\n" +
+	"\aback_to\x18\x15 \x01(\x04R\x06backTo\x12\x18\n" +
+	"\acommits\x18\t \x01(\fR\acommits\x12\x1d\n" +
+	"\n" +
+	"lost_until\x18\n" +
+	" \x01(\x03R\tlostUntil2\x80\x01\n" +
 	"\aBarrier\x129\n" +
 	"\x06Attend\x12\x13.tidemark.v1.Report\x1a\x16.tidemark.v1.Directive(\x010\x01\x12:\n" +
 	"\x06Secure\x12\x14.tidemark.v1.Secured\x1a\x18.tidemark.v1.SecureReply(\x01B/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"

@@ -20,10 +20,15 @@ func (p *Position) Value() fleet.Position {
 
 // NewMarker converts to a message.
 func NewMarker(m fleet.Marker) *Marker {
-	return &Marker{
+	message := &Marker{
 		Number: m.Number, Epoch: uint64(m.Epoch), U: int64(m.U), D: int64(m.D), TimeUs: m.Time.UnixMicro(),
 		Nodes: uint32(m.Nodes), Checksum: m.Checksum[:], Previous: m.Previous[:], BackTo: m.BackTo, Skipped: m.Skipped,
+		LostUntil: int64(m.LostUntil),
 	}
+	if m.Commits != (fleet.Digest{}) {
+		message.Commits = m.Commits[:]
+	}
+	return message
 }
 
 // Value converts from a message.
@@ -32,6 +37,7 @@ func (m *Marker) Value() fleet.Marker {
 		Number: m.GetNumber(), Epoch: fleet.Epoch(m.GetEpoch()), U: fleet.Timestamp(m.GetU()), D: fleet.Timestamp(m.GetD()),
 		Time: fleet.Timestamp(m.GetTimeUs()).Time(), Nodes: int(m.GetNodes()),
 		Checksum: fleet.DigestFrom(m.GetChecksum()), Previous: fleet.DigestFrom(m.GetPrevious()), BackTo: m.GetBackTo(), Skipped: m.GetSkipped(),
+		Commits: fleet.DigestFrom(m.GetCommits()), LostUntil: fleet.Timestamp(m.GetLostUntil()),
 	}
 }
 

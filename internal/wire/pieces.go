@@ -22,6 +22,11 @@ func (f *Frame) CommitOf(begin change.Commit) change.Commit {
 	if i, isEnd := slices.BinarySearch(o.RolledBack, uint64(begin.LSN)); isEnd || i%2 == 1 {
 		return change.Commit{}
 	}
+	return o.Commit()
+}
+
+// Commit identifies the transaction.
+func (o *Outcome) Commit() change.Commit {
 	return change.Commit{Timestamp: fleet.Timestamp(o.Timestamp), LSN: fleet.LSN(o.Lsn), XID: o.Xid}
 }
 

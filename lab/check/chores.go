@@ -52,14 +52,18 @@ func choreFaults(brief bool) []Fault {
 	return slices.Concat(Faults(), killFaults(), handoffFaults(), handoffFaults(), leaderFaults(), []Fault{lostSlot})
 }
 
-func playChores(ctx context.Context, r *Run) error {
+func (r *Run) createChoreTables(ctx context.Context) error {
 	for _, server := range r.Lab.Leaders(r.Primary()) {
 		if err := trial.Exec(ctx, server.Conninfo, migrate.ChoreTables(choreSchema)); err != nil {
 			return err
 		}
 	}
 	// A handoff before the first base snapshot would leave the first reign's sync points with none.
-	if err := r.awaitArchived(ctx, 1); err != nil {
+	return r.awaitArchived(ctx, 1)
+}
+
+func playChores(ctx context.Context, r *Run) error {
+	if err := r.createChoreTables(ctx); err != nil {
 		return err
 	}
 	// Draws that depend on the number of sync points must not change which faults a seed gives.
@@ -180,13 +184,17 @@ func (r *Run) revisitChores(ctx context.Context, first oracle.Sighting, random *
 	if err != nil {
 		return err
 	}
+	return r.judgeRestoredChores(ctx, point, restored)
+}
+
+func (r *Run) judgeRestoredChores(ctx context.Context, point oracle.Sighting, restored trial.Restored) error {
 	books := migrate.Books{Schema: choreSchema}
 	for _, server := range restored.Into.Leaders(topology.East) {
 		if err := asSuperuser(ctx, server, func(conn *pgx.Conn) error { return books.CheckTables(ctx, conn) }); err != nil {
-			return fmt.Errorf("the restore of sync point %d: %w", point.Number, err)
+			return fmt.Errorf("the restore from sync point %d: %w", restored.Point, err)
 		}
 	}
 	r.count("restores", 1)
-	r.Logf("the restore of sync point %d has the %d tables of its books", point.Number, books.Right)
+	r.Logf("the restore at %d, from sync point %d, has the %d tables of its books", point.U, restored.Point, books.Right)
 	return r.RecordRestored(ctx, point, restored)
 }

@@ -91,6 +91,7 @@ func Scenarios() []Scenario {
 		reshardScenarios(),
 		stormScenarios(),
 		restoreScenarios(),
+		instantScenarios(),
 		certificateScenarios(),
 		secretScenarios(),
 	)

@@ -15,16 +15,25 @@ type Link struct {
 	Nodes    int64  `json:"nodes"`
 	Previous string `json:"previous"`
 	BackTo   int64  `json:"back_to,omitempty"`
+	// Commits is empty in a marker of version 1.
+	Commits   string `json:"commits,omitempty"`
+	LostUntil int64  `json:"lost_until,omitempty"`
 }
 
 func markerHash(p Point, link Link) string {
 	text := []byte("tidemark marker 1\x00")
+	if link.Commits != "" {
+		text = []byte("tidemark marker 2\x00")
+	}
 	for _, n := range []int64{p.Number, p.Epoch, p.U, p.D, link.Time, link.Nodes} {
 		text = binary.BigEndian.AppendUint64(text, uint64(n))
 	}
 	text, _ = hex.AppendDecode(text, []byte(p.Checksum+link.Previous)) // what is not hexadecimal gives a wrong hash
-	if link.BackTo != 0 {
+	if link.BackTo != 0 || link.Commits != "" {
 		text = binary.BigEndian.AppendUint64(text, uint64(link.BackTo))
+	}
+	if link.Commits != "" {
+		text, _ = hex.AppendDecode(binary.BigEndian.AppendUint64(text, uint64(link.LostUntil)), []byte(link.Commits))
 	}
 	hash := blake3.Sum256(text)
 	return hex.EncodeToString(hash[:])

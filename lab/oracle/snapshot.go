@@ -199,12 +199,13 @@ func ReadListing(ctx context.Context, source, conninfo string) (Listing, error) 
 	}
 	defer conn.Close(ctx)
 	rows, _ := conn.Query(ctx, `SELECT number, epoch, u, d, replace(checksum::text, '\x', ''), time, nodes, replace(previous::text, '\x', ''),
-		       coalesce(back_to, 0), skipped
-		FROM tidemark.sync_points ORDER BY number`)
+		       coalesce(back_to, 0), skipped, coalesce(later->>'commits', ''), coalesce((later->>'lost_until')::bigint, 0)
+		FROM tidemark.sync_points p, to_jsonb(p) later -- format 1 lacks those two columns
+		ORDER BY number`)
 	var p Point
 	var link Link
 	var at time.Time
-	_, err = pgx.ForEachRow(rows, []any{&p.Number, &p.Epoch, &p.U, &p.D, &p.Checksum, &at, &link.Nodes, &link.Previous, &link.BackTo, &p.Skipped}, func() error {
+	_, err = pgx.ForEachRow(rows, []any{&p.Number, &p.Epoch, &p.U, &p.D, &p.Checksum, &at, &link.Nodes, &link.Previous, &link.BackTo, &p.Skipped, &link.Commits, &link.LostUntil}, func() error {
 		link.Time = at.UnixMicro()
 		listing.Points, listing.Links = append(listing.Points, p), append(listing.Links, link)
 		return nil

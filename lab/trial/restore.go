@@ -44,7 +44,20 @@ func Empty(ctx context.Context, spare *rig.Lab) error {
 }
 
 // Restore empties the trial's spare cluster, and restores a sync point into it. Only one may run at a time.
-func (t *Trial) Restore(ctx context.Context, at oracle.Sighting) (r Restored, err error) {
+func (t *Trial) Restore(ctx context.Context, at oracle.Sighting) (Restored, error) {
+	r, err := t.restore(ctx, "--point", at.Number)
+	if err == nil && (r.Point != at.Number || r.Checksum != at.Checksum) {
+		err = fmt.Errorf("restoring sync point %d with the checksum %s gave %d with %s", at.Number, at.Checksum, r.Point, r.Checksum)
+	}
+	return r, err
+}
+
+// RestoreAt is Restore for any timestamp.
+func (t *Trial) RestoreAt(ctx context.Context, at int64) (Restored, error) {
+	return t.restore(ctx, "--at", at)
+}
+
+func (t *Trial) restore(ctx context.Context, flag string, value int64) (r Restored, err error) {
 	if t.spare == nil {
 		t.spare, err = t.Lab.Spare(ctx, "restored")
 	} else {
@@ -54,10 +67,7 @@ func (t *Trial) Restore(ctx context.Context, at oracle.Sighting) (r Restored, er
 		return r, err
 	}
 	r.Into = t.spare
-	err = t.Tidemark(ctx, t.Standby(), &r, "restore", "--point", strconv.FormatInt(at.Number, 10), "--into", t.spare.ConfigPath(), "--wait", Patience.String())
-	if err == nil && (r.Point != at.Number || r.Checksum != at.Checksum) {
-		err = fmt.Errorf("restoring sync point %d with the checksum %s gave %d with %s", at.Number, at.Checksum, r.Point, r.Checksum)
-	}
+	err = t.Tidemark(ctx, t.Standby(), &r, "restore", flag, strconv.FormatInt(value, 10), "--into", t.spare.ConfigPath(), "--wait", Patience.String())
 	return r, err
 }
 
@@ -70,13 +80,13 @@ func (t *Trial) CaptureRestored(ctx context.Context, at oracle.Sighting) error {
 	return t.RecordRestored(ctx, at, restored)
 }
 
-// RecordRestored is CaptureRestored for a sync point that has just been restored.
+// RecordRestored is CaptureRestored for a sync point that has just been restored, or for an instant, which has only a U.
 func (t *Trial) RecordRestored(ctx context.Context, at oracle.Sighting, restored Restored) error {
 	cluster := oracle.Cluster{}
 	for _, server := range restored.Into.Leaders(topology.East) {
 		cluster[server.Node] = server.AdminConninfo
 	}
-	snapshot, err := oracle.ReadTables(ctx, fmt.Sprintf("the restore of sync point %d (U %d)", at.Number, at.U), cluster, t.Layout, at.U)
+	snapshot, err := oracle.ReadTables(ctx, fmt.Sprintf("the restore at %d, from sync point %d", at.U, restored.Point), cluster, t.Layout, at.U)
 	if err != nil {
 		return err
 	}

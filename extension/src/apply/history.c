@@ -40,7 +40,7 @@ enum
 	HISTORY_U, HISTORY_STEP, HISTORY_TABLE_ID, HISTORY_DELTA, HISTORY_NATTS
 };
 
-/* An ordered scan of the rows above some u, in history or in batches. */
+/* An ordered scan of the rows above some u, in history, commits or batches. */
 typedef struct Above
 {
 	Relation	rel;
@@ -189,14 +189,14 @@ tidemark_replace_rows(PG_FUNCTION_ARGS)
 }
 
 static void
-unseal(int64 u, Snapshot snapshot)
+delete_above(const char *table, const char *index, int64 u, Snapshot snapshot)
 {
-	Above		batches = begin_above("batches", "batches_pkey", RowExclusiveLock, snapshot, u, -1);
+	Above		rows = begin_above(table, index, RowExclusiveLock, snapshot, u, -1);
 	HeapTuple	tuple;
 
-	while ((tuple = systable_getnext_ordered(batches.scan, ForwardScanDirection)) != NULL)
-		CatalogTupleDelete(batches.rel, &tuple->t_self);
-	end_above(batches);
+	while ((tuple = systable_getnext_ordered(rows.scan, ForwardScanDirection)) != NULL)
+		CatalogTupleDelete(rows.rel, &tuple->t_self);
+	end_above(rows);
 }
 
 /* Takes back one row of history and removes it.  Gives the size of its delta. */
@@ -240,7 +240,8 @@ tidemark_undo(PG_FUNCTION_ARGS)
 	tm_hold_term(PG_GETARG_INT64(0));
 	level = tm_fix_settings();
 	snapshot = RegisterSnapshot(GetLatestSnapshot());
-	unseal(PG_GETARG_INT64(1), snapshot);
+	delete_above("batches", "batches_pkey", PG_GETARG_INT64(1), snapshot);
+	delete_above("commits", "commits_order", PG_GETARG_INT64(1), snapshot);
 
 	history = begin_above("history", "history_order", RowExclusiveLock, snapshot, PG_GETARG_INT64(1), -1);
 	while ((tuple = systable_getnext_ordered(history.scan, BackwardScanDirection)) != NULL && budget > 0)

@@ -215,7 +215,7 @@ func (t *baseTaker) settleOn(ctx context.Context, tx pgx.Tx, earliest fleet.Time
 	if err != nil {
 		return err
 	}
-	m.Batch.Resume = uint64(batch.Resume)
+	m.Batch.Resume, m.Batch.Link = uint64(batch.Resume), batch.Link[:]
 	return tx.QueryRow(ctx, `SELECT shard_pattern, excluded_schemas, `+database.LocaleSQL+` FROM tidemark.node`).
 		Scan(&m.ShardPattern, &m.ExcludedSchemas, &m.Locale)
 }

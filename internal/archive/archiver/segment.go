@@ -22,7 +22,7 @@ const maxBooksBytes = 8 << 20
 func readHistory(ctx context.Context, conn *pgx.Conn, work func(pgx.Tx) error) error {
 	return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{BeginQuery: `
 		BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;
-		LOCK tidemark.batches, tidemark.history, tidemark.markers IN ACCESS SHARE MODE`}, work)
+		LOCK tidemark.batches, tidemark.history, tidemark.commits, tidemark.markers IN ACCESS SHARE MODE`}, work)
 }
 
 // writeSegment archives the history after a stop. The segment is zero if no history leads on from there.
@@ -46,7 +46,9 @@ func (s *shift) writeSegment(ctx context.Context, from archive.Point) (segment a
 		if err != nil {
 			return err
 		}
+		link := batches[0].Link
 		batches[0] = archive.NewBatch(from.U, contents)
+		batches[0].Link = link
 		if index.SchemaChanges, err = schemaChanges(ctx, tx, from.U, segment.To.U); err != nil {
 			return err
 		}
@@ -64,10 +66,15 @@ func (s *shift) writeSegment(ctx context.Context, from archive.Point) (segment a
 			SELECT u, table_id, tidemark.pieces(delta) FROM tidemark.history WHERE u > $1 AND u <= $2 AND `+history.Applied+` ORDER BY u DESC, step DESC`,
 			int64(from.U), int64(segment.To.U))
 		var u, table int64
-		return database.EachDelta(rows, []any{&u, &table}, func(delta change.Flow) error {
+		if err := database.EachDelta(rows, []any{&u, &table}, func(delta change.Flow) error {
 			_, err := w.Delta(u, change.TableID(table), delta, false)
 			return err
-		})
+		}); err != nil {
+			return err
+		}
+		rows, _ = tx.Query(ctx, `SELECT u, $3::bigint, tidemark.pieces(records) FROM tidemark.commits WHERE u > $1 AND u <= $2 ORDER BY u, page`,
+			int64(from.U), int64(segment.To.U), archive.CommitsTable)
+		return eachChange(rows, w.Change)
 	})
 	if w != nil {
 		defer w.Close()
@@ -113,14 +120,14 @@ func unbroken(markers []fleet.Marker, from archive.Point) []fleet.Marker {
 // batchesFrom reads the batch at from and those that history leads to from it. It ends at last, or sooner if they are large.
 func batchesFrom(ctx context.Context, tx pgx.Tx, from, least, last fleet.Timestamp) ([]*wire.ArchivedBatch, error) {
 	rows, _ := tx.Query(ctx, `
-		SELECT u, digest, is_full, summary, (resume_lsn - '0/0')::bigint FROM (
+		SELECT u, digest, is_full, summary, (resume_lsn - '0/0')::bigint, link, has_commits FROM (
 			SELECT *, sum(octet_length(summary)) OVER below AS bytes, count(*) OVER below AS n,
 			       bool_or(opens AND u > $1) OVER below AS broken
 			FROM tidemark.batches WHERE u BETWEEN $1 AND $3 WINDOW below AS (ORDER BY u)) b
 		WHERE NOT broken AND (bytes <= $4 OR u <= $2 OR n <= 2) ORDER BY u`, int64(from), int64(least), int64(last), maxBooksBytes)
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (*wire.ArchivedBatch, error) {
 		b := &wire.ArchivedBatch{}
-		return b, row.Scan(&b.U, &b.Digest, &b.Full, &b.Summary, &b.Resume)
+		return b, row.Scan(&b.U, &b.Digest, &b.Full, &b.Summary, &b.Resume, &b.Link, &b.HasCommits)
 	})
 }
 

@@ -56,6 +56,11 @@ func (n *node) check(ctx context.Context, scanner *scanner) (checksum.Tables, er
 			n.result.Rows, n.result.Bytes = n.result.Rows+s.sum.Rows(), n.result.Bytes+s.bytes
 		}
 	}
+	if n.advance != nil {
+		if err := n.advance.acceptStored(ctx, n.archive, n.wanted, sums); err != nil {
+			return nil, err
+		}
+	}
 	return sums, n.compare(found)
 }
 

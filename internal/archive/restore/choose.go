@@ -3,7 +3,6 @@ package restore
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -42,14 +41,20 @@ type Ledger interface {
 }
 
 // Find gives the sync point and each node's way to it. hold is called in between, so that those ways stay open.
+//
+// For a time, it is the newest sync point up to then. One that lies long before lacks commits that whoever named the time expects, so
+// it is refused unless the archive has those.
 func (choice Choice) Find(ctx context.Context, hold func(fleet.Marker) error) (fleet.Marker, []*archive.Itinerary, error) {
 	m, itineraries, confirmed, err := choice.propose(ctx, hold)
-	return m, itineraries, cmp.Or(confirmed(), err)
+	if err = cmp.Or(confirmed(), err); err == nil && choice.Point == 0 && fleet.TimestampAt(choice.At).Sub(m.U) > fleet.FurthestPoint {
+		_, err = choice.Instant(ctx, itineraries)
+	}
+	return m, itineraries, err
 }
 
 // propose is Find without the wait for etcd, which may be a region away. confirmed waits for it, and its error comes first.
 func (choice Choice) propose(ctx context.Context, hold func(fleet.Marker) error) (m fleet.Marker, itineraries []*archive.Itinerary, confirmed func() error, err error) {
-	c := &chooser{Choice: choice, deadline: time.Now().Add(choice.Wait)}
+	c := choice.begin()
 	if m, err = retry(ctx, c, c.marker); err != nil {
 		return m, nil, func() error { return nil }, err
 	}
@@ -72,6 +77,12 @@ type chooser struct {
 	head     fleet.Marker // zero unless the ledger has answered
 	recent   bool         // whether a gap may still be being filled
 }
+
+func (choice Choice) begin() *chooser {
+	return &chooser{Choice: choice, deadline: time.Now().Add(choice.Wait)}
+}
+
+func (c *chooser) noteAge(m fleet.Marker) { c.recent = time.Since(m.Time) < 2*time.Minute }
 
 // retry tries again under a new listing for as long as the archive may only be late.
 func retry[T any](ctx context.Context, c *chooser, try func(context.Context, *archive.View) (T, error)) (result T, err error) {
@@ -126,12 +137,11 @@ func (c *chooser) marker(ctx context.Context, view *archive.View) (m fleet.Marke
 	if err != nil {
 		return m, err
 	}
-	c.recent = time.Since(m.Time) < 2*time.Minute
+	c.noteAge(m)
 	return m, nil
 }
 
-// markerAt gives the sync point that stands for a time. Only the sync point after it shows that it is the newest up to then, and
-// one that lies long before lacks commits that whoever named the time expects.
+// markerAt gives the newest sync point up to a time. Only the sync point after it shows that it is.
 func (c *chooser) markerAt(ctx context.Context, view *archive.View) (fleet.Marker, error) {
 	m, certain, err := view.MarkerAt(ctx, c.At)
 	for err == nil && m.RecordsForkAfter(c.At) {
@@ -151,19 +161,7 @@ func (c *chooser) markerAt(ctx context.Context, view *archive.View) (fleet.Marke
 		return m, problem.New(code, "could not tell the newest sync point at %s: the archive ends %v before that, at %d", when, before.Round(time.Millisecond), m.Number).
 			WithHint(`If that time has passed, "tidemark status" says what holds the archive back. --point %d takes the newest that it has.`, m.Number)
 	}
-	if before <= fleet.FurthestPoint {
-		return m, nil
-	}
-	after, err := view.Markers(ctx, m.Number+1, 1)
-	if err != nil {
-		return m, err
-	}
-	refusal := problem.New(problem.Refused, "cannot find a sync point near %s: none was published for a while", when).WithHint("Choose one with --point.")
-	neighbours := fmt.Sprintf("Sync point %d has the commits up to %v before that time.", m.Number, before.Round(time.Millisecond))
-	for _, next := range after {
-		neighbours += fmt.Sprintf(" Sync point %d has those up to %v after it.", next.Number, next.U.Time().Sub(c.At).Round(time.Millisecond))
-	}
-	return m, refusal.WithDetail("%s", neighbours)
+	return m, nil
 }
 
 // confirm compares the marker with etcd's, if that still has it.

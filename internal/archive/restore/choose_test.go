@@ -41,8 +41,8 @@ func TestATimeIsAnsweredOnlyByASyncPointNearIt(t *testing.T) {
 	s.archived()
 	var next fleet.Marker
 	s.run(&next, "points --from", last.Number+1)
-	if next.U.Time().Sub(last.U.Time()) > 4*time.Second { // a standby may also work a backlog off in small steps
-		s.fails(refused, "none was published", "hold inside", at((next.U - 1).Time()))
+	if s.run(&held, "hold inside", at((next.U - 1).Time())); held.Point.Number != last.Number || !held.Onward {
+		t.Errorf("it does not hold the commits after sync point %d: %+v", last.Number, held)
 	}
 
 	t.Log("a time just after the last sync point, and before a failover that went back")

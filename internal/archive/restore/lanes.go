@@ -113,21 +113,27 @@ func (n *node) pass(ctx context.Context, lanes []lane) error {
 		queues = append(queues, queue)
 		group.Go(func() error { return n.runLane(ctx, l, queue) })
 	}
-	group.Go(func() error {
-		if err := fetchAhead(ctx, n.archive, sources, max(blocksAhead, n.ahead/openObjects), func(b block) error {
-			for _, queue := range queues {
-				if err := send(ctx, queue, b); err != nil {
-					return err
-				}
+	visit := func(b block) error {
+		for _, queue := range queues {
+			if err := send(ctx, queue, b); err != nil {
+				return err
 			}
-			n.result.ArchiveBytes += b.bytes
-			n.report(func(p *Progress) {
-				if p.Stage == StageRows {
-					p.Done, p.Total = n.result.ArchiveBytes, total
-				}
-			})
-			return nil
-		}); err != nil {
+		}
+		n.result.ArchiveBytes += b.bytes
+		n.report(func(p *Progress) {
+			if p.Stage == StageRows {
+				p.Done, p.Total = n.result.ArchiveBytes, total
+			}
+		})
+		return nil
+	}
+	group.Go(func() error {
+		if n.advance != nil {
+			if err := n.advance.tail.eachBlock(visit); err != nil {
+				return err
+			}
+		}
+		if err := fetchAhead(ctx, n.archive, sources, max(blocksAhead, n.ahead/openObjects), visit); err != nil {
 			return err // with the queues open, or a lane would give out a load that is cut short
 		}
 		for _, queue := range queues {

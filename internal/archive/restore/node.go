@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/jackc/pgx/v5"
+	"lukechampine.com/blake3"
 
 	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/change"
@@ -53,7 +54,8 @@ type plan struct {
 	Lanes      int `json:"lanes"`
 	TableLanes int `json:"table_lanes"`
 
-	WithoutSecrets bool `json:"without_secrets,omitempty"`
+	WithoutSecrets bool            `json:"without_secrets,omitempty"`
+	At             fleet.Timestamp `json:"at,omitempty"` // the instant, or 0 for the sync point itself
 }
 
 // record is the row of tidemark.restore.
@@ -80,6 +82,7 @@ func readRecord(ctx context.Context, q database.Querier) (r record, err error) {
 type node struct {
 	*archive.Itinerary
 	record
+	advance *Advance // nil for a sync point; else the itinerary has been extended by it
 	archive *archive.Archive
 	server  config.Server
 	log     *slog.Logger
@@ -103,18 +106,33 @@ type node struct {
 	watcher  func(Progress)
 }
 
+func (n *node) at() fleet.Timestamp {
+	if n.advance == nil {
+		return 0
+	}
+	return n.advance.at
+}
+
+// goal tells one sync point or instant from all others.
+func (n *node) goal() fleet.Digest {
+	if n.advance == nil {
+		return n.Marker.Hash()
+	}
+	return blake3.Sum256(fmt.Append(nil, n.Marker.Hash(), n.at()))
+}
+
 // continues reports whether the record is of the very restore that is asked for.
 func (n *node) continues(r record, shard string) bool {
-	return fleet.DigestFrom(r.marker) == n.Marker.Hash() && r.node == n.Base.Node && r.shard == shard
+	return fleet.DigestFrom(r.marker) == n.goal() && r.node == n.Base.Node && r.shard == shard
 }
 
 // queueRecord starts a restore.
 func (n *node) queueRecord(statements *pgx.Batch, shard string, memory int64) {
-	hash := n.Marker.Hash()
+	hash := n.goal()
 	statements.Queue(`DELETE FROM tidemark.restore`)
 	statements.Queue(`DELETE FROM tidemark.restore_loads`)
 	statements.Queue(`INSERT INTO tidemark.restore (point, marker, node, shard, plan, stage) VALUES ($1, $2, $3, $4, $5, $6)`,
-		int64(n.Point), hash[:], n.Base.Node, shard, plan{n.Route, rand.Uint64(), sieveRows(memory), loadBytes, lanesFor(n.jobs), tableLanesFor(n.jobs), n.leavesSecretsOut}, StageSchema)
+		int64(n.Point), hash[:], n.Base.Node, shard, plan{n.Route, rand.Uint64(), sieveRows(memory), loadBytes, lanesFor(n.jobs), tableLanesFor(n.jobs), n.leavesSecretsOut, n.at()}, StageSchema)
 }
 
 func sieveRows(memory int64) int { return int(max(memory/goneBytes, 1)) }
@@ -146,7 +164,7 @@ func (n *node) run(ctx context.Context) (sums checksum.Tables, err error) {
 		if err := n.loadRows(ctx, scanner); err != nil {
 			return nil, err
 		}
-		n.Contents.NarrowSequences(n.Marker.U)
+		n.Contents.NarrowSequences(max(n.Marker.U, n.at()))
 		if err := n.Contents.MoveSequences(ctx, n.conn, n.term, history.Move{}); err != nil {
 			return nil, err
 		}

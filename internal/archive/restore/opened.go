@@ -88,7 +88,7 @@ func (n *node) follow(ctx context.Context) error {
 		return err
 	}
 	n.leavesSecretsOut = n.plan.WithoutSecrets
-	return n.take(it)
+	return n.take(n.advance.extend(it))
 }
 
 // queueEndOfSecrets ends a refill or a salvage.

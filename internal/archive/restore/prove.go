@@ -7,7 +7,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/checksum"
-	"github.com/tidemark-db/tidemark/internal/history"
 )
 
 // Prove hashes the rows that the archive holds for one node at a sync point, with no database, and compares them with the
@@ -18,14 +17,23 @@ func Prove(ctx context.Context, a *archive.Archive, it *archive.Itinerary) error
 
 // prove keeps long rows in the folder scratch, unless that is empty.
 func prove(ctx context.Context, a *archive.Archive, it *archive.Itinerary, scratch string) error {
+	_, err := proveTables(ctx, a, it, scratch, func(change.TableID) bool { return true })
+	return err
+}
+
+// proveTables is prove for some of the tables, and gives their checksums.
+func proveTables(ctx context.Context, a *archive.Archive, it *archive.Itinerary, scratch string, wanted func(change.TableID) bool) (checksum.Tables, error) {
 	n, sums := &node{Itinerary: it}, checksum.Tables{}
 	n.archive, n.scratch = a, scratch
 	lineages, err := lineagesOf(it)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	rebound := map[change.TableID]int64{}
 	for id, d := range it.Contents.Definitions {
+		if !wanted(id) {
+			continue
+		}
 		sums[id] = checksum.NewTable(d.Binding)
 		if l := lineages[id]; l != nil && l.rebound {
 			rebound[id] = it.Contents.Tables[id].Rows
@@ -33,13 +41,13 @@ func prove(ctx context.Context, a *archive.Archive, it *archive.Itinerary, scrat
 			sums[id] = sums[id].Ignoring(l.dropped)
 		}
 	}
-	if err := n.hashSifted(ctx, rebound, sums); err != nil {
-		return err
+	if err := n.hashSifted(ctx, rebound, sums); err != nil || len(sums) == 0 {
+		return sums, err
 	}
 	if err := fetch(ctx, a, sourcesOf(it, scratch), func(b block) error {
 		for _, c := range b.changes {
 			id := change.TableID(c.Table)
-			if _, sifted := rebound[id]; sifted || !it.Contents.Definitions[id].IsTable() {
+			if _, sifted := rebound[id]; sifted || !wanted(id) || !it.Contents.Definitions[id].IsTable() {
 				continue
 			}
 			unread, malformed := b.long.apply(sums[id], c.Delta)
@@ -52,15 +60,14 @@ func prove(ctx context.Context, a *archive.Archive, it *archive.Itinerary, scrat
 		}
 		return nil
 	}); err != nil {
-		return err
+		return nil, err
 	}
-	found := history.NewContents()
-	for id := range it.Contents.Definitions {
-		if found.SetTable(id, sums[id]); found.Tables[id] != it.Contents.Tables[id] {
-			return n.inconsistent(id, "Its archived rows do not give its checksum.")
+	for id, sum := range sums {
+		if !it.Contents.Matches(id, sum) {
+			return nil, n.inconsistent(id, "Its archived rows do not give its checksum.")
 		}
 	}
-	return nil
+	return sums, nil
 }
 
 // siftingBytes is the memory for hashSifted.

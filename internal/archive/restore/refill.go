@@ -89,8 +89,13 @@ func Salvage(ctx context.Context, cfg *config.Config, server config.Server, conn
 	if err != nil {
 		return err
 	}
+	// The batches that the node seals again must get the links that their markers have.
+	batch, err := a.BatchAt(ctx, n.Itinerary)
+	if err != nil {
+		return err
+	}
 	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
-		if err := history.Start(ctx, tx, term, history.State{Position: at, Contents: n.Contents, Sums: sums}); err != nil {
+		if err := history.Start(ctx, tx, term, history.State{Position: at, Contents: n.Contents, Sums: sums, Link: fleet.DigestFrom(batch.GetLink())}); err != nil {
 			return err
 		}
 		if err := history.SaveMarkers(ctx, tx, []fleet.Marker{point}); err != nil {

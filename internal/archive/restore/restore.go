@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -39,8 +40,8 @@ type Options struct {
 	// Keys gives what the caller has of a node's keys. If it is nil, or lacks one, the node's secrets are left out.
 	Keys func(node fleet.NodeName, needed []string) sealing.Ring
 
-	// Chosen, if set, is told the sync point and the nodes before any is claimed. Progress is called from many goroutines.
-	Chosen   func(fleet.Marker, []fleet.NodeName)
+	// Chosen, if set, is told the sync point, the time and the nodes before any is claimed. Progress is called from many goroutines.
+	Chosen   func(fleet.Marker, fleet.Timestamp, []fleet.NodeName)
 	Progress func(Progress)
 }
 
@@ -52,6 +53,12 @@ type Result struct {
 	Checksum fleet.Digest    `json:"checksum"`
 	Shard    string          `json:"shard,omitempty"`
 	Nodes    int             `json:"nodes"`
+	// At is the time up to which the target has the commits. If it is after U, it lies before the sync point NextPoint, and so many Commits
+	// lead there from Point, counted on each node. ChecksumAt is that of the rows at that time, unless some of them were not hashed.
+	At         fleet.Timestamp `json:"at"`
+	NextPoint  uint64          `json:"next_point,omitempty"`
+	Commits    int             `json:"commits,omitempty"`
+	ChecksumAt fleet.Digest    `json:"checksum_at,omitzero"`
 	// Tables, Rows and Bytes count what the final scan hashed.
 	Tables       int   `json:"tables"`
 	Rows         int64 `json:"rows"`
@@ -67,7 +74,7 @@ type Result struct {
 	Fenced []fleet.NodeName `json:"fenced,omitempty"`
 }
 
-// Run restores a sync point, or goes on with a restore of it.
+// Run restores a sync point or an instant, or goes on with a restore of it.
 func Run(ctx context.Context, o Options) (Result, error) {
 	started := time.Now()
 	release := func() {}
@@ -80,8 +87,15 @@ func Run(ctx context.Context, o Options) (Result, error) {
 		return err
 	})
 	var nodes map[fleet.NodeName]*node
+	var instant *Instant
 	if err == nil {
-		nodes, err = o.assign(itineraries)
+		instant, err = o.Instant(ctx, itineraries)
+	}
+	if err == nil && instant != nil {
+		err = o.begin().confirm(ctx, instant.After)
+	}
+	if err == nil {
+		nodes, err = o.assign(itineraries, instant)
 	}
 	defer func() {
 		for _, n := range nodes {
@@ -104,14 +118,33 @@ func Run(ctx context.Context, o Options) (Result, error) {
 			r.WithoutSecrets = append(r.WithoutSecrets, n.Base.Node)
 		}
 	}
+	r.describe(instant)
 	slices.Sort(r.WithoutSecrets)
 	slices.Sort(r.Fenced)
 	r.ElapsedMS = time.Since(started).Milliseconds()
 	return r, nil
 }
 
+// describe takes nil for a sync point.
+func (r *Result) describe(instant *Instant) {
+	if instant == nil {
+		r.At, r.ChecksumAt = r.U, r.Checksum
+		return
+	}
+	r.At, r.NextPoint = instant.At, instant.After.Number
+	for _, n := range instant.Nodes {
+		r.Commits += n.Commits
+	}
+	if r.Shard == "" && r.NodesDoneBefore == 0 {
+		r.ChecksumAt = instant.Checksum()
+	}
+}
+
 // assign gives each node that has something to restore its twin in the target.
-func (o Options) assign(itineraries []*archive.Itinerary) (map[fleet.NodeName]*node, error) {
+func (o Options) assign(itineraries []*archive.Itinerary, instant *Instant) (map[fleet.NodeName]*node, error) {
+	for i, it := range itineraries {
+		itineraries[i] = instant.of(it.Base.Node).extend(it)
+	}
 	point := itineraries[0].Point
 	if o.Shard != "" {
 		itineraries = slices.DeleteFunc(itineraries, func(it *archive.Itinerary) bool {
@@ -131,7 +164,7 @@ func (o Options) assign(itineraries []*archive.Itinerary) (map[fleet.NodeName]*n
 			return nil, problem.New(problem.BadConfig, "cannot restore node %q: the target has no node of that name", name).
 				WithHint("Give the target a node for each of the %d that sync point %d needs.", len(itineraries), point)
 		}
-		nodes[name] = &node{Itinerary: it, archive: o.Archive, log: o.Log, jobs: o.Jobs, ahead: loadsAhead * o.Jobs, watcher: o.Progress}
+		nodes[name] = &node{Itinerary: it, advance: instant.of(it.Base.Node), archive: o.Archive, log: o.Log, jobs: o.Jobs, ahead: loadsAhead * o.Jobs, watcher: o.Progress}
 		var keys sealing.Ring
 		if o.Keys != nil {
 			keys = o.Keys(it.Base.Node, it.KeysNeeded())
@@ -146,6 +179,10 @@ func (o Options) assign(itineraries []*archive.Itinerary) (map[fleet.NodeName]*n
 // restore changes no node before all are accepted, claims none before the marker is confirmed, and opens none before all
 // are checked.
 func (o Options) restore(ctx context.Context, marker fleet.Marker, nodes map[fleet.NodeName]*node, confirmed func() error) error {
+	at, flag := marker.U, fmt.Sprint("--point ", marker.Number)
+	if o.Point == 0 {
+		at, flag = fleet.TimestampAt(o.At), "--at "+o.At.UTC().Format(time.RFC3339Nano)
+	}
 	each := func(do func(context.Context, fleet.NodeName, *node) error) error {
 		group, ctx := errgroup.WithContext(ctx)
 		for name, n := range nodes {
@@ -156,7 +193,7 @@ func (o Options) restore(ctx context.Context, marker fleet.Marker, nodes map[fle
 				err := do(ctx, name, n)
 				if err != nil && problem.From(err) == nil {
 					err = problem.New(Interrupted, "could not restore node %q: %w", n.Base.Node, err).
-						WithHint(`Run the command again with --point %d. It goes on where it stopped.`, marker.Number)
+						WithHint(`Run the command again with %s. It goes on where it stopped.`, flag)
 				}
 				return err
 			})
@@ -184,7 +221,7 @@ func (o Options) restore(ctx context.Context, marker fleet.Marker, nodes map[fle
 		}
 	}
 	if slices.Sort(names); o.Chosen != nil {
-		o.Chosen(marker, names)
+		o.Chosen(marker, at, names)
 	}
 	if err := each(func(ctx context.Context, _ fleet.NodeName, n *node) error {
 		if err := n.claim(ctx, o.Shard, o.Memory/int64(len(nodes))); err != nil {

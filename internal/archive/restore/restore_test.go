@@ -111,7 +111,7 @@ func TestAnInterruptedRestoreGoesOnAndGivesAnOrdinaryDatabase(t *testing.T) {
 	pgtest.Must(t, os.WriteFile(target, fmt.Appendf(nil, `clusters: [{nodes: [{name: any, servers: [{conninfo: %q}]}]}]`, s.target().AdminConninfo), 0o600))
 	var next fleet.Marker
 	s.run(&next, "points --from", m.Number+1)
-	latest := min(next.U-1, fleet.TimestampAt(m.U.Time().Add(fleet.FurthestPoint))) // the last time for which m stands
+	latest := next.U - 1
 	var shard restore.Result
 	s.run(&shard, "restore --shard shard_0001 --at", latest.Time().Format(time.RFC3339Nano), s.into(), "--into", target)
 	if shard.Point != m.Number || s.digest(s.target(), "shard_0001.keyless") != want["shard_0001.keyless"] ||

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"os"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"go.yaml.in/yaml/v3"
@@ -74,6 +75,9 @@ func (n *node) inspect(ctx context.Context, shard string) error {
 	emptied := n.stage == StageDone && table == nil && len(n.Contents.Definitions) > 0
 	switch {
 	case n.stage != "" && n.continues(n.record, shard) && !emptied:
+	case n.plan.At != 0 && (table != nil || n.stage != StageDone):
+		return refusal.WithDetail("It holds a restore of node %q as of %s, in the stage %q.", n.node, n.plan.At.Time().Format(time.RFC3339Nano), n.stage).
+			WithHint("To go on with that one, ask for it again with --at. Else name an empty database with --into.")
 	case n.stage != "" && (table != nil || n.stage != StageDone):
 		return refusal.WithDetail("It holds a restore of sync point %d of node %q, in the stage %q.", n.point, n.node, n.stage).
 			WithHint("To go on with that one, ask for it again with --point. Else name an empty database with --into.")
@@ -133,7 +137,7 @@ func (n *node) release(ctx context.Context, members []config.Server) error {
 	for _, table := range []string{"kept_secrets", "restore_loads", "copy", "copy_tables", "regroupings", "tables", "node"} {
 		statements.Queue(`DELETE FROM tidemark.` + table)
 	}
-	statements.Queue(`UPDATE tidemark.restore SET finished = now(), plan = '{}'`)
+	statements.Queue(`UPDATE tidemark.restore SET finished = now(), plan = jsonb_strip_nulls(jsonb_build_object('at', plan->'at'))`)
 	if err := n.moveTo(ctx, statements, StageDone); err != nil {
 		return err
 	}

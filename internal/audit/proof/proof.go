@@ -33,6 +33,8 @@ type Statement struct {
 	// Chain is the markers that directly follow. Whoever trusts the hash of any one of them can trust Marker.
 	Chain []fleet.Marker `json:"chain"`
 	Nodes []Node         `json:"nodes"`
+	// Instant is set if Nodes are of a time between Marker and the next.
+	Instant *Instant `json:"instant,omitempty"`
 }
 
 // Node is one node's part of a sync point.
@@ -65,9 +67,12 @@ func (t Table) heading() checksum.Heading {
 }
 
 // format is the first thing in every statement, so a signature cannot be taken for one on anything else. Its number is the
-// highest version among the tables' entries, so a checker that does not know that version refuses the statement.
+// highest version among the tables' entries, or 3 for an instant, so a checker that does not know that version refuses the statement.
 func (s Statement) format() string {
 	version := 1
+	if s.Instant != nil {
+		version = 3
+	}
 	for _, node := range s.Nodes {
 		for _, shard := range node.Shards {
 			for _, table := range shard.Tables {
@@ -213,7 +218,7 @@ func (s Statement) check() error {
 		}
 		nodes = append(nodes, checksum.Part{Name: node.Name, Digest: node.Digest})
 	}
-	if len(nodes) != s.Marker.Nodes || checksum.RollUp(checksum.Fleet, nodes) != s.Marker.Checksum {
+	if len(nodes) != s.Marker.Nodes || checksum.RollUp(checksum.Fleet, nodes) != s.Checksum() {
 		return invalid("The nodes do not add up to the checksum of sync point %d.", s.Marker.Number)
 	}
 	previous := s.Marker
@@ -222,6 +227,9 @@ func (s Statement) check() error {
 			return invalid("Sync point %d does not follow %d.", m.Number, previous.Number)
 		}
 		previous = m
+	}
+	if s.Instant != nil {
+		return s.checkInstant()
 	}
 	return nil
 }

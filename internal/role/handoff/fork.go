@@ -47,6 +47,10 @@ func setOrigin(s situation, m *store.Move) {
 		h.Fork, m.Appends = r.Base.Number, true
 	}
 	r.Course, h.Point = h.Course, r.Origin()
+	r.LostUntil = 0
+	if r.Diverged && h.Course != fleet.Back {
+		r.LostUntil = max(fleet.TimestampAt(s.now), r.Base.U+1)
+	}
 	// Only the plan of a chosen point or course has shown the operator what these two give up.
 	planned := h.Target.Number != 0 || h.Course != fleet.Across
 	r.Discard, r.AcceptUnarchived = planned && h.Discard, planned && h.AcceptUnarchived

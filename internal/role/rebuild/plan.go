@@ -451,11 +451,13 @@ func (e evidence) contents(role fleet.Role) store.Contents {
 		e.raiseBase(&c.Role, head) // the archive is read only after the plan
 	}
 	if u, nodes := e.furthestCommon(role, head); u != 0 {
-		var parts []checksum.Part
+		var parts, links []checksum.Part
 		for _, r := range nodes {
 			parts = append(parts, checksum.Part{Name: string(r.Node), Digest: r.sealed[u]})
+			links = append(links, checksum.Part{Name: string(r.Node), Digest: r.links[u]})
 		}
-		head = head.Next(role.Epoch, u, len(nodes), checksum.RollUp(checksum.Fleet, parts), e.now).NumberedFrom(c.Role.FirstNumber)
+		head = role.MarkerAfter(head, u, len(nodes), checksum.RollUp(checksum.Fleet, parts), checksum.RollUp(checksum.Chain, links), e.now).
+			NumberedFrom(c.Role.FirstNumber)
 		c.Markers = append(c.Markers, head)
 	}
 	for _, node := range role.Nodes {

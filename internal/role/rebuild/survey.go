@@ -85,6 +85,7 @@ type record struct {
 	state   lease.Observation
 	readyAt fleet.Timestamp                  // its batches below this are of a copy that was not whole yet
 	sealed  map[fleet.Timestamp]fleet.Digest // its newest batches
+	links   map[fleet.Timestamp]fleet.Digest // of the chain of commits, at those
 	noted   []fleet.Marker                   // proposals that it stored before they were sent to etcd, if they were
 	held    []fleet.Timestamp                // batches with a schema change, which are prepared until they are published
 }
@@ -240,9 +241,9 @@ func (r *record) readEnrolled(ctx context.Context, conn *pgx.Conn) (err error) {
 		return err
 	}
 	batches, err := history.Before(ctx, conn, endOfTime, 0, recentBatches)
-	r.sealed = map[fleet.Timestamp]fleet.Digest{}
+	r.sealed, r.links = map[fleet.Timestamp]fleet.Digest{}, map[fleet.Timestamp]fleet.Digest{}
 	for _, b := range batches {
-		r.sealed[b.U] = b.Digest
+		r.sealed[b.U], r.links[b.U] = b.Digest, b.Link
 	}
 	return err
 }

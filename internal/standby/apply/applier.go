@@ -36,6 +36,8 @@ type Limits struct {
 	ChunkBytes int // a chunk is folded while the one before is applied, so memory is a small multiple of this
 	// ReaderPatience is how long a reader on the standby may keep a schema change waiting.
 	ReaderPatience time.Duration
+	// KeepsCommits is set if there is an archive to take them. They are hashed either way.
+	KeepsCommits bool
 }
 
 // Applier belongs to one session and, apart from ApplyEarly, to one goroutine.
@@ -99,6 +101,7 @@ func (a *Applier) Position() fleet.Position { return a.state.Position }
 type Sealed struct {
 	fleet.Position
 	Digest  fleet.Digest
+	Link    fleet.Digest     // of the chain of commits
 	Changes map[string]int64 // rows before folding, by schema
 	Word    *wire.Word       // the primary's, that it has sent everything up to U
 	// Held says that the batch changed the schema and is only prepared. Release must come before the next batch.
@@ -113,6 +116,7 @@ func (a *Applier) Through(ctx context.Context, source Source, u fleet.Timestamp,
 		rewritten: map[change.TableID]bool{}, renewed: map[change.TableID]bool{},
 	}
 	b.end.U, b.lastCut = u, a.state.U
+	b.log.keeps, b.log.chain.Link = a.limits.KeepsCommits, a.state.Link
 	defer func() {
 		cancel()
 		_ = b.join()
@@ -120,7 +124,7 @@ func (a *Applier) Through(ctx context.Context, source Source, u fleet.Timestamp,
 	if err := a.hashGrownTables(ctx); err != nil {
 		return Sealed{}, b.explain(err)
 	}
-	if err := a.mend(ctx, u, approve != nil); err != nil {
+	if err := b.mend(ctx, approve != nil); err != nil {
 		return Sealed{}, b.explain(err)
 	}
 	if err := source.Read(ctx, u, func(f *wire.Frame) error { return b.addFrame(ctx, f) }); err != nil {
@@ -134,20 +138,22 @@ func (a *Applier) Through(ctx context.Context, source Source, u fleet.Timestamp,
 }
 
 // mend opens the first new batch with the corrections that "tidemark repair" has left, and a published one with those that it had.
-// They are in no log, so they move the node's checksums but not the changes that are compared with the primary's.
-func (a *Applier) mend(ctx context.Context, u fleet.Timestamp, published bool) error {
-	if a.mended {
+// They are in no log, so they move the node's checksums but not the changes that are compared with the primary's. Nor do they have a
+// timestamp, so the batch's commits would not give the rows at an instant inside it.
+func (b *batch) mend(ctx context.Context, published bool) error {
+	if b.mended {
 		return nil
 	}
-	a.mended = !published
-	mends, err := history.ApplyMends(ctx, a.conn, a.term, a.state.U, u, published)
+	b.mended = !published
+	mends, err := history.ApplyMends(ctx, b.conn, b.term, b.state.U, b.end.U, published)
 	for _, m := range mends {
-		a.roller, a.fullSummary = nil, 0 // the seal then looks at every table
-		sum := a.state.Sum(m.Table)
+		b.roller, b.fullSummary = nil, 0 // the seal then looks at every table
+		b.log.keeps = false
+		sum := b.state.Sum(m.Table)
 		if err := sum.Apply(m.Delta); err != nil {
 			return err
 		}
-		a.setSum(m.Table, sum)
+		b.setSum(m.Table, sum)
 	}
 	return err
 }

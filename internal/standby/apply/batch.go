@@ -32,6 +32,7 @@ type batch struct {
 	message []byte         // being put together from frames
 	long    io.WriteCloser // takes the rest of the message instead, if it is a long row
 	chunk   chunk
+	log     commitLog
 	step    int32
 	flight  *flight          // the chunk before, while its lanes work
 	changed checksum.Effects // by the chunks that are done
@@ -59,6 +60,7 @@ func (b *batch) addFrame(ctx context.Context, f *wire.Frame) error {
 			return err
 		}
 	}
+	cutBefore := b.lastCut
 	for _, cut := range f.Cuts {
 		if at := cut.GetPosition().Value(); at.U > b.lastCut && at.U <= b.end.U {
 			b.lastCut = at.U
@@ -73,7 +75,9 @@ func (b *batch) addFrame(ctx context.Context, f *wire.Frame) error {
 		b.word = f.Word
 	}
 	// A sample covers all the cuts that came with it, so it is taken in even if the first of them lies further on.
-	b.sequences = append(b.sequences, b.state.SeeSample(f.Sample(), b.end.U)...)
+	sample := f.Sample()
+	b.sequences = append(b.sequences, b.state.SeeSample(sample, b.end.U)...)
+	b.log.addSample(sample, cutBefore)
 	b.xidEpoch.Store(int32(b.state.UnusedXidEpoch()))
 	return nil
 }
@@ -101,6 +105,7 @@ func (b *batch) addRecords(ctx context.Context, f *wire.Frame) (err error) {
 				b.long = nowhere{}
 				return nil
 			}
+			b.log.begin(f.CommitOf(row.Commit))
 			return b.startLong(ctx, row)
 		}
 	}
@@ -139,8 +144,14 @@ func (b *batch) addMessage(ctx context.Context, f *wire.Frame) error {
 		switch at := r.Commit.Timestamp; {
 		case at < low || at > high:
 		case r.Kind == change.KindRow:
+			b.log.begin(r.Commit)
+			b.log.add(r.Raw)
 			return b.addRow(ctx, r.Table, r.Row)
 		case r.Kind == change.KindSchema:
+			b.log.begin(r.Commit)
+			if err := b.log.addSchemaChange(r.Schema); err != nil {
+				return err
+			}
 			b.schemaChanges.Change(b.schemaOrder.AsRow(r))
 			return b.changeSchema(ctx, at, r.Schema)
 		}
@@ -187,6 +198,10 @@ func (b *batch) flush(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if len(shares) == 0 { // the changes have cancelled each other
+		shares = make([]share, min(1, len(b.log.full)))
+	}
+	pages := b.log.deal(len(shares))
 	f := &flight{sums: make([]checksum.Effects, len(shares))}
 	f.lanes, ctx = errgroup.WithContext(ctx)
 	b.flight = f
@@ -201,6 +216,9 @@ func (b *batch) flush(ctx context.Context) error {
 		}
 		f.sums[i] = b.blankEffects(s.tables...)
 		f.lanes.Go(func() error {
+			if err := pages[i].store(ctx, conn, b.term, b.end.U); err != nil || len(s.tables) == 0 {
+				return err
+			}
 			results := conn.SendBatch(ctx, &statements)
 			s.hash(f.sums[i]) // while the server works
 			return results.Close()

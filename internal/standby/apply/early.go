@@ -72,6 +72,7 @@ type guess struct {
 	*Applier
 	source OpenTransaction
 	lanes  []*earlyLane
+	log    commitLog // its records have no B, which the batch adds
 	giveUp context.CancelCauseFunc
 
 	adopter   *batch        // set before reached is closed; it then stands still until ended is
@@ -87,6 +88,7 @@ func (a *Applier) ApplyEarly(ctx context.Context, source OpenTransaction) error 
 	guessing, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	g := &guess{Applier: a, source: source, giveUp: giveUp, reached: make(chan struct{}), ended: make(chan struct{})}
+	g.log.keeps = a.limits.KeepsCommits
 	defer close(g.ended)
 	for range a.limits.Lanes {
 		lane := newEarlyLane()
@@ -142,7 +144,7 @@ func (g *guess) prepare(ctx context.Context) error {
 				return errors.New("one of its tables is hashed in another way by now")
 			}
 		}
-		if err := lane.file(ctx, b.end.U, b.step); err != nil {
+		if err := lane.file(ctx, b.end.U, b.step, b.log.count); err != nil {
 			return err
 		}
 	}
@@ -163,6 +165,7 @@ func (g *guess) commit(ctx context.Context) error {
 		}
 	}
 	b.step += steps
+	b.log.Open, b.log.count = g.log.Open, b.log.count+g.log.count
 	return commits.Wait()
 }
 
@@ -178,6 +181,8 @@ func (b *batch) adopt(ctx context.Context, outcome *wire.Outcome) error {
 	if len(outcome.RolledBack) > 0 {
 		g.giveUp(errors.New("a savepoint has taken back some of its changes"))
 	} else {
+		b.log.begin(outcome.Commit())
+		b.log.endPage()
 		if err := b.flush(ctx); err != nil {
 			return err
 		}

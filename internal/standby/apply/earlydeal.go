@@ -162,6 +162,7 @@ func (d *dealer) dealMessage(ctx context.Context, message []byte) error {
 				return errors.New("it writes a table that is new, or whose rows depend on those of another")
 			}
 		}
+		d.log.add(r.Raw)
 		switch p := r.Row; {
 		case p.Old == nil:
 			give(handOf(p.New), p)
@@ -203,12 +204,19 @@ func neighbourhood(image change.Image, key []change.ColumnID) (sum uint64) {
 
 // handOver starts the next step of each lane that has been dealt anything.
 func (d *dealer) handOver(ctx context.Context) error {
+	d.log.endPage()
+	busy := 0
+	for _, rows := range d.hands {
+		busy += min(len(rows), 1)
+	}
+	pages := d.log.deal(busy)
 	for i, rows := range d.hands {
 		if len(rows) == 0 {
 			continue
 		}
 		select {
-		case d.lanes[i].work <- earlyStep{rows, d.schema}:
+		case d.lanes[i].work <- earlyStep{rows, pages[0], d.schema}:
+			pages = pages[1:]
 			d.hands[i] = make([]dealtRow, 0, len(rows))
 		case <-ctx.Done():
 			return ctx.Err()

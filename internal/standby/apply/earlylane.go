@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// unknownBatch is the U under which a lane files its history until it is adopted. No row with it is ever committed.
+	// unknownBatch is the U under which a lane files its history and its pages until it is adopted. No row with it is ever committed.
 	unknownBatch fleet.Timestamp = -1
 
 	watchWaitsEvery = 50 * time.Millisecond
@@ -41,6 +41,7 @@ type earlyLane struct {
 // earlyStep has changes in log order, not yet folded.
 type earlyStep struct {
 	rows   []dealtRow
+	pages  pages
 	schema *earlySchema
 }
 
@@ -79,19 +80,26 @@ func (l *earlyLane) apply(ctx context.Context, server config.Server, term histor
 		l.rows[id] += f.changes
 	}
 	shares, err := c.divide(1, nil, nil)
-	if err != nil || len(shares) == 0 {
+	if err != nil || len(shares)+len(step.pages) == 0 {
 		return err
 	}
 	if err := l.begin(ctx, server); err != nil {
 		return err
 	}
+	if err := step.pages.store(ctx, l.conn, term, unknownBatch); err != nil {
+		return err
+	}
 	l.steps++
 	var statements pgx.Batch
-	shares[0].queue(&statements, term, unknownBatch, l.steps)
+	for _, s := range shares {
+		s.queue(&statements, term, unknownBatch, l.steps)
+	}
 	// A query's portal keeps its snapshot until the next statement. This one takes none.
 	statements.Queue(`SET LOCAL lock_timeout = 0`)
 	results := l.conn.SendBatch(ctx, &statements)
-	shares[0].hash(l.effects) // while the server works
+	for _, s := range shares {
+		s.hash(l.effects) // while the server works
+	}
 	return results.Close()
 }
 
@@ -108,10 +116,12 @@ func (l *earlyLane) begin(ctx context.Context, server config.Server) (err error)
 	return err
 }
 
-// file moves the lane's history into batch u, after a step of it. That rewrites no large delta, since those are stored out of line.
-func (l *earlyLane) file(ctx context.Context, u fleet.Timestamp, afterStep int32) (err error) {
+// file moves the lane's history into batch u, after a step and a page of it. That rewrites no large delta, since those are stored out of line.
+func (l *earlyLane) file(ctx context.Context, u fleet.Timestamp, afterStep, afterPage int32) (err error) {
 	if l.conn != nil {
-		_, err = l.conn.Exec(ctx, `UPDATE tidemark.history SET u = $1, step = step + $2 WHERE u = $3`, int64(u), afterStep, int64(unknownBatch))
+		_, err = l.conn.Exec(ctx, `
+			WITH pages AS (UPDATE tidemark.commits SET u = $1, page = page + $4 WHERE u = $3)
+			UPDATE tidemark.history SET u = $1, step = step + $2 WHERE u = $3`, int64(u), afterStep, int64(unknownBatch), afterPage)
 	}
 	return err
 }

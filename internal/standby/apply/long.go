@@ -32,7 +32,8 @@ func (b *batch) startLong(ctx context.Context, row *change.LongRow) (err error) 
 	sql := fmt.Sprintf(`SELECT tidemark.apply(%d, %d, %d, ARRAY[%d::bigint], ARRAY[$1])`, b.term, int64(b.end.U), b.step, int64(row.Table))
 
 	rest, long := io.Pipe()
-	row.Delta.Rest, b.long = rest, long
+	row.Delta.Rest, b.long = rest, hashing{long, &b.log.Open}
+	page, keeps, step := b.log.startLong(row), b.log.keeps, b.step
 	sums := b.blankEffects(int64(row.Table))
 	b.flight = &flight{lanes: &errgroup.Group{}, sums: []checksum.Effects{sums}}
 	b.flight.lanes.Go(func() error {
@@ -41,9 +42,25 @@ func (b *batch) startLong(ctx context.Context, row *change.LongRow) (err error) 
 			return sums[row.Table].ApplyFrom(io.TeeReader(row.Delta.Reader(), server))
 		})
 		rest.CloseWithError(err)
-		return err
+		if err != nil || !keeps {
+			return err
+		}
+		statements := b.term.Statements()
+		statements.Queue(`INSERT INTO tidemark.commits SELECT u, $3, delta FROM tidemark.history WHERE u = $1 AND step = $2`, int64(b.end.U), step, page)
+		return conn.SendBatch(ctx, statements).Close()
 	})
 	return nil
+}
+
+// hashing adds a long row to its commit on the way.
+type hashing struct {
+	io.WriteCloser
+	commit *checksum.CommitHash
+}
+
+func (h hashing) Write(b []byte) (int, error) {
+	h.commit.Add(b)
+	return h.WriteCloser.Write(b)
 }
 
 // nowhere takes a long row that a savepoint has rolled back.

@@ -46,6 +46,7 @@ func (b *batch) seal(ctx context.Context, approve func(fleet.Digest) error) (Sea
 			return Sealed{}, err
 		}
 	}
+	b.log.rest().queue(statements, b.end.U)
 	row.Queue(statements)
 	if err := b.conn.SendBatch(ctx, statements).Close(); err != nil {
 		return Sealed{}, err
@@ -55,8 +56,8 @@ func (b *batch) seal(ctx context.Context, approve func(fleet.Digest) error) (Sea
 			return Sealed{}, err
 		}
 	}
-	b.state.Position = b.end
-	return Sealed{Position: b.end, Digest: row.Digest, Word: b.word, Changes: b.changes, Held: b.inTransaction}, nil
+	b.state.Position, b.state.Link = b.end, row.Link
+	return Sealed{Position: b.end, Digest: row.Digest, Link: row.Link, Word: b.word, Changes: b.changes, Held: b.inTransaction}, nil
 }
 
 // reconcile moves the node's checksums on by what the batch changed, and compares them with the primary's.
@@ -97,7 +98,8 @@ func (b *batch) summarise() history.Batch {
 		b.roller = history.NewRoller(b.state.Contents)
 	}
 	changed := slices.Collect(maps.Keys(b.changed))
-	row := history.Batch{Position: b.end, Digest: b.roller.Digest(changed)}
+	b.log.Link(b.end.U, &b.log.chain)
+	row := history.Batch{Position: b.end, Digest: b.roller.Digest(changed), Link: b.log.chain.Link, HasCommits: b.log.keeps}
 	if row.Full = b.inTransaction || b.summaryDebt >= summaryRatio*b.fullSummary; row.Full {
 		b.state.ForgetDroppedSequences(b.end.U)
 		row.Summary = b.state.FullSummary()

@@ -54,7 +54,7 @@ func (b *batch) turnSums(ctx context.Context, s change.SchemaChange) error {
 	for _, next := range s.Defined {
 		was, existed := b.state.Definitions[next.ID]
 		dropped := s.UnloggedDrops[next.ID]
-		if !existed || len(dropped) == 0 && slices.Equal(was.Binding, next.Binding) {
+		if !existed || !s.Turns(was, next) {
 			continue
 		}
 		before := b.soFar(next.ID)

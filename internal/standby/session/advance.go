@@ -67,7 +67,7 @@ func (s *session) applyAll(ctx context.Context, applier *apply.Applier, frames *
 		}
 		books.note(sealed.Position, applier)
 		seat.tell(func(r *wire.Report) {
-			r.Seals = append(r.Seals, &wire.Seal{U: int64(target), Digest: sealed.Digest[:], Word: sealed.Word})
+			r.Seals = append(r.Seals, &wire.Seal{U: int64(target), Digest: sealed.Digest[:], Link: sealed.Link[:], Word: sealed.Word})
 		})
 		if sealed.Held {
 			if err := books.waitPublished(ctx, target); err != nil {

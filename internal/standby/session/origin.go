@@ -20,6 +20,9 @@ func SalvageOrigin(ctx context.Context, env Env, conn *pgx.Conn, role fleet.Role
 		return false, nil
 	}
 	s := &session{Env: env, role: roleBefore(role, way.sources[0].Reign), conn: conn, head: role.Origin(), seconds: way.sources}
+	if way.last.Epoch < s.role.Reign {
+		s.role.Base = way.last
+	}
 	if s.term, err = history.TakeTerm(ctx, conn); err != nil {
 		return true, err
 	}

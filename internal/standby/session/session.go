@@ -184,9 +184,14 @@ func (s *session) renewTerm(ctx context.Context) error {
 var errTermTaken = errors.New("a newer apply term has been taken")
 
 func (s *session) newApplier(state history.State) (*apply.Applier, error) {
+	// The two clusters take turns as the standby, and neither knows the other's links. So each reign has a chain of its own.
+	if state.U == s.role.Base.U {
+		state.Link = fleet.Digest{}
+	}
 	limits := s.Config.Agent
 	return apply.New(s.Server, s.conn, s.term, state, apply.Limits{
 		Lanes: limits.ApplyWorkers, ChunkBytes: min(limits.MemoryMiB<<20/32, 8<<20), ReaderPatience: limits.ReaderPatience,
+		KeepsCommits: s.Config.Archive.URL != "",
 	}, func() (sealing.Ring, error) { return identity.NodeKeys(s.Config, s.Server) })
 }
 

@@ -65,6 +65,7 @@ type Report struct {
 type Seal struct {
 	U      fleet.Timestamp
 	Digest fleet.Digest
+	Link   fleet.Digest // of the chain of its commits
 }
 
 // Orders are for nodes that have been welcomed.
@@ -77,6 +78,7 @@ type Orders struct {
 type Proposal struct {
 	U        fleet.Timestamp
 	Checksum fleet.Digest
+	Commits  fleet.Digest
 }
 
 // Effects are to be carried out in the order of their fields.
@@ -115,8 +117,8 @@ type Member struct {
 }
 
 type target struct {
-	u       fleet.Timestamp
-	digests map[fleet.NodeName]fleet.Digest
+	u     fleet.Timestamp
+	seals map[fleet.NodeName]Seal
 }
 
 // New starts from the ledger's head, which is 0 if the ledger is empty. depth is how many targets may be in the works at
@@ -137,7 +139,7 @@ func (b *Barrier) Limit(u fleet.Timestamp) { b.limit = u }
 func (b *Barrier) Retract(n int, node fleet.NodeName) {
 	b.proposed = b.proposed[:len(b.proposed)-n]
 	for _, t := range b.targets {
-		delete(t.digests, node)
+		delete(t.seals, node)
 	}
 }
 
@@ -160,7 +162,7 @@ func (b *Barrier) Step(event Event) (out Effects) {
 		b.leave(e.Node)
 		b.members[b.byName[e.Node]] = Member{Node: e.Node, Present: true}
 		for _, t := range b.targets {
-			delete(t.digests, e.Node)
+			delete(t.seals, e.Node)
 		}
 		b.waiting = append(b.waiting, e.Node)
 	case Left:
@@ -184,7 +186,7 @@ func (b *Barrier) Step(event Event) (out Effects) {
 		b.gathered, out.Orders.Gather = true, true
 	}
 	if u, ok := b.nextTarget(); ok {
-		b.targets = append(b.targets, target{u, make(map[fleet.NodeName]fleet.Digest, len(b.members))})
+		b.targets = append(b.targets, target{u, make(map[fleet.NodeName]Seal, len(b.members))})
 		out.Orders.Targets = []fleet.Timestamp{u}
 	}
 	// A node that waits has no seals, so nothing more is proposed and its wait ends.
@@ -211,7 +213,7 @@ func (b *Barrier) record(r Reported) bool {
 	for _, seal := range r.Seals {
 		m.Sealed = seal.U
 		if i := slices.IndexFunc(b.targets, func(t target) bool { return t.u == seal.U }); i >= 0 {
-			b.targets[i].digests[r.Node] = seal.Digest
+			b.targets[i].seals[r.Node] = seal
 		}
 	}
 	return len(b.targets) == 0 || r.Earliest <= b.targets[0].u
@@ -225,7 +227,7 @@ func (b *Barrier) promised() fleet.Timestamp {
 	return b.proposed[len(b.proposed)-1]
 }
 
-func (b *Barrier) complete(t target) bool { return len(t.digests) == len(b.members) }
+func (b *Barrier) complete(t target) bool { return len(t.seals) == len(b.members) }
 
 // nextTarget is the furthest U that suits every node. Targets thus follow the grid while the nodes keep up, and grow by
 // themselves when there is a backlog.
@@ -256,13 +258,19 @@ func (b *Barrier) nextTarget() (fleet.Timestamp, bool) {
 func (b *Barrier) propose() *Proposal {
 	for _, t := range slices.Backward(b.targets) {
 		if t.u > b.promised() && b.complete(t) {
-			parts := make([]checksum.Part, 0, len(t.digests))
-			for node, digest := range t.digests {
-				parts = append(parts, checksum.Part{Name: string(node), Digest: digest})
-			}
 			b.proposed = append(b.proposed, t.u)
-			return &Proposal{t.u, checksum.RollUp(checksum.Fleet, parts)}
+			return t.proposal()
 		}
 	}
 	return nil
+}
+
+// proposal adds up the seals of a complete target.
+func (t target) proposal() *Proposal {
+	var digests, links []checksum.Part
+	for node, seal := range t.seals {
+		digests = append(digests, checksum.Part{Name: string(node), Digest: seal.Digest})
+		links = append(links, checksum.Part{Name: string(node), Digest: seal.Link})
+	}
+	return &Proposal{t.u, checksum.RollUp(checksum.Fleet, digests), checksum.RollUp(checksum.Chain, links)}
 }

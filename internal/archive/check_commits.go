@@ -1,0 +1,103 @@
+package archive
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/checksum"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// checkCommits follows the chain through a segment's commits. Its last link is vouched for by the segment that goes on from it. Where none
+// does, it must add up to the marker with the other nodes' links.
+func (k *checker) checkCommits(ctx context.Context, c *Catalog, index *Index) error {
+	last := index.Markers[len(index.Markers)-1]
+	if last.Commits == (fleet.Digest{}) {
+		return nil
+	}
+	link, err := k.followCommits(ctx, index)
+	if err != nil {
+		return err
+	}
+	if next, goesOn, err := k.linkAt(ctx, c, last, last.Number+1); err != nil || goesOn && next == link {
+		return err
+	}
+	links := []checksum.Part{{Name: string(c.Node), Digest: link}}
+	for _, other := range k.Catalogs {
+		if theirs, found, err := k.linkAt(ctx, other, last, last.Number); err != nil {
+			return err
+		} else if found && other.Node != c.Node {
+			links = append(links, checksum.Part{Name: string(other.Node), Digest: theirs})
+		}
+	}
+	// If a node has not come that far, this check is made at its own end.
+	if len(links) == last.Nodes && checksum.RollUp(checksum.Chain, links) != last.Commits {
+		return damaged(index.label(), "Its commits, or those of another node, are not the ones of sync point %d.", last.Number)
+	}
+	return nil
+}
+
+// followCommits gives the segment's last link.
+func (k *checker) followCommits(ctx context.Context, index *Index) (link fleet.Digest, err error) {
+	batches, err := k.batches(ctx, index.Segment)
+	if err != nil {
+		return link, err
+	}
+	p, err := k.readPages(ctx, index.Segment)
+	if err != nil {
+		return link, err
+	}
+	defer p.r.Close()
+	for i, b := range batches {
+		before := link
+		if link = fleet.DigestFrom(b.Link); i == 0 || !b.HasCommits {
+			continue
+		}
+		above, through := fleet.Timestamp(batches[i-1].U), fleet.Timestamp(b.U)
+		chain := NewCommitChain(before)
+		if err := p.each(above, through, func(record *change.Kept) error {
+			chain.Add(record)
+			return nil
+		}); err != nil {
+			return link, err
+		}
+		if ends := chain.At(through); ends[Continued].Link != link && !(index.beginsEpochAt(above) && ends[Restarted].Link == link) {
+			return link, damaged(index.label(), "Its commits from %v to %v are not those of their chain.", above, through)
+		}
+	}
+	return link, nil
+}
+
+// beginsEpochAt reports whether the marker at u is the last of its epoch. Only such a one can be the base of a reign.
+func (i *Index) beginsEpochAt(u fleet.Timestamp) bool {
+	next := slices.IndexFunc(i.Markers, func(m fleet.Marker) bool { return m.U > u })
+	return next > 0 && i.Markers[next-1].U == u && i.Markers[next-1].Epoch != i.Markers[next].Epoch
+}
+
+// linkAt gives a node's link at a marker, according to its segment that leads into some sync point. It is false if there is no such segment,
+// or the chain may start again on the way. Damage there is for that segment's own check to report.
+func (k *checker) linkAt(ctx context.Context, c *Catalog, m fleet.Marker, into uint64) (link fleet.Digest, found bool, err error) {
+	defer func() {
+		if problem.Has(err, Damaged) {
+			err = nil
+		}
+	}()
+	s, found, err := k.segmentInto(ctx, c, into)
+	if !found {
+		return link, false, err
+	}
+	if into > m.Number {
+		if index, err := k.Index(ctx, s); err != nil || index.beginsEpochAt(m.U) {
+			return link, false, err
+		}
+	}
+	batches, err := k.batches(ctx, s)
+	for _, b := range batches {
+		if b.U == int64(m.U) {
+			return fleet.DigestFrom(b.Link), true, nil
+		}
+	}
+	return link, false, err
+}
