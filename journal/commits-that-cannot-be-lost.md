@@ -1,1 +1,72 @@
 # Commits that cannot be lost
+
+## The problem
+
+A failover loses what lies above the secured watermark. In one run of `max-loss-takeover`, a region that was cut off went on acknowledging 200 transfers a second for the rest of
+its lease, and 1,164 were lost. No commit could ask for more. PostgreSQL's synchronous replication would give it, but holds the locks for the trip.
+
+The figures are single runs, most of them of `bench --max-loss --for 8s --warmup 8s --rate 300`, with a link of 80 ms, in memory, on four cores of a machine whose load was near 170.
+
+## Where the reply waits
+
+| Option | Verdict |
+|---|---|
+| In the commit callback | It holds the locks. Not built. |
+| After the locks, as the wait for the partner does | A procedure of 100 commits would wait 100 times, or 14 s. Not built. |
+| At the socket's flush | PostgreSQL sends its own buffer when it is full, without a flush, so a large result would carry the completion out. |
+| **At the flush, with a buffer of ours** | That procedure took 155 ms. A session that never asks keeps PostgreSQL's own functions. |
+
+PostgreSQL flushes an error where it is raised, before the abort. A procedure whose second commit fails is then still in flight, and holds back the mark that its first commit waits for. So an
+error is flushed after the abort. It cannot be left for the next flush: a pipelined client may wait for it without sending `Sync`.
+
+A retry must not get round the wait. A write that changes nothing has a timestamp already. A function that finds its work done, and a unique violation, have none. To give them the present
+clock would make every volatile function wait, and fail with a cut link. So they wait only for the highest commit of the server that has had to wait. With a bound of 5 s there is none.
+
+## What releases it
+
+| Option | Wait | Verdict |
+|---|---|---|
+| The twin's or the coordinator's word | About 95 ms, by arithmetic | A failover catches up to what etcd holds, so every standby node would have to stop acknowledging durably before the second fence, and one that is away would block it. A stolen key could overstate. `model/maxloss.pml` finds the loss. |
+| **The watermark in etcd** | 144 ms | The first fence freezes it already. |
+| Only what two machines of the standby hold | The same | After a switchover, `secured_alone` lasted about 3 s, and every such commit would have been refused. With no archive and no replica it could never be used. |
+
+So the promise is that of the watermark, and [the manual](../docs/max-loss.md#what-it-takes-to-lose-one) says when that rests on one machine.
+
+A deposed primary goes on watching etcd. Its successor's sync points lie above the commits that were left behind, and so does the record of a fork, which even has the old epoch. The agent passes on neither.
+
+## The floor
+
+Half an interval of the grid is 10 ms, the link 40, etcd's quorum from the standby's site 40, and the way back 40. That is 130 ms, before any sync or computing. Two round trips are 160.
+With a grid of 20 ms, a link of under about 40 ms cannot have that goal.
+
+| Median | ms |
+|---|---|
+| On one node | 144 |
+| Across nodes, with the Go package | 147 |
+| Across nodes, in plain SQL, with no other load | 158 |
+| While a server of the standby is frozen | 237 |
+| In the first seconds of a lab, which we put down to etcd's leader not having moved yet | 191 |
+
+One hot row with 32 clients had 224 commits a second, and 12.1 under synchronous replication.
+
+The home's reply waits for a watermark that its own prepared parts hold back, until agents commit them after an interval. The Go package is told the timestamp in a notice first, and commits them at once.
+
+## Costing nothing until it is used
+
+To pass the watermark on takes a call for each sync point on every node. So the agent sleeps in one call a second until a transaction asks. The first such commit waits for its first answer
+before it commits: 317 ms in place of 144.
+
+## When the watermark stops
+
+A commit is refused once the watermark is older than its bound, and than 2 s. That is just above an election in etcd. With a bound of 2 s or more no commit ever waits, so a cut link leaves none
+unknown: `bounded-loss` lost 4,996 ms of a bound of 5,000, with no unknown outcome.
+
+A suspension could simply turn the setting off. Instead it only turns a refusal into a warning, so commits are protected again as soon as the watermark is fresh, whoever has yet to end the record.
+A server holds it like a lease, since a stale watch would otherwise keep it for ever.
+
+The setting is no objection to a failover. It would withhold every automatic one from the fleets that need it most. Nor does a failover suspend it unasked: the operator says so beforehand, with `failover.suspend_max_loss`.
+
+## What went wrong
+
+- Our own connections at first set `tidemark.max_loss = off` at login. The library of format 1 reserves the prefix, and would have refused the connections of `tidemark upgrade`.
+- `status` read the watermark after the agents had answered, so a spool could seem to have lost frames.

@@ -95,11 +95,8 @@ func (s lossServer) held(setup string, messages ...pgproto3.FrontendMessage) *wi
 		// The wait for the agent's first word comes before the commit, and so with the locks of a write.
 		waits := fmt.Sprintf(`SELECT wait_event = 'Extension' AND NOT EXISTS (SELECT FROM pg_locks l WHERE l.pid = a.pid AND relation IN ('t'::regclass, 'k'::regclass))
 			FROM pg_stat_activity a WHERE pid = %d`, app.PgConn().PID())
-		refusals := `SELECT refusals FROM tidemark.max_loss_state()`
-		var before string
 		pgtest.Eventually(s.t, "the reply waits", func() bool {
-			before = commitAsk(s.t, s.admin, refusals)
-			return len(c.answer) > 0 || commitAsk(s.t, s.admin, waits) == "t" && commitAsk(s.t, s.admin, refusals) == before
+			return len(c.answer) > 0 || commitAsk(s.t, s.admin, waits) == "t"
 		})
 		if len(c.answer) == 0 {
 			if c.told.Load() != 0 {

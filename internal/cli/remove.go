@@ -43,7 +43,7 @@ Stop applications from committing across nodes first: nothing finishes their aba
 			role := removal.Role
 			fmt.Fprintf(o.commentary(), "This ends replication from %s to %s for good, and erases the ledger's head and the record of handoffs.\n", role.Primary, role.Standby)
 			fmt.Fprintln(o.commentary(), "Afterwards no standby protects any commit, and one with tidemark.max_loss is refused: reset that setting first.")
-			if err := maxloss.Object(cmd.Context(), d.config, d.store, role, "remove Tidemark"); err != nil {
+			if err := maxloss.ObjectToRemoval(cmd.Context(), d.config, d.store, role); err != nil {
 				return err
 			}
 			if c.dryRun {

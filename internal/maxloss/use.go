@@ -82,6 +82,16 @@ func Object(ctx context.Context, cfg *config.Config, s *store.Store, role fleet.
 		WithHint(`Run "tidemark max-loss suspend" first.`)
 }
 
+// ObjectToRemoval is Object for "tidemark remove". No suspension outlasts that, so a default would stop writes for good.
+func ObjectToRemoval(ctx context.Context, cfg *config.Config, s *store.Store, role fleet.Role) error {
+	if nodes := nodesWhere(ctx, cfg, role, func(s use) bool { return s.byDefault }); len(nodes) > 0 {
+		return problem.New(problem.Refused, "cannot remove Tidemark: a role or the database sets tidemark.max_loss, and its commits would be refused for good").
+			WithDetail(`\drds in psql lists those on node %s. Nothing was changed.`, nodes[0]).
+			WithHint("Run ALTER ROLE or ALTER DATABASE with RESET tidemark.max_loss on every node, and let the applications connect again.")
+	}
+	return Object(ctx, cfg, s, role, "remove Tidemark")
+}
+
 // AwaitSuspended gives the servers a few seconds to hear of a suspension, and lists the nodes that are known to refuse commits still.
 func AwaitSuspended(ctx context.Context, cfg *config.Config, role fleet.Role) (unaware []fleet.NodeName) {
 	for giveUp := time.Now().Add(askTimeout); ; {

@@ -18,11 +18,11 @@ func TestTheSecuredWatermarkNeverGoesBackAndAFailoverFreezesIt(t *testing.T) {
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() { _ = Run(ctx, cfg, cfg.Etcd[0], false, slog.New(slog.DiscardHandler)) })
-	s := openStore(t, cfg, "coordinator")
+	s, operator := openStore(t, cfg, "coordinator"), openStore(t, cfg, "operator")
 	var authority store.Authority
 	pgtest.Eventually(t, "the role record is written", func() (ok bool) {
 		var err error
-		authority.Role, err = s.SwapRole(ctx, fleet.Role{Epoch: 1, Reign: 1, Phase: fleet.Open, Primary: "west", Standby: "east"})
+		authority.Role, err = operator.SwapRole(ctx, fleet.Role{Epoch: 1, Reign: 1, Phase: fleet.Open, Primary: "west", Standby: "east"})
 		return err == nil
 	})
 	// The seat is taken for good. An elected coordinator would lose it if the disk stalled for 2 s, and the requests below would
@@ -53,12 +53,12 @@ func TestTheSecuredWatermarkNeverGoesBackAndAFailoverFreezesIt(t *testing.T) {
 
 	fenced := authority.Role
 	fenced.Phase, fenced.CatchingUp = fleet.Revoked, true
-	fenced, err := s.SwapRole(ctx, fenced)
+	fenced, err := operator.SwapRole(ctx, fenced)
 	pgtest.Must(t, err)
 	secure(last, 400, 300) // from a coordinator that has not heard of the fence
 
 	fenced.Epoch, fenced.Reign = 2, 2
-	_, err = s.SwapRole(ctx, fenced)
+	_, err = operator.SwapRole(ctx, fenced)
 	pgtest.Must(t, err)
 	if now, err := s.Secured(ctx); err != nil || now.Through != 0 {
 		t.Fatalf("the next primary inherits the watermark %v (%v)", now.Through, err)

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/lab/oracle"
 	"github.com/tidemark-db/tidemark/lab/payments"
 	"github.com/tidemark-db/tidemark/lab/topology"
 	"github.com/tidemark-db/tidemark/lab/trial"
@@ -29,6 +31,15 @@ func maxLossScenarios() []Scenario {
 		Full: Extent{Faults: 2}, Short: Extent{Faults: 1},
 		Setup: light,
 		Play:  repeat(boundedLoss),
+	}, {
+		Name: "max-loss-takeover", Summary: "an automatic failover keeps the commits with tidemark.max_loss = 0, and such commits resume with nobody's help",
+		Full: Extent{Faults: 4}, Short: Extent{Faults: 1},
+		Setup: func(s *Setup) {
+			light(s)
+			s.Lab.AutomaticFailover = true
+			s.Lab.Tune = func(c *config.Config) { c.Failover.MaxLoss, c.Failover.SuspendMaxLoss = time.Hour, true }
+		},
+		Play: repeat(protectedTakeover),
 	}}
 }
 
@@ -136,6 +147,50 @@ func protectedSwitchover(ctx context.Context, r *Run) error {
 	return nil
 }
 
+func protectedTakeover(ctx context.Context, r *Run) error {
+	load, err := r.StartLoad(ctx, protectedLoad(100, 20))
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(awaitAcknowledged(ctx, load), r.awaitReadiness(ctx, true)); err != nil {
+		return err
+	}
+	r.Fault("protected-takeover", r.Primary())
+	lost := trial.Now()
+	if err := r.Lab.Partition(ctx, r.Primary()); err != nil {
+		return err
+	}
+	failover, _, err := r.AwaitTakeover(ctx, lost)
+	if err != nil {
+		return err
+	}
+	return errors.Join(r.rejoinUnderSuspension(ctx, failover, load), load.Finish())
+}
+
+// rejoinUnderSuspension expects a load to be served before the rejoin, status to show why, and that to end afterwards.
+func (r *Run) rejoinUnderSuspension(ctx context.Context, failover oracle.Handoff, load *trial.Load) error {
+	awaitSuspended := func(want bool) error {
+		return trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
+			var status struct {
+				Hearsay    bool
+				Suspension *struct{ By string } `json:"max_loss_suspension"`
+			}
+			err := r.Tidemark(ctx, r.Primary(), &status, "status")
+			if err == nil && (status.Hearsay || (status.Suspension != nil) != want) {
+				err = fmt.Errorf("status shows the suspension %+v", status.Suspension)
+			}
+			return err
+		})
+	}
+	if err := errors.Join(awaitSuspended(true), awaitAcknowledged(ctx, load)); err != nil {
+		return err
+	}
+	if err := errors.Join(r.Rejoin(ctx, failover), r.Recover(ctx)); err != nil {
+		return err
+	}
+	return awaitSuspended(false)
+}
+
 func boundedLoss(ctx context.Context, r *Run) error {
 	const bound = 5 * time.Second
 	old := r.Primary()
@@ -157,6 +212,11 @@ func boundedLoss(ctx context.Context, r *Run) error {
 		return err
 	}
 
+	if err := trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
+		return r.expectRefusal(ctx, "tidemark max-loss suspend", "recopy", "--dry-run", "--node", r.Lab.Leaders(old)[0].Node)
+	}); err != nil {
+		return err
+	}
 	r.Fault("bounded-loss", old)
 	if err := errors.Join(r.Lab.Partition(ctx, old, r.Standby()), r.awaitRefusalForLoss(ctx), r.Lab.Kill(ctx, old)); err != nil {
 		return err
@@ -168,21 +228,12 @@ func boundedLoss(ctx context.Context, r *Run) error {
 	if err := r.awaitRefusalForLoss(ctx); err != nil {
 		return fmt.Errorf("the new primary has no standby: %w", err)
 	}
-	var suspension struct {
-		InForce bool `json:"in_force"`
-	}
-	if err := r.Tidemark(ctx, r.Primary(), &suspension, "max-loss", "suspend", "--yes", "--reason", "a drill"); err != nil {
-		return err
-	}
-	if err := errors.Join(awaitAcknowledged(ctx, r.Load), r.Rejoin(ctx, failover), r.Recover(ctx)); err != nil {
-		return err
-	}
 	if err := trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
-		if err := r.Tidemark(ctx, r.Primary(), &suspension, "max-loss", "--last", "1"); err != nil || !suspension.InForce {
-			return err
-		}
-		return errors.New("the suspension has outlasted the rejoin")
+		return r.Tidemark(ctx, r.Primary(), new(any), "max-loss", "suspend", "--yes", "--reason", "a drill")
 	}); err != nil {
+		return err
+	}
+	if err := r.rejoinUnderSuspension(ctx, failover, r.Load); err != nil {
 		return err
 	}
 
@@ -191,7 +242,9 @@ func boundedLoss(ctx context.Context, r *Run) error {
 			U int64 `json:"u,string"`
 		}
 	}
-	if err := r.Tidemark(ctx, r.Primary(), &record, "handoffs", "--last", "1"); err != nil {
+	if err := trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
+		return r.Tidemark(ctx, r.Primary(), &record, "handoffs", "--last", "1")
+	}); err != nil {
 		return err
 	}
 	var lost time.Duration

@@ -23,7 +23,7 @@ func (s *Survey) readRecords(ctx context.Context, from *store.Store, role fleet.
 func (s *Survey) Objections() handoff.Objections {
 	heard := handoff.Hearing{
 		Config: s.Config, Overview: s.Overview, Records: s.Records, Agents: map[fleet.ServerName]*wire.ProcessStatus{},
-		Unwatched: s.Unwatched, Contradiction: s.Contradiction, At: s.At,
+		Unwatched: s.Unwatched, Contradiction: s.Contradiction, At: s.At, Took: s.took,
 	}
 	if s.EtcdErr != nil {
 		heard.Records = nil

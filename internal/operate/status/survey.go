@@ -61,6 +61,7 @@ type Survey struct {
 	store.Overview
 	At      time.Time
 	EtcdErr error
+	took    time.Duration // from the questions to the processes until At
 	// OwnClockError is how far this machine's clock is ahead, if it is far off. The survey's times are corrected for it.
 	OwnClockError time.Duration
 	// Contradiction says how a server knows more than etcd does, if one does.
@@ -232,7 +233,7 @@ func awaitSilence(ctx context.Context, patience time.Duration, answers func() in
 // readEtcd reads again while it waits for a silent process, so that the age shows whether that process matters. It
 // calls first with the first role record that it reads.
 func (s *Survey) readEtcd(ctx context.Context, from *store.Store, heard <-chan struct{}, first func(fleet.Role)) {
-	for {
+	for began := time.Now(); ; {
 		overview, err := from.Overview(ctx)
 		if err != nil {
 			if s.At.IsZero() {
@@ -243,7 +244,7 @@ func (s *Survey) readEtcd(ctx context.Context, from *store.Store, heard <-chan s
 		if s.At.IsZero() {
 			first(overview.Role)
 		}
-		s.Overview, s.At = overview, time.Now()
+		s.Overview, s.At, s.took = overview, time.Now(), time.Since(began)
 		select {
 		case <-heard:
 			return

@@ -70,7 +70,7 @@ func (c automaticCase) objections() Objections {
 		object("max_loss", decideYourself, "The secured watermark is %v before the last renewal, and failover.max_loss is %v.", cost.Round(time.Millisecond), settings.MaxLoss)
 	}
 	// Nothing tells beforehand how long a change takes, or whether it fails. The standby applies just as fast before the first fence as after it.
-	forecast := foreseeFrom(c.Config.Cluster(c.Role.Standby), c.Overview, c.Records.Latecomers(), c.Agents)
+	forecast := foreseeFrom(c.Config.Cluster(c.Role.Standby), c.Overview, c.Records.Latecomers(), c.Agents, c.spooledByThen())
 	if goal := max(c.Secured, c.Role.LostWatermark); c.Head.U < goal || forecast.Reach.Sub(c.Head.U) > unaskedLoss {
 		object("catching_up", "It begins once that is done. "+decideYourself,
 			"%s has yet to apply %v of what it has received.", c.Role.Standby, max(goal, forecast.Reach).Sub(c.Head.U).Round(time.Millisecond))

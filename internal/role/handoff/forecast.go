@@ -44,8 +44,9 @@ type Forecast struct {
 // Takes is TakesMillis as a duration.
 func (f Forecast) Takes() time.Duration { return time.Duration(f.TakesMillis) * time.Millisecond }
 
-// foreseeFrom goes by what the standby's agents say of their spools. It needs nothing from the primary's region.
-func foreseeFrom(standby config.Cluster, now store.Overview, latecomers []fleet.NodeName, statuses map[fleet.ServerName]*wire.ProcessStatus) Forecast {
+// foreseeFrom goes by what the standby's agents say of their spools. It needs nothing from the primary's region. A spool that
+// ends below due has lost frames.
+func foreseeFrom(standby config.Cluster, now store.Overview, latecomers []fleet.NodeName, statuses map[fleet.ServerName]*wire.ProcessStatus, due fleet.Timestamp) Forecast {
 	f := Forecast{Applied: now.Head.U, Secured: now.Secured, Latecomers: latecomers}
 	for _, name := range now.Role.Nodes {
 		if slices.Contains(f.Latecomers, name) {
@@ -65,7 +66,7 @@ func foreseeFrom(standby config.Cluster, now store.Overview, latecomers []fleet.
 		if reach := max(spooled, f.Applied); (!silent || spooled != 0) && (f.Reach == 0 || reach < f.Reach) {
 			f.Reach = reach
 		}
-		f.judge(name, statuses[now.Leader(standby.Name, name)], !silent && spooled < f.Secured)
+		f.judge(name, statuses[now.Leader(standby.Name, name)], !silent && spooled < due)
 	}
 	f.Reach = max(f.Reach, f.Applied)
 	return f
@@ -124,7 +125,7 @@ func (p Planner) foresee(ctx context.Context, plan *Plan) error {
 	plan.statuses = p.askAgents(ctx, standby)
 	advice := p.expectFetches(ctx, now, plan.Ways, plan.statuses)
 	plan.Ways.expectRefills(standby, now, plan.statuses)
-	f := foreseeFrom(standby, now, standing.Latecomers(), plan.statuses)
+	f := foreseeFrom(standby, now, standing.Latecomers(), plan.statuses, now.Secured)
 	plan.Forecast = &f
 	plan.Losses = append(plan.Losses, f.losses(plan.Role)...)
 	if advice != "" && len(f.Obstacles) > 0 {

@@ -44,6 +44,17 @@ type Hearing struct {
 	// Contradiction says how a server knows more than etcd does, if one does.
 	Contradiction string
 	At            time.Time
+	// Took is how long before At the agents were asked.
+	Took time.Duration
+}
+
+// spooledByThen is how far every spool must have been when the agents answered. While the primary ships, the watermark rises
+// between their answers and the last reading of etcd, and a spool that is below it for that reason has lost nothing.
+func (h Hearing) spooledByThen() fleet.Timestamp {
+	if h.Took == 0 {
+		return h.Secured
+	}
+	return min(h.Secured, fleet.TimestampAt(h.At.Add(h.Head.ClockAhead()-h.Took-2*time.Second)))
 }
 
 // Outlook gives the facts of a failover to the standby's newest state, if the primary were lost now. It does no I/O.
@@ -54,7 +65,7 @@ func Outlook(h Hearing) Facts {
 		return f
 	}
 	standby := h.Config.Cluster(role.Standby)
-	forecast := foreseeFrom(standby, h.Overview, h.Records.Latecomers(), h.Agents)
+	forecast := foreseeFrom(standby, h.Overview, h.Records.Latecomers(), h.Agents, h.spooledByThen())
 	f.Losses = forecast.losses(role)
 	f.Damaged = nameDamaged(h.Records.Quarantined)
 	f.alone = describeLoneLeaders(standby, role.Nodes, h.Agents)
