@@ -19,7 +19,7 @@ import (
 const (
 	// settleFor keeps the background scan away from a node that has just started, and may have a backlog.
 	settleFor = 5 * time.Minute
-	// backgroundPatience is long, because giving up on one step throws away the scan so far.
+	// backgroundPatience is long, because giving up on one step throws away the scan of its tables.
 	backgroundPatience = time.Hour
 )
 
@@ -62,17 +62,25 @@ func (s *Service) scanSlowly(ctx context.Context, settings config.Verify, newAud
 		}
 		head, err := s.Store.Head(ctx)
 		if err == nil && head.Number > 0 {
-			if _, _, err = a.check(ctx, &wire.CheckRequest{Point: wire.NewMarker(head), Deep: true}); err == nil {
-				err = s.record(ctx, a, head.Number)
-			}
+			err = s.finishPass(ctx, a, head)
 		}
 		if err != nil && ctx.Err() == nil {
-			s.Log.Warn("the scan of stored rows stopped, and will start again", "error", err)
+			s.Log.Warn("the scan of stored rows stopped, and will go on later", "error", err)
 			s.mu.Lock()
 			s.scans.Err = err
 			s.mu.Unlock()
 		}
 	}
+}
+
+func (s *Service) finishPass(ctx context.Context, a *audit, head fleet.Marker) error {
+	if err := a.resume(ctx, head.Number, s.Scans()); err != nil {
+		return err
+	}
+	if _, _, err := a.check(ctx, &wire.CheckRequest{Point: wire.NewMarker(head), Deep: true}); err != nil {
+		return err
+	}
+	return s.record(ctx, a, a.progress.Point)
 }
 
 // recording is connected, for a step that stores what the audit has found. Only a finding must reach the node's replica, so an audit that

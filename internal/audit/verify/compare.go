@@ -146,7 +146,11 @@ func (a *audit) checkStored(ctx context.Context, tables []int64) error {
 		if skipped {
 			return nil
 		}
-		return a.reportStored(ctx, part, c)
+		err := a.reportStored(ctx, part, c)
+		if err == nil {
+			a.noteVerified(part)
+		}
+		return err
 	})
 }
 

@@ -42,6 +42,8 @@ type audit struct {
 	uncompared string
 	// definitions are those of the last comparison with the primary.
 	definitions map[change.TableID]change.Definition
+	// progress is nil except in the background.
+	progress *progress
 
 	quarantine *quarantine
 }
@@ -159,7 +161,7 @@ func (a *audit) check(ctx context.Context, request *wire.CheckRequest) (digest f
 			unexplained = unexplained || len(damaged) < len(wrong)
 		}
 		if err == nil && request.Deep {
-			err = a.checkStored(ctx, round)
+			err = a.checkStored(ctx, a.unverified(round))
 		}
 	}
 	if err == nil && request.Deep {
