@@ -28,16 +28,24 @@ A second spool has only changes, and a base snapshot of a real node takes hours.
 | The partner keeps the copy's rows | That is a replica's worth of disk, which these users have chosen not to have. |
 | **Copy the node again, and undo the kept changes** | Chosen (`session/rewind.go`). |
 
-The second spool of such a node now keeps its frames until a base snapshot leads to them, and not only until their segments are stored, unless it is full. The rewound tables are compared with the published
-checksum before anything is undone, if the other nodes answer. The price is that the fleet's sync points wait for the undo and the replay as well as for the copy.
+The second spool of such a node now keeps its frames until a base snapshot leads to them, and not only until their segments are stored, unless it is full. The rewound tables are compared with the recorded
+checksum before anything is undone. The price is that the fleet's sync points wait for the undo and the replay as well as for the copy.
+
+**Schema changes cannot be undone,** and the old schema was only on the lost disk. So before such a node joins the barrier, it leaves its *outline* with its twin: a base snapshot's manifest without the rows. The twin is needed
+for the rows anyway, and unlike a partner it does not change. A base snapshot is the present rows and the inverse of history, whatever the schema. So the new copy and the kept changes are written as the parts of one, and restored
+into the outline's schema (`archiver/refit.go`). That loads the node twice, so it is done only if the schema has changed.
+
+A salvage used to seal only the last 100,000 sync points again, which is half an hour. It now goes through them all, that many at a time.
 
 Our first version asked for a new copy in the ordinary way, in case it should die half rewound. That request also takes the apply term, so the undo failed, and the node was copied for ever.
 
 ## What is left
 
-**This much cannot be mended.** Let the archive be away since the copy, and take two histories that differ only in one row, which the copy held and no later change touched. The row is on the primary and on the node's disk,
+It cannot be mended. Let the archive be away since the copy, and take two histories that differ only in one row, which the copy held and no later change touched. The row is on the primary and on the node's disk,
 and nowhere else: a checksum does not give it back. Now lose that disk, and either lose the primary, or let it truncate the row's large table, which logs no rows. What is left is the same in both histories, but for checksums,
 and a restore must give different rows. A lost slot is the same, since the row may have been deleted in the part of the log that is gone. The only ways out are a third copy of all rows, which is a replica, or sync points that wait for the archive.
 
-**This much could be, and is not.** The rewind stops at *any* schema change, also at one that destroys nothing, such as a new index. To pass one, the partner would have to keep a dump of the schema, and the rows would have to be
-moved into the old tables. Like any salvage, it also seals only the last 100,000 sync points again, and only those whose markers some server or etcd still has.
+The same holds for the schema. It is on the node, and in the outline on its twin. If both disks are lost, two histories that differ only in an index which the primary has dropped since look the same.
+
+Two edges are narrower than that proof. The outline follows a destructive statement by up to a second, so a disk that is lost within that second is rewound only to the last schema change. And a rewrite of a large
+table counts as destructive, although some, such as `int` to `bigint`, could be reversed.

@@ -3,9 +3,13 @@ package initcopy
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -55,6 +59,22 @@ func QueueRewound(statements *pgx.Batch, u fleet.Timestamp) {
 	statements.Queue(`DELETE FROM tidemark.copy_snapshots`)
 	statements.Queue(`DELETE FROM tidemark.batches WHERE u = 0`)
 	statements.Queue(`UPDATE tidemark.copy SET ready_at = $1, salvaged_in = reign, wanted_in = CASE WHEN accepts_unarchived THEN wanted_in END`, int64(u))
+}
+
+// KeepSchema makes a salvage that has just been restored count as a copy that was rewound.
+func KeepSchema(ctx context.Context, q database.Querier, server config.Server, definitions map[change.TableID]change.Definition) error {
+	schema, err := Describe(ctx, server)
+	if err != nil {
+		return err
+	}
+	for _, id := range slices.Sorted(maps.Keys(definitions)) {
+		schema.Definitions = append(schema.Definitions, definitions[id].JSON)
+	}
+	stored, err := proto.Marshal(schema)
+	if err == nil {
+		_, err = q.Exec(ctx, `UPDATE tidemark.copy SET schema = $1, fingerprint = ''`, stored)
+	}
+	return err
 }
 
 // RewoundTo is SQL for the U at which the books of such a copy were opened. It is NULL, or the U of no such batch, for any other node.

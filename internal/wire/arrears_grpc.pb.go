@@ -19,17 +19,22 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Arrears_Fetch_FullMethodName = "/tidemark.v1.Arrears/Fetch"
+	Arrears_Fetch_FullMethodName       = "/tidemark.v1.Arrears/Fetch"
+	Arrears_KeepOutline_FullMethodName = "/tidemark.v1.Arrears/KeepOutline"
+	Arrears_Outline_FullMethodName     = "/tidemark.v1.Arrears/Outline"
 )
 
 // ArrearsClient is the client API for Arrears service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Arrears is served by the agent of a node that has been promoted or retired, to its twin.
+// Arrears is served by an agent to its twin. It is about what a node still owes the archive.
 type ArrearsClient interface {
 	// Fetch streams the segments that the archive is not known to have.
 	Fetch(ctx context.Context, in *ArrearsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SegmentPiece], error)
+	// KeepOutline has a primary's agent keep the outline of its twin, in place of any before. Outline gives it back. Only data is set.
+	KeepOutline(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[SegmentPiece, ArrearsRequest], error)
+	Outline(ctx context.Context, in *ArrearsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SegmentPiece], error)
 }
 
 type arrearsClient struct {
@@ -59,14 +64,49 @@ func (c *arrearsClient) Fetch(ctx context.Context, in *ArrearsRequest, opts ...g
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Arrears_FetchClient = grpc.ServerStreamingClient[SegmentPiece]
 
+func (c *arrearsClient) KeepOutline(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[SegmentPiece, ArrearsRequest], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Arrears_ServiceDesc.Streams[1], Arrears_KeepOutline_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[SegmentPiece, ArrearsRequest]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Arrears_KeepOutlineClient = grpc.ClientStreamingClient[SegmentPiece, ArrearsRequest]
+
+func (c *arrearsClient) Outline(ctx context.Context, in *ArrearsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SegmentPiece], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Arrears_ServiceDesc.Streams[2], Arrears_Outline_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ArrearsRequest, SegmentPiece]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Arrears_OutlineClient = grpc.ServerStreamingClient[SegmentPiece]
+
 // ArrearsServer is the server API for Arrears service.
 // All implementations must embed UnimplementedArrearsServer
 // for forward compatibility.
 //
-// Arrears is served by the agent of a node that has been promoted or retired, to its twin.
+// Arrears is served by an agent to its twin. It is about what a node still owes the archive.
 type ArrearsServer interface {
 	// Fetch streams the segments that the archive is not known to have.
 	Fetch(*ArrearsRequest, grpc.ServerStreamingServer[SegmentPiece]) error
+	// KeepOutline has a primary's agent keep the outline of its twin, in place of any before. Outline gives it back. Only data is set.
+	KeepOutline(grpc.ClientStreamingServer[SegmentPiece, ArrearsRequest]) error
+	Outline(*ArrearsRequest, grpc.ServerStreamingServer[SegmentPiece]) error
 	mustEmbedUnimplementedArrearsServer()
 }
 
@@ -79,6 +119,12 @@ type UnimplementedArrearsServer struct{}
 
 func (UnimplementedArrearsServer) Fetch(*ArrearsRequest, grpc.ServerStreamingServer[SegmentPiece]) error {
 	return status.Error(codes.Unimplemented, "method Fetch not implemented")
+}
+func (UnimplementedArrearsServer) KeepOutline(grpc.ClientStreamingServer[SegmentPiece, ArrearsRequest]) error {
+	return status.Error(codes.Unimplemented, "method KeepOutline not implemented")
+}
+func (UnimplementedArrearsServer) Outline(*ArrearsRequest, grpc.ServerStreamingServer[SegmentPiece]) error {
+	return status.Error(codes.Unimplemented, "method Outline not implemented")
 }
 func (UnimplementedArrearsServer) mustEmbedUnimplementedArrearsServer() {}
 func (UnimplementedArrearsServer) testEmbeddedByValue()                 {}
@@ -112,6 +158,24 @@ func _Arrears_Fetch_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Arrears_FetchServer = grpc.ServerStreamingServer[SegmentPiece]
 
+func _Arrears_KeepOutline_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(ArrearsServer).KeepOutline(&grpc.GenericServerStream[SegmentPiece, ArrearsRequest]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Arrears_KeepOutlineServer = grpc.ClientStreamingServer[SegmentPiece, ArrearsRequest]
+
+func _Arrears_Outline_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ArrearsRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(ArrearsServer).Outline(m, &grpc.GenericServerStream[ArrearsRequest, SegmentPiece]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Arrears_OutlineServer = grpc.ServerStreamingServer[SegmentPiece]
+
 // Arrears_ServiceDesc is the grpc.ServiceDesc for Arrears service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -123,6 +187,16 @@ var Arrears_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Fetch",
 			Handler:       _Arrears_Fetch_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "KeepOutline",
+			Handler:       _Arrears_KeepOutline_Handler,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "Outline",
+			Handler:       _Arrears_Outline_Handler,
 			ServerStreams: true,
 		},
 	},

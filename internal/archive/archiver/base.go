@@ -47,6 +47,8 @@ type baseTaker struct {
 	waitsForTwin bool
 	// closesGap says that no other snapshot leads to its sync points.
 	closesGap bool
+	// ofOutline says that the node has no batch where its history begins. See RestoreOutline.
+	ofOutline bool
 }
 
 // takeBase stores a base snapshot at the first stop from earliest on whose schema is known.
@@ -205,11 +207,16 @@ func (t *baseTaker) settleOn(ctx context.Context, tx pgx.Tx, earliest fleet.Time
 	if err != nil {
 		return err
 	}
+	t.base = archive.Base{Node: t.server.Node, At: point, Attempt: rand.Uint64()}
+	return t.readBooks(ctx, tx, markers[0], schema)
+}
+
+// readBooks begins the manifest.
+func (t *baseTaker) readBooks(ctx context.Context, tx pgx.Tx, point fleet.Marker, schema *wire.CopySchema) (err error) {
 	if t.contents, err = history.ContentsAt(ctx, tx, point.U); err != nil {
 		return err
 	}
-	t.base = archive.Base{Node: t.server.Node, At: point, Attempt: rand.Uint64()}
-	m := &wire.BaseManifest{Marker: wire.NewMarker(markers[0]), Batch: archive.NewBatch(point.U, t.contents), Schema: schema}
+	m := &wire.BaseManifest{Marker: wire.NewMarker(point), Batch: archive.NewBatch(point.U, t.contents), Schema: schema}
 	t.manifest = m
 	batch, _, err := history.Newest(ctx, tx, point.U)
 	if err != nil {

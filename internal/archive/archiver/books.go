@@ -74,10 +74,14 @@ func UnbasedFrom(ctx context.Context, q database.Querier, role fleet.Role) (flee
 
 // AnnounceNeed tells etcd whether the node's history still needs a base snapshot. A session calls it before it joins the barrier, so
 // etcd knows of a copy before any sync point covers that copy, and a failover can know of it while the node is silent.
-func (a *Archiver) AnnounceNeed(ctx context.Context, q database.Querier, role fleet.Role) error {
-	needed, err := UnbasedFrom(ctx, q, role)
+// alone is the node's newest batch if no sync point covers it yet, and else 0. The twin then gets the outline of that batch.
+func (a *Archiver) AnnounceNeed(ctx context.Context, conn *pgx.Conn, role fleet.Role, alone fleet.Timestamp) error {
+	needed, err := UnbasedFrom(ctx, conn, role)
 	if err != nil {
 		return err
+	}
+	if needed != 0 && alone != 0 {
+		a.leaveOutline(ctx, conn, role, alone)
 	}
 	if role.Forked() && needed == role.Base.U+1 {
 		needed = role.Base.U // the snapshot is taken at the record of the fork
@@ -115,6 +119,11 @@ func (a *Archiver) keepBooks(ctx context.Context, role fleet.Role) error {
 	return supervise.Every(ctx, booksEvery, func(ctx context.Context) error {
 		if quiet {
 			if err := a.storeLastMarkers(ctx, conn, role); err != nil {
+				return err
+			}
+		}
+		if a.Enabled() && a.follows(role) && role.Phase == fleet.Open && a.Copies().Restorable == 0 {
+			if err := a.renewOutline(ctx, conn, role); err != nil {
 				return err
 			}
 		}

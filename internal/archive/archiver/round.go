@@ -191,7 +191,7 @@ func (r *round) readInverse(ctx context.Context, conn *pgx.Conn, tables []change
 		FROM tidemark.node WHERE side = 'standby'`, int64(r.base.At.U)).Scan(&intact); err != nil && !errors.Is(err, pgx.ErrNoRows) {
 		return err
 	}
-	if !intact {
+	if !intact && !r.ofOutline {
 		return problem.New(problem.Superseded, "could not finish a base snapshot: the node's history no longer leads from sync point %d", r.base.At.Number).
 			WithHint("It has been promoted or copied again. Another snapshot is taken by itself.")
 	}

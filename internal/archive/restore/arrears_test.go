@@ -79,25 +79,59 @@ func TestWhatARetiredNodeOwesTheArchiveNeedsNeitherItsDiskNorItsTwin(t *testing.
 	r.awaitNoSecondSpool("west", "n2")
 }
 
-func TestSyncPointsOutliveADiskThatIsLostBeforeTheirBaseSnapshot(t *testing.T) {
+// loseDiskBeforeBase lets the archive take nothing until n0 has lost its disk, and expects the moments that were noted before that.
+func loseDiskBeforeBase(t *testing.T, before func(*site) []moment) *site {
 	bucket := objectstore.Start(t)
 	bucket.Set(objectstore.Failing)
-	s := startSite(t, rig.Options{Tune: func(c *config.Config) { c.Archive.URL = bucket.URL }}, createNotes)
+	s := startSite(t, rig.Options{Tune: func(c *config.Config) { c.Archive.URL = bucket.URL }}, createNotes, `ALTER TABLE shard_0000.notes ADD body text`,
+		`INSERT INTO shard_0000.notes (note, body) SELECT n, repeat(md5(n::text), 30) FROM generate_series(1, 20) n`,
+		`CREATE TABLE shard_0000.drafts AS TABLE shard_0000.notes`, `CREATE TABLE shard_0000.staging AS TABLE shard_0000.notes`)
 	ctx := t.Context()
-	s.note("before a schema change, which cannot be undone")
-	s.write(`ALTER TABLE shard_0000.notes ADD body text`, `UPDATE shard_0000.notes SET body = repeat(note, 100)`)
-	first := s.note("after it")
-	s.write(`UPDATE shard_0000.notes SET note = 'beside a value that the stream omits'`,
-		`INSERT INTO shard_0000.notes (note) SELECT repeat('in pieces', 50) FROM generate_series(1, 20000)`)
-	second := s.note("after a large transaction")
-
+	moments := before(s)
 	pgtest.Must(t, s.Kill(ctx, "agent:west-n0"))
 	pgtest.Must(t, s.EmptyDisk(ctx, "server:west-n0"))
 	s.write(`DELETE FROM shard_0000.notes WHERE id % 2 = 1`)
 	bucket.Set(objectstore.Well)
 	pgtest.Must(t, s.Start(ctx, "agent:west-n0"))
-	last := s.note("after the copy")
+	moments = append(moments, s.note("after the copy"))
 	s.archived()
-	s.expect(first, second, last)
+	s.expect(moments...)
 	s.run(nil, "verify --deep")
+	return s
+}
+
+func TestSyncPointsOutliveADiskThatIsLostBeforeTheirBaseSnapshot(t *testing.T) {
+	loseDiskBeforeBase(t, func(s *site) []moment {
+		first := s.note("first")
+		s.write(`UPDATE shard_0000.notes SET note = 'beside a value that the stream omits'`,
+			`INSERT INTO shard_0000.notes (note) SELECT repeat('in pieces', 50) FROM generate_series(1, 20000)`)
+		return []moment{first, s.note("after a large transaction")}
+	}).run(nil, "archive check")
+}
+
+func TestSyncPointsWithNoBaseSnapshotOutliveMigrationsAndTheirDisk(t *testing.T) {
+	loseDiskBeforeBase(t, func(s *site) []moment {
+		first := s.note("before the migrations")
+		s.write(`DROP TABLE shard_0000.staging`, `ALTER TABLE shard_0000.drafts ADD PRIMARY KEY (id)`, `UPDATE shard_0000.drafts SET note = 'omits'`,
+			`CREATE INDEX ON shard_0000.notes (note)`, `ALTER TABLE shard_0000.drafts RENAME TO letters`, `ALTER TABLE shard_0000.notes DROP body`,
+			`SET tidemark.small_table_size = 0`, `ALTER TABLE shard_0000.notes ADD amount int DEFAULT 7`)
+		return []moment{first}
+	}).run(nil, "archive check")
+}
+
+func TestATruncateCostsOnlyTheSyncPointsBeforeItThatHaveNoBaseSnapshot(t *testing.T) {
+	loseDiskBeforeBase(t, func(s *site) []moment {
+		s.fresh()
+		outline := func() string {
+			kept, _ := os.ReadFile(filepath.Join(s.Dir, "state", s.Leaders("east")[0].Name, "outline"))
+			return string(kept)
+		}
+		first := outline()
+		s.write(`SET tidemark.small_table_size = 0`, `TRUNCATE shard_0000.staging`)
+		after := s.note("after the TRUNCATE")
+		pgtest.Eventually(t, "the twin has a newer outline", func() bool { return outline() != first })
+		s.write(`ALTER TABLE shard_0000.notes ADD amount int DEFAULT 7`)
+		s.fresh()
+		return []moment{after}
+	})
 }

@@ -80,6 +80,12 @@ func Salvage(ctx context.Context, cfg *config.Config, server config.Server, conn
 	if err != nil {
 		return err
 	}
+	return SalvageBy(ctx, cfg, server, conn, term, a, it, at, log)
+}
+
+// SalvageBy is Salvage for any itinerary. Its marker has no number if it ends at a batch that is no sync point.
+func SalvageBy(ctx context.Context, cfg *config.Config, server config.Server, conn *pgx.Conn, term history.Term, a *archive.Archive, it *archive.Itinerary,
+	at fleet.Position, log *slog.Logger) error {
 	if err := database.RequireLocale(ctx, conn, server.Name, database.Locale(it.Manifest.Locale)); err != nil {
 		return err
 	}
@@ -98,8 +104,10 @@ func Salvage(ctx context.Context, cfg *config.Config, server config.Server, conn
 		if err := history.Start(ctx, tx, term, history.State{Position: at, Contents: n.Contents, Sums: sums, Link: fleet.DigestFrom(batch.GetLink())}); err != nil {
 			return err
 		}
-		if err := history.SaveMarkers(ctx, tx, []fleet.Marker{point}); err != nil {
-			return err
+		if it.Marker.Number != 0 {
+			if err := history.SaveMarkers(ctx, tx, []fleet.Marker{it.Marker}); err != nil {
+				return err
+			}
 		}
 		statements := &pgx.Batch{}
 		n.queueEndOfSecrets(statements)

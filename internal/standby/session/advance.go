@@ -30,15 +30,20 @@ func (s *session) applyAll(ctx context.Context, applier *apply.Applier, frames *
 		books.final(m.U, true)
 		seat.moveOn(m.U)
 	}
+	if s.goesOn(missed) {
+		return errors.Join(history.SaveMarkers(ctx, s.conn, missed), errors.New("the node has missed more sync points than one session applies"))
+	}
 	if err := s.advanceAlone(ctx, applier, frames, seat, books); err != nil {
 		return err
 	}
+	var alone fleet.Timestamp
 	if u := applier.Position().U; u > s.head.U {
+		alone = u
 		s.Receiver.noteAlone(u)
 	}
 	// A failover that is catching up has asked its questions already.
 	if !s.role.CatchingUp {
-		if err := s.Archive.AnnounceNeed(ctx, s.conn, s.role); err != nil {
+		if err := s.Archive.AnnounceNeed(ctx, s.conn, s.role, alone); err != nil {
 			return err
 		}
 	}

@@ -102,6 +102,9 @@ func SalvageRetired(ctx context.Context, env Env, conn *pgx.Conn, role fleet.Rol
 // follow restores the start of the way, and seals a batch at each sync point through end. role gives only the sides.
 func (way *salvageWay) follow(ctx context.Context, env Env, conn *pgx.Conn, term history.Term, role fleet.Role, end fleet.Marker) error {
 	then := fleet.Role{Reign: way.sources[0].Reign, Primary: role.Primary, Standby: role.Standby}
+	if way.last.Epoch < then.Reign {
+		then.Base = way.last
+	}
 	s := &session{Env: env, role: then, conn: conn, term: term, head: end, seconds: way.sources}
 	s.Log.Warn("salvaging the sync points that this node owes the archive", "after", way.last.Number, "through", end.Number)
 	s.Monitor.enter(Copying)

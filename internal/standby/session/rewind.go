@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
@@ -24,7 +25,10 @@ import (
 // A node that loses its disk before its base snapshot is stored has nothing to restore: a second spool holds only changes. But the twin
 // has the rows as they are now, and each change has its old row. So the node is copied, and the copy is rewound: the changes since the
 // first of the lost sync points are stored as history, and undone. From there it is an ordinary salvage, after which the archiver takes the
-// base snapshot. A schema change cannot be undone, so the copy is rewound only to the first sync point after the last of those.
+// base snapshot.
+//
+// A schema change cannot be undone. If there was one, the rows are moved into the schema that the node left with its twin, its outline.
+// A statement that destroys rows without logging them cannot be passed at all.
 
 // rewindStep is about how many bytes of changes are folded together.
 const rewindStep = 8 << 20
@@ -91,33 +95,76 @@ func (s *session) rewind(ctx context.Context, copied history.Batch) (err error) 
 	if s.head, err = s.lastHead(ctx); err != nil {
 		return err
 	}
-	for from := s.keptFrom(s.head); ; {
+	outline, err := s.Archive.Outline(ctx, s.role)
+	if err != nil {
+		return err
+	}
+	from := s.keptFrom(s.head)
+	if at := fleet.Timestamp(outline.GetBatch().GetU()); at < from || at > s.head.U {
+		outline = nil
+	}
+	if err := s.storeMarkerBefore(ctx, from); err != nil {
+		return err
+	}
+	for {
 		missed, err := s.missedPoints(ctx, from-1)
 		if err != nil {
 			return err
 		} else if len(missed) == 0 {
-			return fmt.Errorf("%w: they have no base snapshot, and the schema has changed since", errUnsalvageable)
+			return fmt.Errorf("%w: they have no base snapshot, and the twin no longer has their rows or their schema", errUnsalvageable)
+		}
+		if err := history.SaveMarkers(ctx, s.conn, missed); err != nil {
+			return err
 		}
 		state, err := history.Load(ctx, s.conn, copied)
 		if err != nil {
 			return err
 		}
-		state.Position = fleet.Position{U: missed[0].U}
-		if from, err = s.storeChangesSince(ctx, state); err != nil {
+		// Only an outline has the node's link in the chain of commits. Without it, the instants between these sync points cannot be proved.
+		if state.Position = (fleet.Position{U: missed[0].U}); outline != nil {
+			state.Position, state.Link = positionOf(outline), fleet.DigestFrom(outline.Batch.Link)
+		}
+		if from, err = s.storeChangesSince(ctx, state, func(change.SchemaChange) bool { return true }); err != nil {
 			return err
-		} else if from != 0 {
-			continue
+		} else if from == 0 {
+			return lastChance(s.undoTo(ctx, state, missed[0], outline))
 		}
-		if err := s.undoTo(ctx, state, missed[0]); err != nil {
-			return fmt.Errorf("%w: %v", errUnsalvageable, err) // another attempt would cost another copy
+		if outline != nil {
+			if done, err := s.refit(ctx, outline, state.Definitions); err != nil || done {
+				return err
+			}
+			outline = nil
 		}
-		return nil
 	}
 }
 
-// storeChangesSince makes history of the commits above state.U that the copy holds, and takes them out of the state's sums. If any of them changes
-// the schema, it stores nothing, and gives the timestamp of the last.
-func (s *session) storeChangesSince(ctx context.Context, state history.State) (schemaChanged fleet.Timestamp, err error) {
+// lastChance is for a failure after which another attempt would cost another copy.
+func lastChance(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %v", errUnsalvageable, err)
+}
+
+// storeMarkerBefore tells missedPoints where to look in the archive. The other nodes may have pruned the markers from u on long ago.
+func (s *session) storeMarkerBefore(ctx context.Context, u fleet.Timestamp) error {
+	kept, err := archive.Open(s.Config)
+	if err != nil {
+		return err
+	}
+	view, err := kept.ViewFor(ctx, s.Server.Node)
+	if err != nil {
+		return nil // then the other nodes cannot have pruned any since it went away
+	}
+	if m, _, err := view.MarkerAt(ctx, (u - 1).Time()); err == nil && m.Number != 0 && m.U < u {
+		return history.SaveMarkers(ctx, s.conn, []fleet.Marker{m})
+	}
+	return nil
+}
+
+// storeChangesSince makes history of the commits above state.U that the copy holds, and takes them out of the state's sums if it has any. If there
+// are schema changes among them that stop it, it stores nothing, and gives the timestamp of the last.
+func (s *session) storeChangesSince(ctx context.Context, state history.State, stops func(change.SchemaChange) bool) (schemaChanged fleet.Timestamp, err error) {
 	overlap, err := initcopy.Overlap(ctx, s.conn)
 	if err != nil {
 		return 0, err
@@ -141,8 +188,12 @@ func (s *session) storeChangesSince(ctx context.Context, state history.State) (s
 			switch at := r.Commit.Timestamp; {
 			case at <= state.U || at > readyAt:
 			case r.Kind == change.KindSchema:
-				schemaChanged = max(schemaChanged, at)
-			case schemaChanged == 0 && !copyLacks(r.Commit, r.Table):
+				statement, err := change.ParseSchemaChange(r.Schema)
+				if stops(statement) {
+					schemaChanged = max(schemaChanged, at)
+				}
+				return err
+			case schemaChanged == 0 && state.Definitions[r.Table].IsTable() && !copyLacks(r.Commit, r.Table):
 				return kept.add(ctx, r)
 			}
 			return nil
@@ -187,11 +238,15 @@ func (k *keptChanges) store(ctx context.Context) error {
 	k.step++
 	statements := k.term.Statements()
 	for table, pairs := range k.pairs {
-		delta, effect := apply.Fold(pairs), k.state.Sum(table).Blank()
-		if err := effect.Apply(delta); err != nil {
-			return err
+		delta := apply.Fold(pairs)
+		if k.state.Sums != nil {
+			effect := k.state.Sum(table).Blank()
+			if err := effect.Apply(delta); err != nil {
+				return err
+			}
+			k.state.Sum(table).Subtract(effect)
 		}
-		if k.state.Sum(table).Subtract(effect); len(delta) > 0 {
+		if len(delta) > 0 {
 			statements.Queue(`INSERT INTO tidemark.history (u, step, table_id, delta) VALUES ($1, $2, $3, $4)`, int64(k.u), k.step, int64(table), []byte(delta))
 		}
 	}
@@ -200,26 +255,30 @@ func (k *keptChanges) store(ctx context.Context) error {
 	return k.tx.SendBatch(ctx, statements).Close()
 }
 
-// undoTo leaves the node as a salvage that has just restored the sync point.
-func (s *session) undoTo(ctx context.Context, state history.State, point fleet.Marker) error {
+// undoTo leaves the node as a salvage that has just restored the outline, or the sync point if there is none.
+func (s *session) undoTo(ctx context.Context, state history.State, point fleet.Marker, outline *wire.BaseManifest) error {
 	s.Log.Warn("rewinding the copy, to salvage the sync points that have no base snapshot", "from", point.Number, "through", s.head.Number)
 	for id, sum := range state.Sums {
 		state.SetTable(id, sum)
 	}
-	for _, approve := range s.withChecks(ctx, []fleet.Marker{point}) {
-		if err := approve(state.Digest()); err != nil {
-			return err
+	if outline == nil {
+		for _, approve := range s.withChecks(ctx, []fleet.Marker{point}) {
+			if err := approve(state.Digest()); err != nil {
+				return err
+			}
 		}
+	} else if state.Digest() != fleet.DigestFrom(outline.Batch.Digest) {
+		return errors.New("the copy and the kept changes do not add up to the rows that the node had")
 	}
-	if err := history.Undo(ctx, s.conn, s.term, point.U); err != nil {
+	if err := history.Undo(ctx, s.conn, s.term, state.U); err != nil {
 		return err
 	}
 	return pgx.BeginFunc(ctx, s.conn, func(tx pgx.Tx) error {
-		if err := errors.Join(history.Start(ctx, tx, s.term, state), history.SaveMarkers(ctx, tx, []fleet.Marker{point})); err != nil {
+		if err := history.Start(ctx, tx, s.term, state); err != nil {
 			return err
 		}
 		statements := &pgx.Batch{}
-		initcopy.QueueRewound(statements, point.U)
+		initcopy.QueueRewound(statements, state.U)
 		return tx.SendBatch(ctx, statements).Close()
 	})
 }

@@ -43,7 +43,7 @@ const (
 	salvageAttempts = 3
 	// missedTimeout bounds the search in other servers' tables for the markers that etcd no longer has.
 	missedTimeout = 20 * time.Second
-	// maxMissed bounds the sync points at which a node that has fallen back seals a batch. The twin's slot holds far fewer.
+	// maxMissed bounds the markers that a node which has fallen back holds at once.
 	maxMissed = 100_000
 )
 
@@ -217,14 +217,22 @@ func (s *session) startOfReign(ctx context.Context) (fleet.Position, error) {
 func (s *session) replayMissed(ctx context.Context) error {
 	s.Monitor.enter(Copying)
 	s.Monitor.update(func(p *Progress) { p.Copy = initcopy.Progress{Stage: initcopy.StageSalvage} })
-	batch, _, err := history.Settle(ctx, s.conn, s.term, s.head.U)
-	if err != nil {
-		return err
+	for {
+		batch, _, err := history.Settle(ctx, s.conn, s.term, s.head.U)
+		if err != nil {
+			return err
+		}
+		missed, err := s.missedPoints(ctx, batch.U)
+		if err != nil || len(missed) == 0 {
+			return err
+		}
+		if err := s.replay(ctx, batch, missed); err != nil || !s.goesOn(missed) {
+			return err
+		}
 	}
-	missed, err := s.missedPoints(ctx, batch.U)
-	if err != nil || len(missed) == 0 {
-		return err
-	}
+}
+
+func (s *session) replay(ctx context.Context, batch history.Batch, missed []fleet.Marker) error {
 	if err := history.SaveMarkers(ctx, s.conn, missed); err != nil {
 		return err
 	}
@@ -310,8 +318,30 @@ func (s *session) fillAside(ctx context.Context, aside *spool.Spool, through fle
 	return nil
 }
 
-// missedPoints gives the sync points above u, through the head, for a node whose tables have fallen back to u. It starts later if
-// the first of them are nowhere to be found.
+// goesOn reports whether more sync points follow those that missedPoints gave.
+func (s *session) goesOn(missed []fleet.Marker) bool {
+	return len(missed) == maxMissed && missed[len(missed)-1].U < s.head.U
+}
+
+// firstAbove gives the first few markers above u.
+func firstAbove(ctx context.Context, cursor *ledger.Cursor, head fleet.Marker, u fleet.Timestamp, limit int) (markers []fleet.Marker, err error) {
+	enough := errors.New("enough")
+	err = cursor.ReadThrough(ctx, head, func(m fleet.Marker) error {
+		if len(markers) == limit {
+			return enough
+		} else if m.U > u {
+			markers = append(markers, m)
+		}
+		return nil
+	})
+	if errors.Is(err, enough) {
+		err = nil
+	}
+	return markers, err
+}
+
+// missedPoints gives the sync points above u, through the head or up to maxMissed of them, for a node whose tables have fallen back to u. It
+// starts later if the first of them are nowhere to be found.
 func (s *session) missedPoints(ctx context.Context, u fleet.Timestamp) (missed []fleet.Marker, err error) {
 	if u >= s.head.U {
 		return nil, nil
@@ -320,21 +350,20 @@ func (s *session) missedPoints(ctx context.Context, u fleet.Timestamp) (missed [
 	if err != nil {
 		return nil, err
 	}
-	read := func(ctx context.Context, older ledger.Source) error {
-		missed = nil
+	read := func(ctx context.Context, older ledger.Source) (err error) {
 		from := max(last.Number, s.role.Base.Number) + 1
-		return ledger.NewCursor(s.Store, older, from).OrLater().ReadThrough(ctx, s.head, func(m fleet.Marker) error {
-			if m.U > u {
-				missed = append(missed[max(0, len(missed)-maxMissed+1):], m)
-			}
-			return nil
-		})
+		missed, err = firstAbove(ctx, ledger.NewCursor(s.Store, older, from).OrLater(), s.head, u, maxMissed)
+		return err
 	}
 	// A failover cannot wait for servers that do not answer.
 	if !s.role.CatchingUp {
 		everywhere, cancel := context.WithTimeout(ctx, missedTimeout)
 		defer cancel()
-		if read(everywhere, ledger.NewTables(s.Config)) == nil {
+		var older ledger.Source = ledger.NewTables(s.Config)
+		if last.Number > 0 && len(s.seconds) > 0 { // the other nodes prune what they have archived
+			older = ledger.NewOlder(s.Config)
+		}
+		if read(everywhere, older) == nil {
 			return missed, nil
 		}
 	}

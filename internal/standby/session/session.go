@@ -64,7 +64,10 @@ type Archive interface {
 	Copies() archiver.Copies
 	Hurry()
 	// AnnounceNeed tells etcd whether the node's history still needs a base snapshot.
-	AnnounceNeed(ctx context.Context, q database.Querier, role fleet.Role) error
+	AnnounceNeed(ctx context.Context, conn *pgx.Conn, role fleet.Role, alone fleet.Timestamp) error
+	// Outline gives the schema and the books that such a node has left with its twin, or nil. RestoreOutline takes the node there.
+	Outline(ctx context.Context, role fleet.Role) (*wire.BaseManifest, error)
+	RestoreOutline(ctx context.Context, conn *pgx.Conn, term history.Term, outline *wire.BaseManifest, contents history.Contents, near fleet.Marker) error
 	// Flush waits a little for all that is published to be archived.
 	Flush(ctx context.Context)
 	// Preserve sees to it that the published history from u on reaches the archive, now or later, although the node destroys it.
