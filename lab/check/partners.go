@@ -27,6 +27,10 @@ func partnerScenarios() []Scenario {
 		Name: "unseen-losses", Summary: "a primary's machine is frozen with its clocks through a failover, or restarts with a disk that lacks only its last commits",
 		Full: Extent{Faults: 6}, Short: Extent{Faults: 2}, Setup: small,
 		Play: inTurn(frozenMachine, lastCommitLost),
+	}, {
+		Name: "brief-freezes", Summary: "a primary's server is frozen with its clocks for a moment while its agent is down",
+		Full: Extent{Faults: 8}, Short: Extent{Faults: 1}, Setup: small,
+		Play: inTurn(briefFreeze),
 	}}
 }
 
@@ -35,6 +39,7 @@ func partnerFaults() []Fault {
 		{Name: "kill-partner", Weight: 1, Alone: true, Inject: losePartner("kill", (*rig.Lab).Kill)},
 		{Name: "pause-partner", Weight: 1, Alone: true, Inject: losePartner("pause", (*rig.Lab).Pause)},
 		{Name: "frozen-machine", Weight: 1, Alone: true, Inject: frozenMachine},
+		{Name: "brief-freeze", Weight: 1, Alone: true, Inject: briefFreeze},
 		{Name: "last-commit-lost", Weight: 1, Alone: true, Inject: lastCommitLost},
 	}
 }
@@ -115,6 +120,28 @@ func frozenMachine(ctx context.Context, r *Run) error {
 		return err
 	}
 	return r.Rejoin(ctx, failover)
+}
+
+// briefFreeze leaves a server's clock behind the others'. With its agent gone, a coordinator must bring that level again.
+func briefFreeze(ctx context.Context, r *Run) error {
+	const span = 100 * time.Millisecond
+	victim := r.pickLeader(r.Primary())
+	server := "server:" + victim.Name
+	r.Fault("brief-freeze", victim.Name)
+	if err := errors.Join(r.Lab.Kill(ctx, "agent:"+victim.Name), r.Lab.Pause(ctx, server), trial.Sleep(ctx, span),
+		r.Lab.LoseTime(ctx, span, server), r.Lab.Resume(ctx, server), r.Lab.SetClock(ctx, 0, server)); err != nil {
+		return err
+	}
+	return trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
+		if err := trial.Exec(ctx, victim.Conninfo, tracelessWrite); err != nil {
+			return err
+		}
+		compared, err := trial.Ask[bool](ctx, victim.AdminConninfo, "SELECT tidemark.clock_compared(false)")
+		if err == nil && !compared {
+			err = fmt.Errorf("nobody has compared the clock of %s", victim.Name)
+		}
+		return err
+	})
 }
 
 // lastCommitLost gives a primary's only server a disk that is as new as all that etcd and the standby know of it.
