@@ -98,6 +98,10 @@ type SchemaChange struct {
 	Discarded []Generation
 	// Truncates says that it has no statement to replay: it only discards rows.
 	Truncates bool
+	// Schemas are all that it has changed or copied definitions from. It is nil if they are not known, and empty for a change to roles.
+	Schemas []string
+	// Renames says that a name in those may now mean another object.
+	Renames bool
 }
 
 // Generation is an id that ends without its rows being logged. Next is the id under which its table goes on, or 0.
@@ -142,6 +146,8 @@ func ParseSchemaChange(text []byte) (SchemaChange, error) {
 
 		Discarded []Generation `json:"discarded"`
 		Truncates bool         `json:"truncates,string"`
+		Schemas   []string     `json:"schemas"`
+		Renames   bool         `json:"renames,string"`
 
 		UnloggedDrops []UnloggedDrop `json:"unlogged_drops"`
 	}
@@ -151,6 +157,7 @@ func ParseSchemaChange(text []byte) (SchemaChange, error) {
 		return SchemaChange{}, malformed("schema change", len(text))
 	}
 	s := SchemaChange{SQL: raw.SQL, Dropped: raw.Dropped, Emptied: raw.Emptied, Discarded: raw.Discarded, Truncates: raw.Truncates}
+	s.Schemas, s.Renames = raw.Schemas, raw.Renames
 	s.UnloggedDrops = map[TableID]map[ColumnID]bool{}
 	for _, drop := range raw.UnloggedDrops {
 		if s.UnloggedDrops[drop.ID] == nil {

@@ -50,7 +50,8 @@ func rejoinCommand(o *options) *cobra.Command {
 		Long: `After a failover, list the lost writes and make the old primary the standby.
 
 Each of its nodes reads from its own log what it committed after the failover's sync point, saves that as a report, undoes
-it, and proves the result by a scan. No data is copied, unless a lost transaction changed the schema.
+it, and proves the result by a scan. If a lost transaction changed a schema, that schema is restored from the archive,
+or else the node is copied again.
 
 The report stays in the table tidemark.lost_writes of each node, so this command is safe to repeat, and writes the same
 file each time. If it is stopped, the agents carry on.`,

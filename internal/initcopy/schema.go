@@ -280,14 +280,8 @@ func (s step) queueOnce(statements *pgx.Batch, w way) {
 
 // bind gives the new tables and sequences the primary's identities, and ends the stage.
 func (c *copier) bind(ctx context.Context, plan *wire.CopyPlan) error {
-	for some := range slices.Chunk(plan.Schema.Definitions, perTransaction) {
-		statements := c.Term.Statements()
-		for _, definition := range some {
-			statements.Queue(`SELECT tidemark.bind($1::text::jsonb)`, string(definition))
-		}
-		if err := c.Conn.SendBatch(ctx, statements).Close(); err != nil {
-			return err
-		}
+	if err := c.bindAll(ctx, plan.Schema.Definitions); err != nil {
+		return err
 	}
 	// An extension's script may have filled its own tables.
 	if err := c.emptyUnfinished(ctx); err != nil {
@@ -300,4 +294,17 @@ func (c *copier) bind(ctx context.Context, plan *wire.CopyPlan) error {
 		_, err := tx.Exec(ctx, `UPDATE tidemark.copy SET stage = $1`, stageRows)
 		return err
 	})
+}
+
+func (c *copier) bindAll(ctx context.Context, definitions [][]byte) error {
+	for some := range slices.Chunk(definitions, perTransaction) {
+		statements := c.Term.Statements()
+		for _, definition := range some {
+			statements.Queue(`SELECT tidemark.bind($1::text::jsonb)`, string(definition))
+		}
+		if err := c.Conn.SendBatch(ctx, statements).Close(); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -313,7 +313,10 @@ func hardRejoins(ctx context.Context, r *Run) error {
 		if err != nil {
 			return err
 		}
-		if len(report.Recopied) != 1 || report.Recopied[server.Node] == "" {
+		if !slotLost && len(report.Recopied) > 0 {
+			return fmt.Errorf("the archive has the shard that was changed, but the rejoin needed a copy: %v", report.Recopied)
+		}
+		if slotLost && (len(report.Recopied) != 1 || report.Recopied[server.Node] == "") {
 			return fmt.Errorf("only %s needed a copy, but these had one: %v", server.Node, report.Recopied)
 		}
 		if !slotLost {

@@ -82,10 +82,15 @@ extern void tm_log_message(StringInfo content);
 extern void tm_check_password_change(Node *tree, bool elsewhere);
 extern void tm_check_password_set(Oid role);
 
+/* reach.c */
+extern void tm_reach(TmChange *change, Oid class, Oid object);
+extern void tm_put_schemas(StringInfo json, TmChange *change);
+
 /* read_settings.c */
 extern void tm_watch_settings(void);
 
 /* record.c */
+extern List *tm_like_sources(Node *tree, int options);
 extern char *tm_describe_environment(TmStatement *statement);
 extern void tm_note_table_from_query(TmStatement *statement);
 extern void tm_note_concurrent_build(TmStatement *statement);

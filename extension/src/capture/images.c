@@ -635,6 +635,7 @@ tm_images_before_drop(TmChange *change, Oid class, Oid object, int column)
 {
 	Oid			relid = object;
 
+	tm_reach(change, class, object);
 	before_named_object_goes(change, class, object);
 	if (class == ConstraintRelationId)
 		relid = ((Form_pg_constraint) GETSTRUCT(SearchSysCacheCopy1(CONSTROID, ObjectIdGetDatum(object))))->conrelid;

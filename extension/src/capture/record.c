@@ -446,16 +446,16 @@ put_order(StringInfo json, const char *name, const char *sql, List *created, Lis
 		appendStringInfo(json, ",\"%s\":%s", name, TextDatumGetCString(order));
 }
 
-/* The tables whose indexes it copies. */
-static List *
-like_sources(Node *tree)
+/* The addresses of the tables that it copies with LIKE, and with all of these options. */
+List *
+tm_like_sources(Node *tree, int options)
 {
 	List	   *sources = NIL;
 	ListCell   *cell;
 
 	if (IsA(tree, CreateStmt))
 		foreach(cell, ((CreateStmt *) tree)->tableElts)
-			if (IsA(lfirst(cell), TableLikeClause) && (((TableLikeClause *) lfirst(cell))->options & CREATE_TABLE_LIKE_INDEXES))
+			if (IsA(lfirst(cell), TableLikeClause) && (((TableLikeClause *) lfirst(cell))->options & options) == options)
 			{
 				ObjectAddress *source = palloc(sizeof(ObjectAddress));
 
@@ -628,8 +628,9 @@ tm_record_statement(TmChange *change, TmStatement *statement)
 		if (comment != NULL)
 			statement->records = lappend(statement->records, record_derived(comment, GetUserId()));
 	}
-	if (like_sources(tree) != NIL)
-		put_order(json, "index_order", psprintf("SELECT tidemark.copied_index_order(%u, $2)::text", relid), NIL, like_sources(tree));
+	if (tm_like_sources(tree, CREATE_TABLE_LIKE_INDEXES) != NIL)
+		put_order(json, "index_order", psprintf("SELECT tidemark.copied_index_order(%u, $2)::text", relid), NIL,
+				  tm_like_sources(tree, CREATE_TABLE_LIKE_INDEXES));
 	else if (IsA(tree, AlterTableStmt) || IsA(tree, IndexStmt) || IsA(tree, CreateStmt))
 		put_order(json, "index_order", "SELECT tidemark.index_order($1, $2, $3)::text", statement->created, statement->altered);
 	if (tm_has_subcommand(tree, AT_AlterColumnType) && statement->created != NIL)
@@ -849,6 +850,7 @@ log_records(TmChange *change, List *records, List **filled)
 	put_member(&json, "database", get_database_name(MyDatabaseId));
 	locks += tm_put_discarded(&json, change);
 	appendStringInfo(&json, ",\"locks\":%d", locks);
+	tm_put_schemas(&json, change);
 	put_emptied(&json, change);
 	tm_put_unlogged_drops(&json, change);
 	tm_put_script_rows(&json, change);

@@ -81,6 +81,9 @@ typedef struct TmChange
 	bool		holds_rows;		/* or leaves out */
 	List	   *constrained;	/* tables that lost an index or a constraint */
 	List	   *naming_types;	/* whose tables are to be emptied as soon as something is dropped */
+	List	   *schemas;		/* that it has reached; see reach.c */
+	List	   *schema_names;	/* theirs, since it may drop them */
+	bool		unconfined;		/* it may have reached others */
 	int			dropped_objects;	/* of any kind; each keeps a lock */
 	Datum		invalid_indexes;	/* their names beforehand, or 0 */
 	SubTransactionId newest_subxact;	/* that the above depend on */
@@ -163,6 +166,7 @@ extern bool tm_names_only_local_relations(Node *tree);
 extern int	tm_statement_scope(Node *tree);
 extern int	tm_object_scope(Oid class, Oid object);
 extern Oid	tm_owner_of(Oid class, Oid object, Oid *owner_class);
+extern Oid	tm_schema_of(Oid class, Oid object);
 extern int	tm_name_scope(RangeVar *name);
 extern List *tm_dependencies_of(Oid class, Oid object);
 extern bool tm_is_serial(TypeName *type);

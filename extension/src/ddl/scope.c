@@ -146,6 +146,40 @@ tm_owner_of(Oid class, Oid object, Oid *owner_class)
 	return InvalidOid;
 }
 
+static AttrNumber
+schema_column(Oid class)
+{
+	if (!is_objectclass_supported(class))
+		return InvalidAttrNumber;
+	return class == ExtensionRelationId ? Anum_pg_extension_extnamespace : get_object_attnum_namespace(class);
+}
+
+/* The schema of an object, or of that which it is a part of.  InvalidOid if there is none. */
+Oid
+tm_schema_of(Oid class, Oid object)
+{
+	Relation	catalog;
+	HeapTuple	tuple;
+	bool		isnull;
+	Oid			namespace = InvalidOid;
+
+	if (class == NamespaceRelationId || !OidIsValid(object))
+		return object;
+	if (class == RelationRelationId)
+		return get_rel_namespace(object);
+	if (schema_column(class) == InvalidAttrNumber)
+	{
+		object = tm_owner_of(class, object, &class);
+		return tm_schema_of(class, object);
+	}
+	catalog = table_open(class, AccessShareLock);
+	tuple = get_catalog_object_by_oid(catalog, get_object_attnum_oid(class), object);
+	if (tuple != NULL)
+		namespace = DatumGetObjectId(heap_getattr(tuple, schema_column(class), RelationGetDescr(catalog), &isnull));
+	table_close(catalog, AccessShareLock);
+	return namespace;
+}
+
 /* An index that a concurrent build or drop left invalid is not on the standby. */
 static int
 relation_scope(Oid relid)
@@ -168,7 +202,6 @@ tm_is_built_in(Oid class, Oid object)
 int
 tm_object_scope(Oid class, Oid object)
 {
-	AttrNumber	column = InvalidAttrNumber;
 	Oid			owner;
 
 	switch (class)
@@ -183,20 +216,8 @@ tm_object_scope(Oid class, Oid object)
 		case TableSpaceRelationId:
 			return TM_LOCAL;
 	}
-	if (is_objectclass_supported(class))
-		column = class == ExtensionRelationId ? Anum_pg_extension_extnamespace : get_object_attnum_namespace(class);
-	if (column != InvalidAttrNumber)
-	{
-		Relation	catalog = table_open(class, AccessShareLock);
-		HeapTuple	tuple = get_catalog_object_by_oid(catalog, get_object_attnum_oid(class), object);
-		bool		isnull;
-		Oid			namespace = InvalidOid;
-
-		if (tuple != NULL)
-			namespace = DatumGetObjectId(heap_getattr(tuple, column, RelationGetDescr(catalog), &isnull));
-		table_close(catalog, AccessShareLock);
-		return namespace_scope(namespace);
-	}
+	if (schema_column(class) != InvalidAttrNumber)
+		return namespace_scope(tm_schema_of(class, object));
 
 	/* A wrapper, a language or an access method is in no schema, but the extension that made it is. */
 	owner = getExtensionOfObject(class, object);

@@ -37,6 +37,9 @@ const lateIndexRows = 2000
 const callsFunctions = `EXISTS (
 	SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass))`
 
+// switchOff lacks the end of its condition. See switchIndexesOff.
+const switchOff = `UPDATE pg_index SET indisvalid = false, indisready = false FROM tidemark.tables WHERE relid = indrelid AND `
+
 // Progress says how far one node has come. Done and Total count statements, bytes of the archive, or pages.
 type Progress struct {
 	Node        fleet.NodeName
@@ -289,9 +292,7 @@ func (n *node) switchIndexesOff(ctx context.Context) error {
 		}
 	}
 	statements := n.term.Statements()
-	statements.Queue(`
-		UPDATE pg_index SET indisvalid = false, indisready = false
-		FROM tidemark.tables WHERE relid = indrelid AND (id = ANY ($1) OR `+callsFunctions+`)`, large)
+	statements.Queue(switchOff+`(id = ANY ($1) OR `+callsFunctions+`)`, large)
 	statements.Queue(`SELECT tidemark.clear_table(relid) FROM tidemark.tables WHERE CASE WHEN kind = 'table' THEN pg_relation_size(relid) > 0 END`)
 	return n.moveTo(ctx, statements, StageRows)
 }

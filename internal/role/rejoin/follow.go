@@ -13,7 +13,7 @@
 //	ask      if the report may lack something: wait until an operator accepts that
 //	recopy   give the tables up, so that the twin's are copied
 //
-// If the only lost schema changes are TRUNCATEs, compare leads on to rewind, which takes those tables from the archive.
+// If the archive can give back all that the lost schema changes reached, compare restores that, rewinds the rest, and leads to start.
 //
 // If the failover went back to an earlier sync point, the log no longer has all that must be undone: the slot has moved on with
 // the sync points. The save then starts with the history that the twin saved before it went back.

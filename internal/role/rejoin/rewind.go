@@ -15,10 +15,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/checksum"
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 )
-
-const lostTruncate = "a lost transaction truncated a large table"
 
 // mismatch says how the node differs from its twin at the base.
 type mismatch string
@@ -32,24 +31,22 @@ func (f *follower) rewind(ctx context.Context, base history.State) error {
 	if err != nil {
 		return err
 	}
-	// From here on the node cannot return as the primary with all its commits, unless it has none to undo.
+	if err := f.noteTouched(ctx, floor); err != nil {
+		return err
+	}
+	return f.judge(ctx, f.undoAndScan(ctx, base, floor), func() error { return f.moveTo(ctx, progress{stage: stageStart}) })
+}
+
+// noteTouched records that the node cannot return as the primary with all its commits any more, unless it has none to undo.
+func (f *follower) noteTouched(ctx context.Context, floor fleet.Timestamp) error {
 	statements := f.term.Statements()
 	statements.Queue(`UPDATE tidemark.reigns SET untouched = false WHERE reign = $1 AND EXISTS (SELECT FROM tidemark.history WHERE u > $2)`,
 		int64(f.role.Reign), int64(floor))
-	if err := f.conn.SendBatch(ctx, statements).Close(); err != nil {
-		return err
-	}
-	lost, err := f.readLostChanges(ctx, floor)
-	if err != nil {
-		return err
-	}
-	if len(lost.discarded) > 0 {
-		// The stage before has shown that the report lacks nothing, so a copy loses nothing either.
-		if err := f.reloadTruncated(ctx, base, floor, lost); err != nil {
-			return f.moveTo(ctx, progress{stage: stageRecopy, recopy: fmt.Sprintf("%s, and its rows could not be restored from the archive: %v", lostTruncate, err)})
-		}
-	}
-	err = history.Undo(ctx, f.conn, f.term, floor)
+	return f.conn.SendBatch(ctx, statements).Close()
+}
+
+func (f *follower) undoAndScan(ctx context.Context, base history.State, floor fleet.Timestamp) error {
+	err := history.Undo(ctx, f.conn, f.term, floor)
 	if e := database.ServerError(err); e.Code == database.RowDiverged {
 		err = mismatch("its log does not explain its rows: " + e.Message)
 	}
@@ -59,7 +56,7 @@ func (f *follower) rewind(ctx context.Context, base history.State) error {
 	if err == nil {
 		err = f.compareRows(ctx, base.Definitions, base.Sums)
 	}
-	return f.judge(ctx, err, progress{stage: stageStart})
+	return err
 }
 
 // compare is the scan for a node whose saved history cannot be undone. A schema change logs every row that it adds, removes or
@@ -98,19 +95,11 @@ func (f *follower) compare(ctx context.Context, base history.State) error {
 			return f.giveUp(ctx, "its log does not show what became of the rows of a table that it no longer has")
 		}
 	}
-	next := progress{stage: stageRecopy, recopy: "a lost transaction changed the schema"}
-	switch {
-	case len(lost.discarded) == 0 || !lost.onlyTruncates || f.refill != nil:
-	case f.Config.Archive.URL == "":
-		next.recopy = lostTruncate + ", and there is no archive"
-	default:
-		next = progress{stage: stageRewind}
-	}
-	return f.judge(ctx, f.compareRows(ctx, own, expected), next)
+	return f.judge(ctx, f.compareRows(ctx, own, expected), func() error { return f.reloadOrCopy(ctx, base, floor, lost) })
 }
 
 // judge ends a stage by the outcome of its scan.
-func (f *follower) judge(ctx context.Context, outcome error, next progress) error {
+func (f *follower) judge(ctx context.Context, outcome error, goOn func() error) error {
 	switch m, differs := outcome.(mismatch); {
 	case differs:
 		return f.giveUp(ctx, string(m))
@@ -119,7 +108,7 @@ func (f *follower) judge(ctx context.Context, outcome error, next progress) erro
 	case outcome != nil:
 		return outcome
 	}
-	return f.moveTo(ctx, next)
+	return goOn()
 }
 
 // unreadable reports whether the server has met damage in its files, which another attempt would meet again. These are PostgreSQL's
