@@ -68,6 +68,7 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [Pausing the standby, and a checkpoint that a full spool held up](pausing-the-standby.md)
 - [One table of checks for status, the dry run and the handoff](one-table-of-checks.md)
 - [Commits that cannot be lost](commits-that-cannot-be-lost.md)
+- [A failover that needs nobody](a-failover-that-needs-nobody.md)
 - [A sequence skips only what is known to fit](sequences-skip-what-is-known-to-fit.md)
 - [What real Patroni showed](patroni.md)
 - [Moving shards and retiring nodes](resharding.md)

@@ -4,7 +4,7 @@ import "time"
 
 // Failover says whether the standby takes over by itself, and when.
 type Failover struct {
-	// Automatic has writes resume about 9 s after the loss of a region, with nobody's help. It is off because a failover gives up the commits
+	// Automatic has writes resume about 8 s after the loss of a region, with nobody's help. It is off because a failover gives up the commits
 	// that had not crossed the link, and cannot be called off. Turn it on if waiting for a person costs more than those. See
 	// journal/a-failover-that-needs-nobody.md.
 	Automatic bool `yaml:"automatic,omitempty"`

@@ -30,6 +30,12 @@ func alarms() []alarm {
 	pause := func(target func(*Run) string) func(context.Context, *Run) error {
 		return func(ctx context.Context, r *Run) error { return r.Lab.Pause(ctx, target(r)) }
 	}
+	// The danger of these comes when they wake and find no recent renewal, so the round goes on after that.
+	nap := func(target func(*Run) string) func(context.Context, *Run) error {
+		return func(ctx context.Context, r *Run) error {
+			return errors.Join(r.Lab.Pause(ctx, target(r)), r.outlastAfter(ctx), r.Lab.Resume(ctx, target(r)))
+		}
+	}
 	return []alarm{
 		{name: "dead-leaders", alone: true, harm: func(ctx context.Context, r *Run) error {
 			return errors.Join(r.Lab.Kill(ctx, "leader:server:"+r.Primary()), r.awaitWithheld(ctx, "primary_answers"))
@@ -39,9 +45,9 @@ func alarms() []alarm {
 		{name: "dead-witness", needsLink: true, harm: kill(func(*Run) string { return topology.Witness })},
 		{name: "cut-off-witness", needsLink: true, harm: func(ctx context.Context, r *Run) error { return r.Lab.Partition(ctx, topology.Witness) }},
 		{name: "etcd-election", harm: kill(func(r *Run) string { return "etcd:" + r.Standby() })}, // its leader keeps to that site
-		{name: "etcd-outage", harm: pause(func(*Run) string { return "etcd:all" })},
+		{name: "etcd-outage", harm: nap(func(*Run) string { return "etcd:all" })},
 		{name: "dead-coordinator", harm: kill(func(r *Run) string { return r.Pick(topology.Coordinator, r.Standby()) })},
-		{name: "paused-coordinators", harm: pause(func(r *Run) string { return "coordinator:" + r.Standby() })},
+		{name: "paused-coordinators", harm: nap(func(r *Run) string { return "coordinator:" + r.Standby() })},
 		{name: "slow-standby", harm: pause(func(r *Run) string { return "server:" + r.pickLeader(r.Standby()).Name })},
 		{name: "frozen-standby", harm: pause((*Run).Standby)},
 		{name: "dead-agents", harm: kill(func(r *Run) string { return "agent:" + r.Primary() })},
@@ -55,6 +61,11 @@ func alarms() []alarm {
 			return err
 		}},
 	}
+}
+
+// outlastAfter waits for longer than failover.after.
+func (r *Run) outlastAfter(ctx context.Context) error {
+	return r.Linger(ctx, 8*time.Second, 12*time.Second)
 }
 
 // costlyLoss loses a primary that has long shipped nothing, while the coordinators renewed its leases.
@@ -101,7 +112,7 @@ func (r *Run) raiseAlarms(ctx context.Context, drawn []alarm) error {
 		}
 	}
 	if !drawn[0].alone {
-		if err := r.Linger(ctx, 8*time.Second, 12*time.Second); err != nil { // beyond failover.after
+		if err := r.outlastAfter(ctx); err != nil {
 			return err
 		}
 	}
