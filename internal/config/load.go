@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -31,8 +32,11 @@ func Load(path string) (*Config, error) {
 		if found := formatOf(text); found > release.Format {
 			return nil, problem.Newer(path).WithDetail("It has format %d, and this release has %d.", found, release.Format)
 		}
-		return nil, problem.New(problem.BadConfig, "cannot use the configuration in %s", path).
-			WithDetail("%v", err).WithHint("Compare it with tidemark.example.yaml.")
+		hint := "Compare it with tidemark.example.yaml."
+		if strings.Contains(err.Error(), "time.Duration") {
+			hint = "A time needs its unit, as in 7s, 500ms or 0s. " + hint
+		}
+		return nil, problem.New(problem.BadConfig, "cannot use the configuration in %s", path).WithDetail("%v", err).WithHint("%s", hint)
 	}
 	c.Path, c.digest = path, sha256.Sum256(text)
 	if !filepath.IsAbs(c.TLS.Dir) {

@@ -48,8 +48,8 @@ func drawAmidMigrations(faults []Fault) func(context.Context, *Run) error {
 			if more = r.More(); err == nil && (migrating || !more) {
 				err = r.judgeMigrations(ctx, random)
 			}
-			if err == nil { // no fault may leave an objection behind
-				err = r.awaitReadiness(ctx, true)
+			if err == nil {
+				_, err = r.awaitNoObjectionLeft(ctx)
 			}
 			if err != nil {
 				return err

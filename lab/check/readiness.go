@@ -95,27 +95,37 @@ func (r *Run) planFailover(ctx context.Context, plan any) error {
 	return json.Unmarshal(text, plan)
 }
 
-// awaitReadiness waits until status says that a failover is ready, or that it is not. The agents take a few seconds to notice a change.
-func (r *Run) awaitReadiness(ctx context.Context, ready bool) error {
-	return trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
-		var status foretold
+// awaitForetold waits until status says something of a failover. The agents take a few seconds to notice a change.
+func (r *Run) awaitForetold(ctx context.Context, what string, says func(foretold) bool) (status foretold, err error) {
+	err = trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
+		status = foretold{}
 		err := r.Tidemark(ctx, r.Standby(), &status, "status")
-		if err == nil && status.Ready != ready {
-			err = fmt.Errorf("failover_ready should be %t, and status says %+v", ready, status)
+		if err == nil && !says(status) {
+			err = fmt.Errorf("status should %s, and says %+v", what, status)
 		}
 		return err
 	})
+	return status, err
+}
+
+func (r *Run) awaitReadiness(ctx context.Context, ready bool) error {
+	_, err := r.awaitForetold(ctx, fmt.Sprint("have failover_ready ", ready), func(f foretold) bool { return f.Ready == ready })
+	return err
+}
+
+// awaitNoObjectionLeft is for a lab that has recovered. No fault may leave an objection behind. Only a random migration may, by making a
+// sequence whose room is not known.
+func (r *Run) awaitNoObjectionLeft(ctx context.Context) (ready bool, err error) {
+	status, err := r.awaitForetold(ctx, "be ready for a failover", func(f foretold) bool {
+		return f.Ready || len(f.Objections) == 1 && f.Objections[0].Code == "short_gaps"
+	})
+	return status.Ready, err
 }
 
 // expectForetold waits until status names just these flags, which takes a look in the background. A dry run must then agree at once.
 func (r *Run) expectForetold(ctx context.Context, flags []string) error {
-	if err := trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
-		var status foretold
-		err := r.Tidemark(ctx, r.Standby(), &status, "status")
-		if err == nil && (!slices.Equal(status.flags(), flags) || status.Ready != (len(flags) == 0)) {
-			err = fmt.Errorf("status should name %q, and says %+v", flags, status)
-		}
-		return err
+	if _, err := r.awaitForetold(ctx, fmt.Sprintf("name %q", flags), func(f foretold) bool {
+		return slices.Equal(f.flags(), flags) && f.Ready == (len(flags) == 0)
 	}); err != nil {
 		return err
 	}
@@ -132,8 +142,12 @@ func tryOnce(ctx context.Context, try func(context.Context) error) error { retur
 // withForetoldLoss makes the loss of a region stricter. Status has said that a failover is ready, so the first try must succeed, with no flag.
 func withForetoldLoss(faults []Fault) []Fault {
 	faults[slices.IndexFunc(faults, func(f Fault) bool { return f.Name == "failover" })].Inject = func(ctx context.Context, r *Run) error {
-		if err := r.awaitReadiness(ctx, true); err != nil {
+		ready, err := r.awaitNoObjectionLeft(ctx)
+		if err != nil {
 			return err
+		}
+		if !ready || r.migrating.Load() { // status cannot foretell the next statement
+			return regionLoss(ctx, r)
 		}
 		return r.loseRegion(ctx, tryOnce)
 	}

@@ -36,7 +36,8 @@ func doubtsOfLoss(silence lease.Silence, after time.Duration) (doubts Objections
 		})
 	}
 	// A fleet of one node renews nothing while its leader moves. A server that needs no lease answers too.
-	if silence.Unanswered < after {
+	// The span is shorter, since a region's last server may outlive its last renewal by seconds.
+	if silence.Unanswered < after*2/3 {
 		doubts = append(doubts, Objection{
 			Code:   "primary_answers",
 			Reason: "A server of the primary answers, so its region is not lost.",

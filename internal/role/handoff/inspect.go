@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/role/promote"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
@@ -34,7 +35,7 @@ type Findings struct {
 	// The rest is set only by an Inspector. A command has its own ways to ask for it, which also cover a node that is silent.
 
 	Reign fleet.Epoch `json:"reign"`
-	// Applied is the U of the newest batch when the inspection began.
+	// Applied is the U of the newest batch when the inspection began. It is 0 if the inspection left something out.
 	Applied fleet.Timestamp `json:"applied,omitempty"`
 	// Guessed are a few of the sequences whose gap needs consent.
 	Guessed []history.ShortGap `json:"guessed,omitempty"`
@@ -186,13 +187,16 @@ func inspectFully(ctx context.Context, conn *pgx.Conn, role fleet.Role) (Finding
 	if err := history.TrySequences(ctx, conn); err != nil {
 		return found, err
 	}
-	short, err := history.ShortGaps(ctx, conn, history.GapOfAMinute)
+	// The gap grows for as long as the primary is lost, and these findings may be a minute old by the opening.
+	short, err := history.ShortGaps(ctx, conn, promote.SequenceGap(max(time.Since(newest.U.Time()), role.Lease))+history.GapOfAMinute)
 	if err != nil {
 		return found, err
 	}
 	for _, gap := range short {
-		// One that is untried has come since a moment ago, and a command would try it first.
-		if gap.NeedsConsent() && !gap.Untried() && len(found.Guessed) < mostNamed {
+		// One that is untried has come since a moment ago, and a command would try it first. An automatic failover cannot.
+		if gap.Untried() {
+			found.Applied = 0
+		} else if gap.NeedsConsent() && len(found.Guessed) < mostNamed {
 			found.Guessed = append(found.Guessed, gap)
 		}
 	}
