@@ -53,7 +53,7 @@ The home's reply waits for a watermark that its own prepared parts hold back, un
 
 ## Costing nothing until it is used
 
-To pass the watermark on takes a call for each sync point on every node. So the agent sleeps in one call a second until a transaction asks. The first such commit waits for its first answer
+To pass the watermark on takes a call for each sync point on every node. So the agent sleeps in ten short calls a second until a transaction asks. The first such commit waits for its first answer
 before it commits: 317 ms in place of 144.
 
 ## When the watermark stops
@@ -69,4 +69,6 @@ The setting is no objection to a failover. It would withhold every automatic one
 ## What went wrong
 
 - Our own connections at first set `tidemark.max_loss = off` at login. The library of format 1 reserves the prefix, and would have refused the connections of `tidemark upgrade`.
+- The agent first slept for a second in each call, and so held a snapshot five times as long as any other of ours, on servers that never ask too.
+- The short form of `max-loss` first missed its planted bug, with one failover from a living primary and one kill. Neither loses what has left the primary. It now always begins with a cut.
 - `status` read the watermark after the agents had answered, so a spool could seem to have lost frames.

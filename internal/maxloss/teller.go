@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// sleepFor bounds one call of await_max_loss, which holds a snapshot.
-	sleepFor = time.Second
+	// sleepFor bounds one call of await_max_loss, whose snapshot keeps the old versions of a hot row from being pruned.
+	sleepFor = 100 * time.Millisecond
 	// repeatEvery lets the server tell a watermark that has stopped from an agent that has.
 	repeatEvery = 250 * time.Millisecond
 )

@@ -69,9 +69,13 @@ func awaitAcknowledged(ctx context.Context, load *trial.Load) error {
 	})
 }
 
+// loseRegionsUnderProtection begins with the cut. What a killed or frozen region had sent still arrives, so those hide a reply that is
+// only a little early.
 func loseRegionsUnderProtection(ctx context.Context, r *Run) error {
-	losses := []string{"killed", "cut-off", "frozen", "alive"}
-	for turn := r.Random.IntN(len(losses)); r.More(); turn++ {
+	losses := []string{"cut-off", "killed", "frozen", "alive"}
+	rest := losses[1:]
+	r.Random.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+	for turn := 0; r.More(); turn++ {
 		if err := protectedFailover(ctx, r, losses[turn%len(losses)]); err != nil {
 			return err
 		}
