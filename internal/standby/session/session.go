@@ -390,6 +390,10 @@ func (s *session) follow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// The duty does this too, in case there is no coordinator. Here it makes sure that a node can be read once it has sealed a sync point.
+	if err := history.AdmitReaders(ctx, s.conn, s.head, history.AsLeader); err != nil {
+		return err
+	}
 	frames, err := s.Receiver.attach(s.role, s.overlap, state.Position, rules, seat.wake)
 	if err != nil {
 		return err
