@@ -172,6 +172,10 @@ func TestTheRecipeForPgBouncerHidesASwitchoverAndFollowsAFailover(t *testing.T) 
 		})
 	}
 	writesTo("west")
+	write(t, filepath.Join(dir, "settings"), fmt.Sprintf("console='%s'\ntries=1\ninsist=yes\n", pooled("pgbouncer")))
+	if out, err := exec.CommandContext(ctx, recipe, dir, "pause", "4").CombinedOutput(); err != nil {
+		t.Errorf("a pause that insists gave %v: %s", err, out)
+	}
 	d.awaitPoint()
 	must(t, d.Pause(ctx, "west"))
 	d.tidemark("-c", d.SiteConfigPath("east"), "failover", "--to", "east", "--yes", "--accept-loss", "--accept-unarchived")
