@@ -10,4 +10,4 @@ CREATE FUNCTION tidemark.max_loss_state(
     OUT waits bigint, OUT waited_us bigint, OUT refusals bigint, OUT cut_off bigint, OUT unprotected bigint)
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_max_loss_state';
 
-REVOKE ALL ON FUNCTION tidemark.await_max_loss, tidemark.note_secured FROM PUBLIC;
+REVOKE ALL ON FUNCTION tidemark.await_max_loss, tidemark.note_secured, tidemark.max_loss_state FROM PUBLIC;
