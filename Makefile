@@ -72,7 +72,7 @@ deps-build:
 	@scripts/install-packages gcc libc6-dev libkrb5-dev libssl-dev postgresql-15 postgresql-server-dev-15
 
 deps-test: deps-build
-	@scripts/install-packages bindfs chromium curl etcd-server jq openssl patroni pgbouncer postgresql-15-partman postgresql-15-pgaudit postgresql-15-pglogical postgresql-15-postgis-3 postgresql-15-repack postgresql-15-wal2json procps prometheus python3 python3-django python3-etcd python3-psycopg python3-psycopg2 spin strace zstd
+	@scripts/install-packages age bindfs chromium curl etcd-server jq openssl patroni pgbouncer postgresql-15-partman postgresql-15-pgaudit postgresql-15-pglogical postgresql-15-postgis-3 postgresql-15-repack postgresql-15-wal2json procps prometheus python3 python3-django python3-etcd python3-psycopg python3-psycopg2 spin strace zstd
 
 deps-tools: deps-test
 	@scripts/install-packages default-jdk-headless libdbd-pg-perl libpostgresql-jdbc-java pgbackrest pgloader postgresql-15-cron \

@@ -82,6 +82,7 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [Restoring without replaying](restoring.md)
 - [A node's key seals its secrets](a-nodes-key-seals-its-secrets.md)
 - [Encrypting the archive](encrypting-the-archive.md)
+- [An independent verifier for a real shard](a-verifier-for-a-real-shard.md)
 
 ## Operating
 

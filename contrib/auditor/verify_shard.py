@@ -189,12 +189,11 @@ def signed_statement(path, public_key):
 def marker_hash(m):
     seconds, fraction, zone = re.fullmatch(r"(.{19})(?:\.(\d{1,6}))?(Z|[+-]\d\d:\d\d)", m["time"]).groups("")
     at = int(datetime.datetime.fromisoformat(seconds + zone.replace("Z", "+00:00")).timestamp()) * 10**6 + int(fraction.ljust(6, "0"))
-    numbers = struct.pack(">6q", m["number"], m["epoch"], int(m["u"]), int(m["d"]), at, m["nodes"])
-    if "commits" in m:
-        rest = struct.pack(">2q", m.get("back_to", 0), int(m.get("lost_until", 0))) + bytes.fromhex(m["commits"])
-        return blake3(b"tidemark marker 2\0" + numbers + bytes.fromhex(m["checksum"] + m["previous"]) + rest).hex()
-    back_to = struct.pack(">q", m["back_to"]) if m.get("back_to") else b""
-    return blake3(b"tidemark marker 1\0" + numbers + bytes.fromhex(m["checksum"] + m["previous"]) + back_to).hex()
+    fields = struct.pack(">6q", m["number"], m["epoch"], int(m["u"]), int(m["d"]), at, m["nodes"]) + bytes.fromhex(m["checksum"] + m["previous"])
+    back_to = struct.pack(">q", m.get("back_to", 0))
+    if "commits" not in m:
+        return blake3(b"tidemark marker 1\0" + fields + (back_to if m.get("back_to") else b"")).hex()
+    return blake3(b"tidemark marker 2\0" + fields + back_to + struct.pack(">q", int(m.get("lost_until", 0))) + bytes.fromhex(m["commits"])).hex()
 
 
 def follow_chain(statement):
@@ -205,6 +204,34 @@ def follow_chain(statement):
             sys.exit(f"sync point {marker['number']} of the bundle does not follow {last['number']}")
         last = marker
     return last
+
+
+def check_instant(statement: dict) -> None:
+    """Ties what a bundle says of the nodes on either side of its instant to the two markers. See docs/reference/commits.md."""
+    instant, before, after = statement["instant"], statement["marker"], (statement["chain"] or [{}])[0]
+    at, nodes, zero = int(instant["at"]), instant["nodes"], bytes(32).hex()
+
+    def rolled_up(level: str, side: str, field: str) -> str:
+        return roll_up(level, [(node["name"], node[side][field]) for node in nodes])
+
+    if "commits" not in after or not int(before["u"]) < at < int(after["u"]):
+        sys.exit("the bundle's instant does not lie between two sync points that have a chain of commits")
+    starts_again = all(node["before"]["link"] == zero for node in nodes)
+    if (sorted(node["name"] for node in nodes) != sorted(node["name"] for node in statement["nodes"])
+            or rolled_up("fleet", "before", "digest") != before["checksum"] or rolled_up("fleet", "after", "digest") != after["checksum"]
+            or rolled_up("chain", "after", "link") != after["commits"]
+            or not starts_again and rolled_up("chain", "before", "link") != before.get("commits")):
+        sys.exit("the bundle's nodes do not add up to the sync points on either side of its instant")
+    if at <= int(after.get("lost_until", 0)) and all(node["link"] == zero for node in nodes):
+        sys.exit("a failover has given up the time of the bundle's instant")
+
+
+def moment_of(statement: dict) -> str:
+    point = f"sync point {statement['marker']['number']}"
+    if "instant" not in statement:
+        return point
+    at = datetime.datetime(1970, 1, 1) + datetime.timedelta(microseconds=int(statement["instant"]["at"]))
+    return f"{point} and the commits through {at.isoformat(timespec='microseconds')}Z"
 
 
 # Reading rows.
@@ -544,63 +571,54 @@ def is_that_restore(conninfo, marker):
     return all(found.decode() == marker_hash(marker) for found, in copy_out(conninfo, "SELECT encode(marker, 'hex') FROM tidemark.restore"))
 
 
-def hash_schema(args, hasher, d, node, schema, wanted):
-    """Hashes the tables that wanted accepts, and takes the bundle's word for the others. Gives the digest, and whether all were the same."""
-    tables, ok = [], True
-    for table in schema["tables"]:
-        digest, rows = table["digest"], table["rows"]
-        if wanted(table):
-            columns = sorted(table["columns"], key=lambda column: column["id"])
-            pieces = own_rows(args, d, node, schema["name"], table["name"], columns)
-            lanes, rows, distinct = hasher.hash_table(pieces, columns, table.get("binding", []))
+class Hashed(NamedTuple):
+    """A table of the bundle, and what the server's rows add up to."""
+    table: dict
+    lanes: list[int]
+    rows: int
+    same: bool
+
+
+def hash_tables(args: argparse.Namespace, library: str | None, d: int, node: dict, shard: dict) -> dict[tuple[str, str], Hashed]:
+    """Reads the shard's tables, and those of other schemas whose rows show in one of them."""
+    wanted = [(schema["name"], table) for schema in node["shards"] for table in schema["tables"]
+              if schema is shard or any(in_schema(parent, shard["name"]) for parent in table.get("parents", []))]
+    hashed = {}
+    # A worker that was forked would keep the pipe to sort open.
+    with concurrent.futures.ProcessPoolExecutor(args.jobs, multiprocessing.get_context("spawn")) as pool:
+        hasher = Hasher(pool, args.jobs, library, Progress(sum(table["rows"] for _, table in wanted)))
+        for schema, table in wanted:
+            name, columns = table["name"], sorted(table["columns"], key=lambda column: column["id"])
+            lanes, rows, distinct = hasher.hash_table(own_rows(args, d, node, schema, name, columns), columns, table.get("binding", []))
             digest = table_digest(lanes, rows)
             if not distinct:
-                print(f"DIFFERS {table['name']}: two rows have one key, so the digest does not say which values belong together")
+                print(f"DIFFERS {name}: two rows have one key, so the digest does not say which values belong together")
             same = distinct and (digest, rows) == (table["digest"], table["rows"])
-            prefix = "" if schema["name"] == args.shard else schema["name"] + "."
-            print(f"{'ok     ' if same else 'DIFFERS'} {digest} {rows:12} {prefix}{table['name']}")
-            ok = ok and same
-        if rows:
-            tables.append((table["name"], entry(table, rows, digest)))
-    return roll_up("schema", tables), ok
-
-
-def hash_node(args: argparse.Namespace, d: int, node: dict, shard: dict) -> tuple[dict[str, str], bool]:
-    """Gives the digest of each of the node's schemas, and whether the tables that were read are as the bundle says."""
-    # A table of another schema is hashed too if its rows show in one of the shard's.
-    wanted = [table for schema in node["shards"] for table in schema["tables"]
-              if schema is shard or any(in_schema(parent, shard["name"]) for parent in table.get("parents", []))]
-    chosen, digests, ok = set(map(id, wanted)), {}, True
-    # A worker that was forked would keep the pipe to sort open.
-    pool = concurrent.futures.ProcessPoolExecutor(args.jobs, multiprocessing.get_context("spawn"))
-    with tempfile.TemporaryDirectory() as folder, pool:
-        hasher = Hasher(pool, args.jobs, compile_lanes(folder), Progress(sum(table["rows"] for table in wanted)))
-        # Every schema of the node is added up from its tables, so that the bundle cannot deny that one of them is an heir.
-        for schema in node["shards"]:
-            digests[schema["name"]], same = hash_schema(args, hasher, d, node, schema, lambda table: id(table) in chosen)
-            ok = ok and same
+            print(f"{'ok     ' if same else 'DIFFERS'} {digest} {rows:12} {'' if schema == args.shard else schema + '.'}{name}")
+            hashed[schema, name] = Hashed(table, lanes, rows, same)
     print(hasher.progress)
-    return digests, ok
+    return hashed
 
 
-def usable_cores() -> int:
-    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+def schema_digest(schema: dict, hashed: dict[tuple[str, str], Hashed]) -> str:
+    """Takes the bundle's word for the tables that have not been read."""
+    entries = []
+    for table in schema["tables"]:
+        found = hashed.get((schema["name"], table["name"]))
+        rows, digest = (found.rows, table_digest(found.lanes, found.rows)) if found else (table["rows"], table["digest"])
+        if rows:
+            entries.append((table["name"], entry(table, rows, digest)))
+    return roll_up("schema", entries)
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("bundle", help='a file from "tidemark proof"')
-    parser.add_argument("shard")
-    parser.add_argument("conninfo", help="of the standby's server that has the shard")
-    parser.add_argument("--public-key", required=True, help="the signer's, in PEM form")
-    parser.add_argument("--node", help="needed if several nodes have a schema of that name")
-    parser.add_argument("--restored", action="store_true", help="read the tables as they are: the server holds just this sync point")
-    parser.add_argument("--jobs", type=int, choices=range(1, 65), metavar="N", default=min(usable_cores(), 8), help="how many processes hash rows")
-    args = parser.parse_args()
-    statement = signed_statement(args.bundle, args.public_key)
-    if statement["format"] not in ("tidemark proof 1", "tidemark proof 2"):
-        sys.exit(f"this script does not know the format {statement['format']!r}")
-    marker, last = statement["marker"], follow_chain(statement)
+class Checked(NamedTuple):
+    ok: bool
+    statement: dict
+    node: dict
+    tables: dict[tuple[str, str], Hashed]
+
+
+def find_shard(args: argparse.Namespace, statement: dict) -> tuple[dict, dict]:
     for node in statement["nodes"]:
         names = [(s["name"],) for s in node["shards"]] + [(s["name"], table["name"]) for s in node["shards"] for table in s["tables"]]
         if len(set(names)) != len(names):
@@ -608,31 +626,73 @@ def main():
     found = [(n, s) for n in statement["nodes"] for s in n["shards"] if s["name"] == args.shard and args.node in (None, n["name"])]
     if len(found) != 1:
         sys.exit(f"{len(found)} nodes of the bundle have {args.shard}, not 1")
-    node, shard = found[0]
+    return found[0]
+
+
+def verify(args: argparse.Namespace, library: str | None) -> Checked:
+    statement = signed_statement(args.bundle, args.public_key)
+    if statement["format"] not in (["tidemark proof 3"] if "instant" in statement else ["tidemark proof 1", "tidemark proof 2"]):
+        sys.exit(f"this script does not know the format {statement['format']!r}")
+    marker = statement["marker"]
+    follow_chain(statement)
+    if "instant" in statement:
+        check_instant(statement)
+        if not args.restored:
+            sys.exit("the bundle is of an instant, which the standby cannot show: restore it, and use --restored")
+    node, shard = find_shard(args, statement)
 
     listed = f"SELECT 1 FROM tidemark.sync_points WHERE (number, u, d) = ({int(marker['number'])}, {int(marker['u'])}, {int(marker['d'])})"
     if not args.restored and not list(copy_out(args.conninfo, listed)):
         sys.exit(f"the server has no sync point {marker['number']} with the bundle's U and D")
-    if args.restored and not is_that_restore(args.conninfo, marker):
+    if args.restored and "instant" not in statement and not is_that_restore(args.conninfo, marker):
         sys.exit(f"the server was restored to another sync point than the bundle's {marker['number']}")
     if not same_layout(args.conninfo, shard) or not same_families(args.conninfo, node, shard):
-        print(f"That is NOT sync point {marker['number']}. If the tables have been altered since, restore it and use --restored.")
-        return 1
+        print("If the tables have been altered since, restore them and use --restored.")
+        return Checked(False, statement, node, {})
 
-    digests, ok = hash_node(args, int(marker["d"]), node, shard)
-
-    # From here up, the digests of the other nodes are the bundle's.
-    ours, empty = digests[shard["name"]], roll_up("schema", [])
+    hashed = hash_tables(args, library, int(marker["d"]), node, shard)
+    # Every schema of the node is added up from its tables, so that the bundle cannot deny that one of them is an heir.
+    digests = {schema["name"]: schema_digest(schema, hashed) for schema in node["shards"]}
+    empty = roll_up("schema", [])
     node_digest = roll_up("node", [part for part in digests.items() if part[1] != empty])
+    # From here up, the digests of the other nodes are the bundle's.
     checksum = roll_up("fleet", [(n["name"], node_digest if n is node else n["digest"]) for n in statement["nodes"]])
-    ok = ok and checksum == marker["checksum"]
-    print(f"{shard['name']} has the digest {ours}, which gives the checksum {checksum}.")
-    print(f"That is {'' if ok else 'NOT '}sync point {marker['number']}.")
+    print(f"{shard['name']} has the digest {digests[shard['name']]}, which gives the checksum {checksum}.")
+    ok = all(table.same for table in hashed.values()) and checksum == statement.get("instant", marker)["checksum"]
+    return Checked(ok, statement, node, hashed)
+
+
+def conclude(statement: dict, ok: bool) -> int:
+    print(f"That is {'' if ok else 'NOT '}{moment_of(statement)}.")
     if ok:
-        print(f"Its U is {marker['u']}. That and its number rest on the signer's word, unless you know")
+        last = (statement["chain"] or [statement["marker"]])[-1]
+        print(f"The sync point's U is {statement['marker']['u']}. That and its number rest on the signer's word, unless you know")
         print(f"from elsewhere that sync point {last['number']} has the hash {marker_hash(last)}.")
         print("The types of columns, and the tables that have no rows, rest on the signer's word and on the server's.")
     return 0 if ok else 1
+
+
+def arguments(description: str) -> argparse.ArgumentParser:
+    cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("bundle", help='a file from "tidemark proof"')
+    parser.add_argument("shard")
+    parser.add_argument("conninfo", help="of the server that has the shard: the standby's, or a restored one")
+    parser.add_argument("--public-key", required=True, help="the signer's, in PEM form")
+    parser.add_argument("--node", help="needed if several nodes have a schema of that name")
+    parser.add_argument("--restored", action="store_true", help="read the tables as they are: the server holds just this sync point")
+    parser.add_argument("--jobs", type=int, choices=range(1, 65), metavar="N", default=min(cores, 8), help="how many processes hash rows")
+    return parser
+
+
+def main() -> int:
+    args = arguments(__doc__).parse_args()
+    with tempfile.TemporaryDirectory() as folder:
+        checked = verify(args, compile_lanes(folder))
+    code = conclude(checked.statement, checked.ok)
+    if checked.ok and "instant" in checked.statement:
+        print("No marker has the checksum of an instant, so that too rests on the signer's word. verify_instant.py checks it.")
+    return code
 
 
 if __name__ == "__main__":

@@ -62,17 +62,24 @@ func (s *site) commit(conn *pgx.Conn, statements ...string) (instants []instant)
 // expectAt restores and proves each instant.
 func (s *site) expectAt(instants ...instant) {
 	s.Helper()
+	s.expectVerdictAt(verified, instants...)
+}
+
+// expectVerdictAt is expectAt, with what the independent verifier must say.
+func (s *site) expectVerdictAt(verdict string, instants ...instant) {
+	s.Helper()
 	for _, i := range instants {
 		var restored, proved restore.Result
 		s.run(&restored, "restore --jobs 2 --at", i.at, s.into())
 		if got := ask[string](s, s.target(), describeOdd); got != i.tables || restored.At != i.at {
 			s.Fatalf("after %s\nthe primary had %s\nand %+v has %s", i.sql, i.tables, restored, got)
 		}
-		bundle := filepath.Join(s.Dir, "instant.json")
+		bundle := s.bundlePath()
 		s.run(nil, "proof --at", i.at, "--out", bundle)
 		if s.run(&proved, "proof check", bundle); proved.At != i.at || proved.ChecksumAt != restored.ChecksumAt || proved.Rows != restored.Rows {
 			s.Fatalf("after %s\nthe proof is of %+v\nand the restore of %+v", i.sql, proved, restored)
 		}
+		s.verifierSays(verdict)
 	}
 }
 
@@ -102,7 +109,8 @@ func TestEveryCommitOfAStallCanBeRestoredAndProved(t *testing.T) {
 	if !ask[bool](s, s.target(), `SELECT last_value >= (SELECT max(id) FROM odd.t) FROM odd.t_id_seq`) {
 		t.Error("a sequence that was restarted later is below its rows")
 	}
-	s.expectAt(all[2:]...)
+	s.expectVerdictAt("UNKNOWN odd.t:", all[2:7]...) // it has lost a column, and is about to lose its rows
+	s.expectAt(all[7:]...)
 	if ask[bool](s, s.Leaders("west")[0], `SELECT bool_or(position('hush' IN records) > 0) FROM tidemark.commits`) {
 		t.Error("the commits have a secret")
 	}
@@ -229,8 +237,9 @@ func TestForgedCommitsAreCaught(t *testing.T) {
 			})
 		}
 	}
+	s.expectAt(paid)
 	check := fmt.Sprint("archive check --wait 0s --through ", last.Number)
-	for name, harm := range map[string]func(){
+	harms := map[string]func(){
 		"a changed row": onCommit(func(k *change.Kept) []byte { return bytes.Replace(k.Raw, []byte("pay 100"), []byte("pay 900"), 1) }),
 		"a moved timestamp": onCommit(func(k *change.Kept) []byte {
 			if k.Kind == change.KindBegin {
@@ -239,7 +248,18 @@ func TestForgedCommitsAreCaught(t *testing.T) {
 			return k.Raw
 		}),
 		"a commit left out": onCommit(func(*change.Kept) []byte { return nil }),
-	} {
+	}
+	for _, harm := range harms {
+		harm()
+		s.verifierSays("its commits do not lead to the later marker")
+		v.mend()
+	}
+	whole := v.take(segment.Key())
+	s.verifierSays("has no segment of n0")
+	pgtest.Must(t, os.WriteFile(filepath.Join(v.root, segment.Key()), whole[:len(whole)-40], 0o644))
+	s.verifierSays("ends too soon")
+	v.mend()
+	for name, harm := range harms {
 		t.Log(name)
 		harm()
 		s.fails(damaged, "do not lead from sync point", "restore --at", paid.at, s.into())

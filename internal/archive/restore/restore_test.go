@@ -148,15 +148,20 @@ func TestTheAuditorsGuide(t *testing.T) {
 	pgtest.Must(t, err)
 	var commands string
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(page), -1) {
+		if strings.HasPrefix(block[1], "tidemark proof --at") {
+			commands += "TIDEMARK_USER=operator TIDEMARK_CONFIG=" + s.ConfigPath() + " "
+		}
 		commands += block[1]
 	}
+	s.run(nil, "certs issue carol --role auditor")
 	cmd := exec.CommandContext(t.Context(), "bash", "-euo", "pipefail", "-c", commands)
 	cmd.Dir = t.TempDir()
 	cmd.Env = append(os.Environ(), "PATH="+pgtest.BinDir()+":"+filepath.Join(root, "contrib/auditor")+":"+os.Getenv("PATH"),
-		"TIDEMARK_CONFIG="+s.ConfigPath(), "TARGET="+s.spare.ConfigPath(), "RESTORED="+s.target().Conninfo, "WHEN="+m.U.Time().Format(time.RFC3339Nano))
+		"TIDEMARK_CONFIG="+strings.TrimPrefix(s.deskWith("carol.pem"), "-c "), "TIDEMARK_USER=carol", "KEY="+filepath.Join(s.TLSDir(), "carol.pem"),
+		"ARCHIVE="+filepath.Join(s.Dir, "archive"), "TARGET="+s.spare.ConfigPath(), "RESTORED="+s.target().Conninfo, "WHEN="+(m.U+1).Time().Format(time.RFC3339Nano))
 	out, err := cmd.CombinedOutput()
 	for _, text := range []string{
-		"Sync points 1 to", fmt.Sprintf("Restored sync point %d", m.Number), "OK, checksum " + m.Checksum.Short(), "That is sync point",
+		"Sync points 1 to", fmt.Sprintf("Restored an instant between sync points %d and ", m.Number), "OK, checksum ", "That is sync point", "commits lie at or before the instant",
 		"Archive: OK", "etcd confirms", "no longer held",
 	} {
 		if err != nil || !strings.Contains(string(out), text) {

@@ -1,0 +1,83 @@
+package restore_test
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/audit/proof"
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/identity"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+const verified = "That is sync point"
+
+func (s *site) bundlePath() string { return filepath.Join(s.Dir, "instant.json") }
+
+// verifierSays has the independent verifier check the schema "odd" of the last restore against the last proof.
+func (s *site) verifierSays(words string) {
+	s.Helper()
+	out, err := exec.CommandContext(s.Context(), filepath.Join(filepath.Dir(pgtest.BinDir()), "contrib/auditor/verify_instant.py"),
+		"--jobs", "2", "--public-key", filepath.Join(s.Dir, "proof.key.pub"), "--key", identity.File(s.TLSDir(), "operator"),
+		s.bundlePath(), "odd", s.target().AdminConninfo, filepath.Join(s.Dir, "archive")).CombinedOutput()
+	if (err == nil) != (words == verified) || !strings.Contains(string(out), words) {
+		s.Fatalf("the verifier should say %q, and ended with %v:\n%s", words, err, out)
+	}
+}
+
+func TestTheVerifierDoesNotTakeTheSignersWordForAnInstant(t *testing.T) {
+	// The rows make several of the verifier's pieces.
+	s := startSite(t, rig.Options{Tune: func(c *config.Config) { c.Archive.MergeAfter = time.Second }}, createOdd,
+		`INSERT INTO odd.t (n, doc) SELECT i, repeat(md5(i::text), 10) FROM generate_series(1, 20000) i`)
+	pgtest.Must(t, s.load.Abort())
+	s.archived()
+	var paid, undone instant
+	var before, after proof.Statement
+	signer := filepath.Join(s.Dir, "proof.key")
+	var key ed25519.PrivateKey
+	prove := func(i instant) proof.Statement {
+		s.run(nil, "proof --at", i.at, "--out", s.bundlePath())
+		bundle, err := os.ReadFile(s.bundlePath())
+		pgtest.Must(t, err)
+		key, _, err = proof.SigningKey(signer)
+		pgtest.Must(t, err)
+		statement, err := proof.Open(bundle, key.Public().(ed25519.PublicKey))
+		pgtest.Must(t, err)
+		return statement
+	}
+	pgtest.Eventually(t, "two commits lie between the same sync points", func() bool {
+		pgtest.Must(t, s.Kill(t.Context(), "coordinator:west"))
+		both := s.commit(s.connect(), `UPDATE odd.t SET spare = 'pay 100' WHERE id = 1`, `UPDATE odd.t SET spare = 'pay 900' WHERE id = 1`)
+		pgtest.Must(t, s.Start(t.Context(), "coordinator:west"))
+		s.archived()
+		paid, undone = both[0], both[1]
+		before, after = prove(paid), prove(undone)
+		return before.Instant != nil && after.Instant != nil && before.Marker.Number == after.Marker.Number
+	})
+	pgtest.Eventually(t, "their segment is in a merged object", func() bool {
+		loose, err := os.ReadDir(filepath.Join(s.Dir, "archive/lab/nodes/n0/segments"))
+		return err == nil && len(loose) > 0 && loose[0].Name()[21:] > fmt.Sprintf("%020d", before.Marker.Number+1)
+	})
+	pgtest.Must(t, s.Kill(t.Context(), "agent:west")) // or they would go on merging
+	s.expectAt(undone)
+
+	t.Log("the signer passes off the later rows as those of the earlier instant")
+	forged := before
+	forged.Nodes, forged.Instant.Checksum = after.Nodes, after.Instant.Checksum
+	bundle, err := proof.Sign(forged, key)
+	pgtest.Must(t, err)
+	pgtest.Must(t, os.WriteFile(s.bundlePath(), bundle, 0o644))
+	s.verifierSays("odd.t: the commits do not lead through its rows")
+
+	t.Log("a key comes twice, far apart")
+	pgtest.Must(t, trial.Exec(t.Context(), s.target().AdminConninfo, `ALTER TABLE odd.t DROP CONSTRAINT t_pkey`, `INSERT INTO odd.t (id) VALUES (2)`))
+	s.verifierSays("two rows have one key")
+}
