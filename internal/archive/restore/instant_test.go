@@ -93,7 +93,7 @@ func TestEveryCommitOfAStallCanBeRestoredAndProved(t *testing.T) {
 		`SET tidemark.small_table_size = 0; UPDATE odd.t SET n = n + 1; UPDATE odd.t SET n = n + 1 WHERE id < 5; UPDATE odd.t SET n = n`,
 		`UPDATE odd.t SET doc = doc || 'y' WHERE id < 3; UPDATE odd.t SET id = -id WHERE id IN (2, 7); INSERT INTO odd.t (n) SELECT generate_series(1, 100)`,
 		`ALTER TABLE odd.t ADD born text DEFAULT 'EUR', DROP spare; UPDATE odd.t SET born = NULL WHERE id = 4`,
-		`CREATE TABLE odd.keyless AS SELECT i % 2 AS n FROM generate_series(1, 6) i; SET app.token = 'hush'; ALTER TABLE odd.keyless ADD doc text; RESET app.token`,
+		`CREATE TABLE odd.keyless AS SELECT i % 2 AS n FROM generate_series(1, 6) i; SET app.token = 'jazzy_key'; ALTER TABLE odd.keyless ADD doc text; RESET app.token`,
 		`ALTER TABLE odd.t DROP CONSTRAINT t_pkey; UPDATE odd.t SET n = 0 WHERE id = 9`,
 		// These two are shipped in pieces.
 		`INSERT INTO odd.keyless VALUES (7, repeat('long', 1200000)); UPDATE odd.keyless SET n = 8 WHERE n = 0`,
@@ -111,7 +111,7 @@ func TestEveryCommitOfAStallCanBeRestoredAndProved(t *testing.T) {
 	}
 	s.expectVerdictAt("UNKNOWN odd.t:", all[2:7]...) // it has lost a column, and is about to lose its rows
 	s.expectAt(all[7:]...)
-	if ask[bool](s, s.Leaders("west")[0], `SELECT bool_or(position('hush' IN records) > 0) FROM tidemark.commits`) {
+	if ask[bool](s, s.Leaders("west")[0], `SELECT bool_or(position('jazzy_key' IN records) > 0) FROM tidemark.commits`) {
 		t.Error("the commits have a secret")
 	}
 	s.run(nil, "archive check")
