@@ -65,26 +65,33 @@ func (t *Table) countEntries(image, except change.Image, key []byte, isNew bool)
 
 func (t *Table) countElement(id change.ColumnID, entry, key []byte, isNew bool) {
 	var room [256]byte
-	var stretched lanes
+	share := t.tally(id, isNew)
 	if len(entry)+len(key) <= len(room) { // which then stays on the stack
-		stretchShort(&stretched, append(append(room[:0], entry...), key...))
+		countShort(&t.total.lanes, share, append(append(room[:0], entry...), key...), isNew)
 	} else {
-		stretch(&stretched, slices.Concat(entry, key))
+		countLanes(&t.total.lanes, share, slices.Concat(entry, key), isNew)
 	}
-	t.count(id, &stretched, isNew)
 }
 
 // count puts a stretched element in, or takes it out. Each row has one that belongs to no column.
 func (t *Table) count(id change.ColumnID, stretched *lanes, isNew bool) {
 	t.total.lanes.combine(stretched, isNew)
+	if share := t.tally(id, isNew); share != nil {
+		share.combine(stretched, isNew)
+	}
+}
+
+// tally counts a row if the element stands for one. It gives the share of the element's column, or nil.
+func (t *Table) tally(id change.ColumnID, isNew bool) *lanes {
 	switch {
 	case id == noColumn && isNew:
 		t.total.Rows++
 	case id == noColumn:
 		t.total.Rows--
 	case t.ByColumn():
-		t.column(id).combine(stretched, isNew)
+		return t.column(id)
 	}
+	return nil
 }
 
 func (l *lanes) combine(other *lanes, add bool) {

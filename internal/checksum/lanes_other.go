@@ -2,7 +2,15 @@
 
 package checksum
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"lukechampine.com/blake3/guts"
+)
+
+func countRoot(total, share *lanes, root *guts.Node, isNew bool) {
+	countRootByLibrary(total, share, root, isNew)
+}
 
 func addLanes(dst, src *lanes) {
 	le := binary.LittleEndian

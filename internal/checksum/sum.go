@@ -28,15 +28,12 @@ type Sum struct {
 
 // Change takes the old row out and puts the new one in.
 func (s *Sum) Change(p change.Pair) {
-	var stretched lanes
 	if p.Old != nil {
-		stretch(&stretched, p.Old)
-		subtractLanes(&s.lanes, &stretched)
+		countLanes(&s.lanes, nil, p.Old, false)
 		s.Rows--
 	}
 	if p.New != nil {
-		stretch(&stretched, p.New)
-		addLanes(&s.lanes, &stretched)
+		countLanes(&s.lanes, nil, p.New, true)
 		s.Rows++
 	}
 }
@@ -70,18 +67,19 @@ func (s *Sum) Digest() fleet.Digest {
 	return blake3.Sum256(s.AppendTo(b[:0]))
 }
 
-// stretch gives the first 2,048 bytes of BLAKE3's output for the image.
-func stretch(out *lanes, image []byte) {
-	if len(image) > guts.ChunkSize {
-		stretchLong(out, image)
-	} else {
-		stretchShort(out, image)
+// countLanes puts an element's lanes into a total and into a share of it, which may be nil, or takes them out.
+func countLanes(total, share *lanes, element []byte, isNew bool) {
+	if len(element) <= guts.ChunkSize {
+		countShort(total, share, element, isNew)
+		return
 	}
+	var stretched lanes
+	stretch(&stretched, element)
+	stretched.countIn(total, share, isNew)
 }
 
-// Nearly every row fits one chunk. Going straight to the compression function saves the hasher's set-up.
-func stretchShort(out *lanes, image []byte) {
-	const half = len(out) / 2
+// Nearly every element fits one chunk. Going straight to the compression function saves the hasher's set-up.
+func countShort(total, share *lanes, image []byte, isNew bool) {
 	root := guts.Node{CV: guts.IV, Flags: guts.FlagChunkStart, BlockLen: guts.BlockSize}
 	for ; len(image) > guts.BlockSize; image = image[guts.BlockSize:] {
 		root.Block = guts.PadBlock(image[:guts.BlockSize])
@@ -89,12 +87,27 @@ func stretchShort(out *lanes, image []byte) {
 	}
 	root.Block, root.BlockLen = guts.PadBlock(image), uint32(len(image))
 	root.Flags |= guts.FlagChunkEnd | guts.FlagRoot
-	guts.CompressBlocks((*[half]byte)(out[:half]), root)
-	root.Counter = guts.MaxSIMD
-	guts.CompressBlocks((*[half]byte)(out[half:]), root)
+	countRoot(total, share, &root, isNew)
 }
 
-func stretchLong(out *lanes, image []byte) {
+func countRootByLibrary(total, share *lanes, root *guts.Node, isNew bool) {
+	var stretched lanes
+	const half = len(stretched) / 2
+	guts.CompressBlocks((*[half]byte)(stretched[:half]), *root)
+	root.Counter = guts.MaxSIMD
+	guts.CompressBlocks((*[half]byte)(stretched[half:]), *root)
+	stretched.countIn(total, share, isNew)
+}
+
+func (l *lanes) countIn(total, share *lanes, isNew bool) {
+	total.combine(l, isNew)
+	if share != nil {
+		share.combine(l, isNew)
+	}
+}
+
+// stretch gives the first 2,048 bytes of BLAKE3's output for the image.
+func stretch(out *lanes, image []byte) {
 	hasher := blake3.New(len(out), nil)
 	hasher.Write(image)
 	*out = lanes(hasher.Sum(nil))
