@@ -30,6 +30,17 @@ static fmgr_hook_type next_hook;
 static FmgrInfo *watched;
 static XLogRecPtr start;
 
+/* Most commits call one of our functions, and tm_own_schema() reads a catalog.  A schema that was ours stays so while writes are captured. */
+static bool
+is_own_schema(Oid schema)
+{
+	static Oid	own;
+
+	if (schema != own)
+		own = tm_own_schema();
+	return schema == own;
+}
+
 static bool
 may_store_rows(Oid function)
 {
@@ -43,7 +54,7 @@ may_store_rows(Oid function)
 	if (tuple == NULL)
 		return false;
 	form = (Form_pg_proc) GETSTRUCT(tuple);
-	may = form->prolang == ClanguageId && form->provolatile == PROVOLATILE_VOLATILE && form->pronamespace != tm_own_schema();
+	may = form->prolang == ClanguageId && form->provolatile == PROVOLATILE_VOLATILE && !is_own_schema(form->pronamespace);
 
 	/* PostgreSQL itself calls such a one, as to run a DO block.  What that stores, it stores by queries. */
 	may &= form->pronargs != 1 || form->proargtypes.values[0] != INTERNALOID;

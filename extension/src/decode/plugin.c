@@ -441,6 +441,8 @@ tm_wait_until_durable(LogicalDecodingContext *ctx, XLogRecPtr lsn)
 	{
 		(void) WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH,
 						 DURABLE_POLL_MS, PG_WAIT_EXTENSION);
+		/* This sets the latch, so it must come before the reset, or we would never sleep. */
+		OutputPluginUpdateProgress(ctx, false);
 		ResetLatch(MyLatch);
 		CHECK_FOR_INTERRUPTS();
 		if (ConfigReloadPending)
@@ -448,7 +450,6 @@ tm_wait_until_durable(LogicalDecodingContext *ctx, XLogRecPtr lsn)
 			ConfigReloadPending = false;
 			ProcessConfigFile(PGC_SIGHUP);
 		}
-		OutputPluginUpdateProgress(ctx, false);
 	}
 }
 
