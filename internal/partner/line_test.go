@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
@@ -58,16 +60,48 @@ func TestCommitsAreHeardByDatagramsOrElseByTheConnectionAndOnlyDuringTheLease(t 
 	grant(port, clock())
 	pgtest.Eventually(t, "the line is up again", commitsByDatagram)
 
+	// commit_delay has one flush serve them all.
+	group := []*pgx.Conn{app}
+	for range 15 {
+		group = append(group, server.Connect("postgres"))
+	}
+	replied := make(chan error, len(group))
+	commitTogether := func() {
+		for _, conn := range group {
+			go func() {
+				var position int64
+				err := conn.QueryRow(context.Background(), `
+					INSERT INTO t SELECT 2 FROM set_config('commit_siblings', '0', false) a, set_config('commit_delay', '100000', false) b
+					RETURNING pg_current_wal_insert_lsn() - '0/0'`).Scan(&position)
+				if last, _ := a.notes.newest(); err == nil && last.Note.Through <= position {
+					t.Errorf("a commit after %d was acknowledged, and the partner has %+v", position, last)
+				}
+				replied <- err
+			}()
+		}
+	}
+	pgtest.Eventually(t, "commits that are flushed together share a datagram", func() bool {
+		asked := questions()
+		before, _ := a.notes.newest()
+		commitTogether()
+		for range group {
+			pgtest.Must(t, <-replied)
+		}
+		after, _ := a.notes.newest()
+		return int(after.Edition-before.Edition) < len(group) && questions() == asked
+	})
+
 	grant(port, clock()-time.Hour.Microseconds())
-	replied := make(chan error, 1)
-	go func() { replied <- app.PgConn().Exec(context.Background(), `INSERT INTO t VALUES (2)`).Close() }()
+	commitTogether()
 	pgtest.Eventually(t, "the partner says that the lease has ended", func() (unheard bool) {
 		pgtest.Must(t, admin.QueryRow(ctx, `SELECT unheard FROM tidemark.hearing()`).Scan(&unheard))
 		return unheard
 	})
 	server.Exec(`SELECT tidemark.void_lease(false)`)
-	if <-replied == nil {
-		t.Error("a commit was acknowledged after the lease had ended by the partner's clock")
+	for range group {
+		if <-replied == nil {
+			t.Error("a commit was acknowledged after the lease had ended by the partner's clock")
+		}
 	}
 }
 

@@ -43,7 +43,7 @@ static struct
 	int64		since;			/* on the monotonic clock */
 	int64		patience;		/* after which a renewal is wanted */
 	bool		by_setting;
-	bool		on_line;		/* the partner has been sent a datagram */
+	XLogRecPtr	own_record;		/* a position in the commit's own, or 0 */
 }			held;
 
 static void
@@ -64,12 +64,14 @@ ask_by_connection(void)
 
 /*
  * Our commit is durable, and passed the fence in "reign".  A replica has heard of
- * it if it has the log up to "record".  This comes before its flight ends, so that
+ * it if it has the log up to "record", which need not be its own if it logged nothing.
+ *
+ * This comes before its flight ends, so that
  * a drain goes on waiting, and the epoch is not closed to renewals while the reply
  * needs one.
  */
 void
-tm_reply_hold(int64 reign, bool needs_listener, XLogRecPtr record)
+tm_reply_hold(int64 reign, bool needs_listener, XLogRecPtr record, bool is_own)
 {
 	if (tm_mode() != TM_ARMED)
 		return;
@@ -80,11 +82,9 @@ tm_reply_hold(int64 reign, bool needs_listener, XLogRecPtr record)
 	held.reign = reign;
 	held.since = tm_monotonic();
 	held.by_setting = tm_commit_awaits_renewal;
-	held.on_line = !held.by_setting && tm_line_ask();
+	held.own_record = is_own ? record : InvalidXLogRecPtr;
 	held.question = 0;
 	tm_flights[MyProcNumber].holds_reply = true;
-	if (!held.on_line || !tm_shared->hearing.line_is_up)
-		ask_by_connection();
 }
 
 /* A server that Tidemark was removed from while it held its lease needs no listener. */
@@ -118,15 +118,14 @@ await_connection(void)
 static bool
 await_listener(void)
 {
-	if (held.on_line && held.question == 0)
-	{
-		if (tm_line_is_answered(true))
-			return !tm_reign_was_lost(held.reign);
-		ask_by_connection();
-	}
+	bool		on_line = !held.by_setting && tm_line_ask(held.own_record);
+
+	if (on_line && tm_shared->hearing.line_is_up && tm_line_is_answered(true))
+		return !tm_reign_was_lost(held.reign);
+	ask_by_connection();
 	if (!await_connection())
 		return false;
-	if (held.on_line)
+	if (on_line)
 		(void) tm_line_is_answered(false);
 	return true;
 }

@@ -227,7 +227,7 @@ confirm(XLogRecPtr end, bool may_wait)
 	if (commit.synchronous && commit.need != TM_NEED_NOTHING)
 		tm_acknowledge(commit.record, commit.reign);
 	if (commit.need != TM_NEED_NOTHING)
-		tm_reply_hold(commit.reign, commit.synchronous, commit.record);
+		tm_reply_hold(commit.reign, commit.synchronous, commit.record, !commit.unlogged);
 	if (commit.ts != 0)
 		last_commit_ts = commit.ts;
 	return true;
@@ -408,7 +408,7 @@ confirm_drawn_values(void)
 		record = await_replica();
 		set_synchronous_commit(level);
 	}
-	tm_reply_hold(reign, true, record);
+	tm_reply_hold(reign, true, record, false);
 }
 
 static void
@@ -525,6 +525,7 @@ tm_finish_end(void)
 void
 tm_finish_was_done(void)
 {
+	commit.unlogged = true;
 	confirm_unlogged();
 	land();
 	tm_reply_await();

@@ -59,6 +59,10 @@ tm_hearing_init(TmHearing *hearing)
 {
 	pg_atomic_init_u32(&hearing->required, false);
 	pg_atomic_init_u64(&hearing->through, 0);
+	pg_atomic_init_u64(&hearing->told, 0);
+	pg_atomic_init_u64(&hearing->heard, 0);
+	pg_atomic_init_u32(&hearing->answers, 0);
+	pg_atomic_init_u32(&hearing->sleepers, 0);
 	pg_atomic_init_u64(&hearing->asked, 0);
 	pg_atomic_init_u64(&hearing->answered, 0);
 	pg_atomic_init_u64(&hearing->unheard_since, 0);

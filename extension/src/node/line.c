@@ -14,13 +14,20 @@
  * adds a reading of its clock.  That needs no MAC: a false one only delays commits.
  * internal/partner/line.go is the other end.
  *
+ * One flush makes a whole group of commits durable.  The first of them to come
+ * here tells the partner how far the log is flushed, and so asks for them all.  The
+ * others wait for that answer, or find that it has come.
+ *
  * All this happens after a commit, so a failure only leaves a question unanswered.
  */
 #include "postgres.h"
 
+#include <linux/futex.h>
 #include <poll.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
+#include "access/xlog.h"
 #include "common/ip.h"
 #include "port/pg_bswap.h"
 #include "storage/fd.h"
@@ -56,6 +63,8 @@ static pgsocket sock = PGINVALID_SOCKET;
 static int	family;
 static uint64 nonce;
 static uint8 awaited[HALF_MAC];
+static int64 position;			/* that the partner is to hear of */
+static bool is_shared;			/* the question is another commit's */
 static int64 asked_of;			/* the partner's secret */
 static int64 asked_at;			/* on the raw clock */
 
@@ -92,13 +101,40 @@ open_socket(int wanted)
 	return sock != PGINVALID_SOCKET;
 }
 
-/* Tells the partner of all that has been committed, and says whether a datagram has left. */
+/* Gives the position to ask about, or -1 if another commit has asked about all of the log up to "record". */
+static int64
+claim_question(XLogRecPtr record)
+{
+	TmHearing  *hearing = &tm_shared->hearing;
+	uint64		told = pg_atomic_read_u64(&hearing->told);
+
+	if (record == InvalidXLogRecPtr || tm_has_replica())
+		return tm_get(&hearing->through);
+	while (told < record)
+	{
+		XLogRecPtr	flushed = GetFlushRecPtr(NULL);
+		int64		through;
+
+		/* At the end of a page it may lie within a record, and a crash would leave the log shorter. */
+		if (flushed % XLOG_BLCKSZ != 0)
+			tm_raise(&hearing->through, flushed);
+		through = tm_get(&hearing->through);
+		if (pg_atomic_compare_exchange_u64(&hearing->told, &told, through))
+			return through;
+	}
+	return -1;
+}
+
+/*
+ * Has the partner told of our commit, and says whether a datagram has left.  If the
+ * commit has no flushed record of its own, only a new question will do for it.
+ */
 bool
-tm_line_ask(void)
+tm_line_ask(XLogRecPtr record)
 {
 	const TmListeners *listeners = &tm_shared->hearing.listeners;
 	int64		reign = tm_get(&tm_shared->reign);
-	int64		through = tm_get(&tm_shared->hearing.through);
+	int64		through;
 	int64		lease_end;
 	int64		signature;
 	uint8		mac[TM_MAC_SIZE];
@@ -110,8 +146,14 @@ tm_line_ask(void)
 	asked_of = listeners->partner_secret;
 	lease_end = listeners->partner_clock + listeners->duration;
 	LWLockRelease(tm_shared->lock);
-	if (line.address.salen == 0 || !open_socket(line.address.addr.ss_family) ||
-		!tm_sign_note(reign, tm_shared->incarnation, through, line.lives, &signature))
+	if (line.address.salen == 0)
+		return false;
+	through = claim_question(record);
+	is_shared = through < 0;
+	position = is_shared ? record : through;
+	if (is_shared)
+		return true;
+	if (!open_socket(line.address.addr.ss_family) || !tm_sign_note(reign, tm_shared->incarnation, through, line.lives, &signature))
 		return false;
 
 	question.format = pg_hton64(LINE_FORMAT);
@@ -152,15 +194,60 @@ is_answered_by(int64 deadline)
 	return false;
 }
 
+/* A condition variable would send each sleeper a signal, which costs about as much as its own datagram would. */
+static void
+futex(int operation, uint32 value, const struct timespec *timeout)
+{
+	(void) syscall(SYS_futex, &tm_shared->hearing.answers.value, operation, value, timeout, NULL, 0);
+}
+
+static void
+pass_answer_on(void)
+{
+	TmHearing  *hearing = &tm_shared->hearing;
+
+	tm_raise(&hearing->heard, position);
+	pg_atomic_fetch_add_u32(&hearing->answers, 1);
+	if (pg_atomic_read_u32(&hearing->sleepers) > 0)
+		futex(FUTEX_WAKE, INT_MAX, NULL);
+}
+
+static bool
+is_passed_on_by(int64 deadline)
+{
+	TmHearing  *hearing = &tm_shared->hearing;
+
+	for (;;)
+	{
+		uint32		answers = pg_atomic_read_u32(&hearing->answers);
+		int64		left;
+
+		pg_read_barrier();
+		if (tm_get(&hearing->heard) >= position)
+			return true;
+		left = deadline - tm_monotonic();
+		if (left <= 0 || left > PATIENCE_US)
+			return false;
+		pg_atomic_fetch_add_u32(&hearing->sleepers, 1);
+		futex(FUTEX_WAIT, answers, &(struct timespec) {.tv_nsec = left * 1000});
+		pg_atomic_fetch_sub_u32(&hearing->sleepers, 1);
+	}
+}
+
 /* Has our last question been answered, or is it within a moment? */
 bool
 tm_line_is_answered(bool wait)
 {
+	int64		deadline = wait ? tm_monotonic() + PATIENCE_US : 0;
 	bool		answered;
 
 	pgstat_report_wait_start(PG_WAIT_EXTENSION);
-	answered = is_answered_by(wait ? tm_monotonic() + PATIENCE_US : 0);
+	answered = is_shared ? is_passed_on_by(deadline) : is_answered_by(deadline);
 	pgstat_report_wait_end();
+	if (is_shared)
+		return answered;
+	if (answered)
+		pass_answer_on();
 	if (tm_shared->hearing.line_is_up != answered)
 		tm_shared->hearing.line_is_up = answered;
 	return answered;

@@ -107,10 +107,14 @@ typedef struct TmHearing
 {
 	TmListeners listeners;		/* of the newest lease */
 	pg_atomic_uint32 required;	/* theirs, to be read without the lock */
-	pg_atomic_uint64 through;	/* no reply has told of a record that ends later */
+	pg_atomic_uint64 through;	/* flushed; no reply has told of a record that ends later */
 	pg_atomic_uint64 asked;		/* the number of the last question to the partner */
 	pg_atomic_uint64 answered;
 	pg_atomic_uint64 unheard_since; /* on the monotonic clock, or 0 */
+	pg_atomic_uint64 told;		/* the highest position in a datagram; see line.c */
+	pg_atomic_uint64 heard;		/* and in one that was answered */
+	pg_atomic_uint32 answers;	/* counts those, for commits to sleep on */
+	pg_atomic_uint32 sleepers;
 	volatile bool line_is_up;
 	TmOtherClock partner_clock;
 	TmOtherClock replica_clocks[TM_MAX_REPLICAS];
@@ -338,7 +342,7 @@ extern bool tm_lease_is_confirmed(int timeout_ms);
 
 /* line.c */
 extern void tm_line_set(TmLine *line, const char *host, int port, const bytea *key);
-extern bool tm_line_ask(void);
+extern bool tm_line_ask(XLogRecPtr record);
 extern bool tm_line_is_answered(bool wait);
 
 /* partner.c */
