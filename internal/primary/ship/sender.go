@@ -2,7 +2,9 @@ package ship
 
 import (
 	"context"
+	"iter"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -27,34 +29,46 @@ type sender struct {
 	counters   *counters
 	signer     *word.Signer
 
-	// spooled is the room that the frames so far take in the twin's spool. Heartbeats take none, so it needs no lock.
-	spooled int64
+	// spooled is the room that the frames so far take in the twin's spool.
+	spooled atomic.Int64
 
 	mu     sync.Mutex
 	number uint64
 }
 
 func newSender(stream wire.Feed_ShipServer, c *counters, signer *word.Signer) (*sender, error) {
-	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(512<<10))
+	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(compressors), zstd.WithWindowSize(512<<10))
 	return &sender{stream: stream, compressor: compressor, counters: c, signer: signer}, err
 }
 
-func (s *sender) send(p parcel) error {
-	if p.outcome != nil {
-		return s.sendFrame(&wire.Frame{Outcome: p.outcome, Low: p.outcome.Timestamp, High: p.outcome.Timestamp})
+// frames compresses a parcel, a frame at a time.
+func (s *sender) frames(p parcel) iter.Seq[*wire.Frame] {
+	return func(yield func(*wire.Frame) bool) {
+		if p.outcome != nil {
+			yield(&wire.Frame{Outcome: p.outcome, Low: p.outcome.Timestamp, High: p.outcome.Timestamp})
+			return
+		}
+		for len(p.records) > 0 || len(p.cuts) > 0 {
+			frame := &wire.Frame{}
+			if size := min(len(p.records), wire.MaxFrameRecords); size > 0 {
+				s.pack(frame, p.records[:size], p.of)
+				p.records = p.records[size:]
+				frame.Remaining, frame.Low, frame.High = uint64(len(p.records)), int64(p.low), int64(p.high)
+				frame.SchemaChanges, p.schemaChanges = p.schemaChanges, 0
+			}
+			if len(p.records) == 0 {
+				n := min(len(p.cuts), cutsPerFrame)
+				frame.Cuts, p.cuts = p.cuts[:n], p.cuts[n:]
+			}
+			if !yield(frame) {
+				return
+			}
+		}
 	}
-	for len(p.records) > 0 || len(p.cuts) > 0 {
-		frame := &wire.Frame{}
-		if size := min(len(p.records), wire.MaxFrameRecords); size > 0 {
-			s.pack(frame, p.records[:size], p.of)
-			p.records = p.records[size:]
-			frame.Remaining, frame.Low, frame.High = uint64(len(p.records)), int64(p.low), int64(p.high)
-			frame.SchemaChanges, p.schemaChanges = p.schemaChanges, 0
-		}
-		if len(p.records) == 0 {
-			n := min(len(p.cuts), cutsPerFrame)
-			frame.Cuts, p.cuts = p.cuts[:n], p.cuts[n:]
-		}
+}
+
+func (s *sender) send(frames iter.Seq[*wire.Frame]) error {
+	for frame := range frames {
 		if err := s.sendFrame(frame); err != nil {
 			return err
 		}
@@ -70,7 +84,7 @@ func (s *sender) send(p parcel) error {
 
 func (s *sender) pack(frame *wire.Frame, records []byte, of *openTransaction) {
 	if of != nil {
-		frame.Piece = of.nextPiece(s.spooled)
+		frame.Piece = of.nextPiece(s.spooled.Load())
 	}
 	frame.Records, frame.RecordsSize = s.compressor.EncodeAll(records, make([]byte, 0, len(records)/3)), uint32(len(records))
 	s.counters.decodedBytes.Add(int64(len(records)))
@@ -87,7 +101,7 @@ func (s *sender) sendFrame(frame *wire.Frame) error {
 	frame.Number = s.number
 	frame.Checksum = frame.Sum()
 	if !frame.IsHeartbeat() {
-		s.spooled += int64(proto.Size(frame))
+		s.spooled.Add(int64(proto.Size(frame)))
 	}
 	return s.stream.Send(frame)
 }

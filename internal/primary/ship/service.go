@@ -216,6 +216,8 @@ func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream
 	intervals := newCutter(role.Grid, from, copied, overflow)
 	sequences := sampler{conn: conn, asOf: from.U}
 	cutThrough := from.U
+	line := newPipeline(out, stop)
+	defer line.send(parcel{}) // the twin gets all that came before a failure
 	var reads reading
 	go func() { stop(s.watchSender(ctx, &reads)) }()
 	for {
@@ -244,7 +246,7 @@ func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream
 		}
 		p, err := intervals.feed(message)
 		if err == nil {
-			err = intervals.requireRoom(out.spooled, open.GetPieces().GetRoom())
+			err = intervals.requireRoom(out.spooled.Load(), open.GetPieces().GetRoom())
 		}
 		if errors.Is(err, errWhole) {
 			return s.fallback.suspect(err)
@@ -260,7 +262,12 @@ func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream
 			releasable.noteSent(last)
 			cutThrough = last.U
 		}
-		if err := out.send(p); err != nil {
+		// The room that open transactions take is counted as frames leave, and a long row goes straight to the sender.
+		send := line.sendSoon
+		if len(intervals.running) > 0 || long != nil {
+			send = line.send
+		}
+		if err := send(p); err != nil {
 			return err
 		}
 		if long != nil {
