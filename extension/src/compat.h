@@ -173,6 +173,15 @@
 
 /* Rewrites a table that the caller has locked, in its present order. */
 #if PG_VERSION_NUM >= 180000
+#define tm_fast_path_slots()	FastPathLockSlotsPerBackend()
+#else
+#define tm_fast_path_slots()	FP_LOCK_SLOTS_PER_BACKEND
+#endif
+
+/* Before 16 the list is a SHM_QUEUE, which has the same layout. */
+#define tm_locks_of(proc, partition) ((dlist_head *) &(proc)->myProcLocks[partition])
+
+#if PG_VERSION_NUM >= 180000
 #define tm_cluster_rel(relid, options) cluster_rel(table_open(relid, NoLock), InvalidOid, options)
 #else
 #define tm_cluster_rel(relid, options) cluster_rel(relid, InvalidOid, options)

@@ -74,6 +74,9 @@ init_shared(TmShared *s)
 	pg_atomic_init_u64(&s->redeemed_token, 0);
 	for (int i = 0; i < TM_WORKER_KINDS; i++)
 		pg_atomic_init_u64(&s->workers[i].succeeded_at, 0);
+	pg_atomic_init_u64(&s->touch_round, 0);
+	for (int i = 0; i < TM_TOUCH_STAMPS; i++)
+		pg_atomic_init_u64(&s->touched_in[i], 0);
 	pg_atomic_init_u32(&s->database, InvalidOid);
 	s->incarnation = tm_random_id();
 	s->lock = &locks[0].lock;

@@ -42,6 +42,7 @@ static void (*const parts[]) (void) = {
 	tm_decoders_init,			/* rm_decode */
 	tm_read_ahead_init,			/* rm_decode */
 	tm_farewell_init,			/* emit_log */
+	tm_touched_init,			/* Xact */
 	tm_unloaded_init,			/* Xact */
 	tm_fields_init,				/* object_access */
 	tm_naming_init,				/* post_parse_analyze */

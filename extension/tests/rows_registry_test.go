@@ -129,4 +129,23 @@ func TestRowsASampleOfIdleSequencesReadsFewPagesAndMissesNoMove(t *testing.T) {
 		s.run(`SELECT nextval('q300')`)
 		sampler.expect(want, news)
 	}
+
+	// Only locks show which sequences may have moved. A backend's own slots take a few, and show them until they are used again.
+	fillSlots := `SELECT count(pg_relation_size(('q' || i)::regclass)) FROM generate_series(400, 600) i; `
+	s.run(`CREATE TABLE counted (id int GENERATED ALWAYS AS IDENTITY (START 90)); SELECT tidemark.track('counted_id_seq')`)
+	sampler.expect("news: 90", news)
+	for _, step := range [][2]string{
+		{`BEGIN; INSERT INTO counted DEFAULT VALUES; COMMIT; ` + fillSlots, "news: 90"},
+		{`BEGIN; SELECT nextval('q300'); ROLLBACK; ` + fillSlots, "news: 3"},
+		{fillSlots + `SELECT nextval('q300')`, "news: 4"},
+		{`BEGIN; SAVEPOINT s; SELECT nextval('q300'); ROLLBACK TO s; ` + fillSlots, "news: 5"},
+		{`SELECT nextval('q300'), setval('q301', 20)`, "news: 6 20"},
+		{`SELECT nextval('q301'); ROLLBACK`, "news: 21"},
+		{`BEGIN; SELECT nextval('q300'); ALTER SEQUENCE q302 RESTART 30; PREPARE TRANSACTION 'p'; ` + fillSlots, "news: 7"},
+		{`COMMIT PREPARED 'p'`, "news: 30"},
+	} {
+		settle()
+		s.run(step[0])
+		sampler.expect(step[1], news)
+	}
 }

@@ -39,6 +39,8 @@
 /* A lease notes the clocks of so many.  A commit that only another has acknowledged waits for a renewal. */
 #define TM_MAX_REPLICAS		8
 #define TM_MAX_OWN_RELATIONS 256
+/* A prime, since the OIDs of like tables lie at even distances. */
+#define TM_TOUCH_STAMPS		16381
 #define TM_NAME_SIZE		128
 #define TM_ERROR_SIZE		256
 
@@ -236,6 +238,8 @@ typedef struct TmShared
 	int			next_token;
 	Oid			own_relations[TM_MAX_OWN_RELATIONS];	/* see lock_waits.c */
 	TmWorker	workers[TM_WORKER_KINDS];
+	pg_atomic_uint64 touch_round;	/* see tables/touched.c */
+	pg_atomic_uint64 touched_in[TM_TOUCH_STAMPS];
 } TmShared;
 
 static inline int64

@@ -10,6 +10,7 @@
  *
  * The agent asks fifty times a second, and most sequences stand still.  For such a
  * one it costs a glance at the buffer in which it was last seen: see unchanged.c.
+ * If there are many, it glances only at those that somebody has locked: see touched.c.
  */
 #include "postgres.h"
 
@@ -41,6 +42,9 @@ PG_FUNCTION_INFO_V1(tidemark_sequence_values);
 
 #define LOOK_AHEAD 8
 
+/* With fewer, a glance at each costs less than keeping track of locks. */
+#define MANY_SEQUENCES 512
+
 /* What this backend remembers of a sequence. */
 typedef struct Sighting
 {
@@ -64,6 +68,9 @@ static HTAB *sightings;
 static List *listed;
 static TmPageMarks listed_at;
 static bool list_is_final;		/* for as long as those pages stay so */
+
+/* The round in which the news of all those was last told, or 0. */
+static int64 told_in_round;
 
 /* Where on its page the sequence that was last read from a buffer had its position. */
 static uint16 position_offset;
@@ -282,6 +289,7 @@ list_sequences(void)
 	if (is_listed)
 		return;
 	list_is_final = false;
+	told_in_round = 0;
 	InvalidateCatalogSnapshot();
 	sequences = tm_identities(true);
 	list_free(listed);
@@ -370,6 +378,23 @@ look_again(Sighting *sighting, Relation classes, TmPageMarks *marks, Snapshot sn
 	return true;
 }
 
+/* The sequences that may have moved since their news was told.  One whose row a prepared transaction has changed has no buffer. */
+static List *
+touched_sequences(void)
+{
+	List	   *touched = NIL;
+	ListCell   *cell;
+
+	foreach(cell, listed)
+	{
+		Sighting   *sighting = lfirst(cell);
+
+		if (!sighting->told || sighting->buffer == InvalidBuffer || tm_is_touched_since(sighting->relid, told_in_round))
+			touched = lappend(touched, sighting);
+	}
+	return touched;
+}
+
 /* With "only_news", it leaves out the positions that such a call in this session has already given. */
 Datum
 tidemark_sequence_values(PG_FUNCTION_ARGS)
@@ -378,23 +403,28 @@ tidemark_sequence_values(PG_FUNCTION_ARGS)
 	ReturnSetInfo *result = (ReturnSetInfo *) fcinfo->resultinfo;
 	Relation	classes = table_open(RelationRelationId, AccessShareLock);
 	TmPageMarks marks = tm_no_page_marks(classes);
+	int64		round = 0;
+	List	   *wanted;
 	Snapshot	snapshot;
 	ListCell   *cell;
 
 	list_sequences();
-	foreach(cell, listed)
+	if (only_news && list_length(listed) >= MANY_SEQUENCES && !RecoveryInProgress())
+		round = tm_begin_round();
+	wanted = round != 0 ? touched_sequences() : listed;
+	foreach(cell, wanted)
 		tm_mark_page(&marks, classes, ItemPointerGetBlockNumberNoCheck(&((Sighting *) lfirst(cell))->class_row));
 	snapshot = RegisterSnapshot(GetLatestSnapshot());
 	InitMaterializedSRF(fcinfo, 0);
-	foreach(cell, listed)
+	foreach(cell, wanted)
 	{
 		Sighting   *sighting = lfirst(cell);
 		FormData_pg_sequence_data position;
 		Datum		values[3];
 		bool		nulls[3] = {0};
 
-		if (foreach_current_index(cell) + LOOK_AHEAD < list_length(listed))
-			prefetch(list_nth(listed, foreach_current_index(cell) + LOOK_AHEAD));
+		if (foreach_current_index(cell) + LOOK_AHEAD < list_length(wanted))
+			prefetch(list_nth(wanted, foreach_current_index(cell) + LOOK_AHEAD));
 		if ((only_news && stands_where_told(sighting, &marks)) || !look_again(sighting, classes, &marks, snapshot, &position))
 			continue;
 		if (only_news && sighting->told &&
@@ -408,6 +438,8 @@ tidemark_sequence_values(PG_FUNCTION_ARGS)
 		sighting->told_value = position.last_value;
 		sighting->told_called = position.is_called;
 	}
+	if (only_news)
+		told_in_round = round;
 	UnregisterSnapshot(snapshot);
 	table_close(classes, AccessShareLock);
 	return (Datum) 0;

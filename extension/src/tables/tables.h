@@ -130,6 +130,11 @@ extern void tm_setval_init(void);
 extern void tm_size_init(void);
 extern bool tm_is_small_table(Oid relid);
 
+/* touched.c */
+extern void tm_touched_init(void);
+extern int64 tm_begin_round(void);
+extern bool tm_is_touched_since(Oid relid, int64 round);
+
 /* unchanged.c */
 typedef struct TmPageMarks
 {
