@@ -239,6 +239,12 @@ func TestRowsPluginHoldsMarksForTheReplica(t *testing.T) {
 	if newest.Load() >= unreplicated {
 		t.Fatal("a mark was sent that the replica lacks")
 	}
+	sleeps := func() int64 {
+		return rowsValue[int64](s.rowsConn, `SELECT substring(pg_read_file('/proc/' || pid || '/status') FROM '\nvoluntary_ctxt_switches:\s*(\d+)')::bigint
+			FROM pg_stat_activity WHERE backend_type = 'walsender'`)
+	}
+	before := sleeps()
+	pgtest.Eventually(t, "the sender sleeps while it waits", func() bool { return sleeps() > before+300 })
 	setReplica("")
 	pgtest.Eventually(t, "marks flow again", func() bool { return newest.Load() > unreplicated })
 
