@@ -247,3 +247,15 @@ func BenchmarkEncryption(b *testing.B) {
 		})
 	}
 }
+
+func TestTheKeysInUseIncludeOneThatIsNewerThanEveryBase(t *testing.T) {
+	d := newDesk(t)
+	writeSample(t, d.open("west-n0"), Base{Node: "n0", At: Point{1, 10}}.Key())
+	must(t, d.authority().AddMaster())
+	d.provide(false)
+	writeSample(t, d.open("west-n0"), Segment{Node: "n0", From: Point{1, 10}, To: Point{2, 20}}.Key())
+	want := identity.FindNodeKeys(d.config.TLS.Dir, "n0").IDs()
+	if got := d.handOut().open("").KeysInUse(t.Context(), "n0"); !slices.Equal(slices.Compact(got), want) {
+		t.Errorf("a machine with no key finds %v, not %v", got, want)
+	}
+}

@@ -36,7 +36,7 @@ func archivedKeys(ctx context.Context, cfg *config.Config) keysByNode {
 	var reading sync.WaitGroup
 	for _, node := range cfg.Clusters[0].Nodes {
 		reading.Go(func() {
-			ids := store.KeysOfBases(ctx, node.Name)
+			ids := store.KeysInUse(ctx, node.Name)
 			mu.Lock()
 			defer mu.Unlock()
 			needed[node.Name] = ids
