@@ -44,6 +44,7 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [A slot that skips commits](copied-slots.md)
 - [Shipping and applying a large transaction while it runs](large-transactions-while-they-run.md)
 - [A checksum that can lose a column](a-checksum-that-can-lose-a-column.md)
+- [Restoring any instant](any-instant.md)
 - [Truncating, dropping and widening a large table](generations.md)
 - [A rejoin after a lost migration](a-rejoin-after-a-lost-migration.md)
 - [The bad hour](the-bad-hour.md)

@@ -98,7 +98,7 @@ Half as many lanes would about halve the cost, and also the bits that a forger m
 
 ## The chain of commits, for an exact restore
 
-This is designed, and not built. An LtHash sees neither timestamps nor the values in between, so it cannot vouch for a state between two sync points.
+This was the design. [What was built](any-instant.md) differs a little. An LtHash sees neither timestamps nor the values in between, so it cannot vouch for a state between two sync points.
 
     commit = H("tidemark commit 1" || 0x00 || u64 timestamp || its records R and S, in the log's order, less those that a savepoint took back)
     link   = H("tidemark link 1" || 0x00 || the link before || commit)

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/checksum"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // checkCommits follows the chain through a segment's commits. Its last link is vouched for by the segment that goes on from it. Where none
@@ -50,30 +52,38 @@ func (k *checker) followCommits(ctx context.Context, index *Index) (link fleet.D
 		return link, err
 	}
 	defer p.r.Close()
-	for i, b := range batches {
-		before := link
-		if link = fleet.DigestFrom(b.Link); i == 0 || !b.HasCommits {
+	end := len(batches) - 1
+	for start := end - 1; start >= 0; start-- {
+		above, through := fleet.Timestamp(batches[start].U), fleet.Timestamp(batches[end].U)
+		if _, published := index.find(above); !published {
 			continue
 		}
-		above, through := fleet.Timestamp(batches[i-1].U), fleet.Timestamp(b.U)
-		chain := NewCommitChain(before)
+		want, run := fleet.DigestFrom(batches[end].Link), batches[start+1:end+1]
+		if end = start; slices.ContainsFunc(run, func(b *wire.ArchivedBatch) bool { return !b.HasCommits }) {
+			continue
+		}
+		chain := NewCommitChain(fleet.DigestFrom(batches[start].Link))
 		if err := p.each(above, through, func(record *change.Kept) error {
 			chain.Add(record)
 			return nil
 		}); err != nil {
 			return link, err
 		}
-		if ends := chain.At(through); ends[Continued].Link != link && !(index.beginsEpochAt(above) && ends[Restarted].Link == link) {
+		if ends := chain.At(through); ends[Continued].Link != want && !(index.beginsEpochAt(above) && ends[Restarted].Link == want) {
 			return link, damaged(index.label(), "Its commits from %v to %v are not those of their chain.", above, through)
 		}
 	}
-	return link, nil
+	return fleet.DigestFrom(batches[len(batches)-1].Link), nil
+}
+
+func (i *Index) find(u fleet.Timestamp) (int, bool) {
+	return slices.BinarySearchFunc(i.Markers, u, func(m fleet.Marker, u fleet.Timestamp) int { return cmp.Compare(m.U, u) })
 }
 
 // beginsEpochAt reports whether the marker at u is the last of its epoch. Only such a one can be the base of a reign.
 func (i *Index) beginsEpochAt(u fleet.Timestamp) bool {
-	next := slices.IndexFunc(i.Markers, func(m fleet.Marker) bool { return m.U > u })
-	return next > 0 && i.Markers[next-1].U == u && i.Markers[next-1].Epoch != i.Markers[next].Epoch
+	at, found := i.find(u)
+	return found && at+1 < len(i.Markers) && i.Markers[at].Epoch != i.Markers[at+1].Epoch
 }
 
 // linkAt gives a node's link at a marker, according to its segment that leads into some sync point. It is false if there is no such segment,

@@ -189,7 +189,7 @@ func (c *CommitChain) At(t fleet.Timestamp) [2]checksum.ChainEnd {
 	return c.ends
 }
 
-// pages reads a segment's commits, one run of batches after another.
+// pages reads a segment's commits, from one sync point to the next at a time, and the newest of those first.
 type pages struct {
 	r              *Reader
 	above, through fleet.Timestamp
@@ -231,9 +231,9 @@ func (p *pages) each(above, through fleet.Timestamp, visit func(*change.Kept) er
 func (p *pages) Read(b []byte) (int, error) {
 	for {
 		for ; len(p.unread) > 0; p.unread = p.unread[1:] {
-			if c := p.unread[0]; c.Table == CommitsTable && c.U > int64(p.through) {
+			if c := p.unread[0]; c.U <= int64(p.above) {
 				return 0, io.EOF
-			} else if c.Table == CommitsTable && c.U > int64(p.above) && len(c.Delta) > 0 {
+			} else if c.Table == CommitsTable && c.U <= int64(p.through) && len(c.Delta) > 0 {
 				n := copy(b, c.Delta)
 				c.Delta = c.Delta[n:]
 				return n, nil

@@ -26,7 +26,8 @@ func (w *Writer) Delta(u int64, table change.TableID, delta change.Flow, inverse
 			return 0, err
 		}
 		size, more = size+piece.Len(), piece.Len() == blockBytes
-		if err := w.Change(&wire.ArchivedChange{U: u, Table: int64(table), Delta: piece.Bytes(), More: more, Invert: inverse}); err != nil {
+		joined := more && table != CommitsTable // a page may end anywhere
+		if err := w.Change(&wire.ArchivedChange{U: u, Table: int64(table), Delta: piece.Bytes(), More: joined, Invert: inverse}); err != nil {
 			return 0, err
 		}
 	}

@@ -1,6 +1,7 @@
 package change
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -34,7 +35,9 @@ func FuzzParsers(f *testing.F) {
 		seed = r.AppendTo(seed)
 	}
 	f.Add(seed)
+	f.Add(Record{Kind: KindRow, Row: Pair{New: Image("a")}}.AppendTo(Kept{Kind: KindBegin}.AppendTo(Kept{Kind: KindSample}.AppendTo(nil))))
 	f.Fuzz(func(t *testing.T, input []byte) {
+		_ = EachKept(bytes.NewReader(input), func(*Kept) error { return nil })
 		covered := 0
 		err := EachRecord(input, func(r *Record) error {
 			covered += len(r.Raw)

@@ -298,6 +298,27 @@ func TestRestoreAfterMigrations(t *testing.T) {
 	(&fleet{Lab: spare, t: t}).expect(want, "east")
 }
 
+func TestRestoreToAnInstantAmidABacklogOfMigrations(t *testing.T) {
+	f := start(t)
+	f.migrating(100, func() {})
+	f.catchUp()
+	f.tidemark("archive", "check", "--wait", pgtest.Patience.String())
+	pgtest.Must(t, f.Kill(t.Context(), "coordinator:"+f.standby))
+	f.migrating(100, func() {})
+	want := f.describe(f.primary)
+	at, err := trial.Ask[string](t.Context(), f.Leaders(f.primary)[0].AdminConninfo, "SELECT tidemark.clock()::text")
+	pgtest.Must(t, err)
+	f.migrating(50, func() {})
+	pgtest.Must(t, f.Start(t.Context(), "coordinator:"+f.standby))
+	f.catchUp()
+
+	spare, err := f.Spare(t.Context(), "restored")
+	pgtest.Must(t, err)
+	f.tidemark("restore", "--at", at, "--into", spare.ConfigPath(), "--wait", pgtest.Patience.String())
+	(&fleet{Lab: spare, t: t}).expect(want, "east")
+	f.tidemark("proof", "--at", at, "--out", f.Dir+"/proof.json")
+}
+
 func TestReaderCannotHoldUpAMigration(t *testing.T) {
 	f := start(t)
 	app := f.Leaders(f.primary)[0].Conninfo

@@ -61,20 +61,7 @@ func (s *shift) writeSegment(ctx context.Context, from archive.Point) (segment a
 		if err := w.Block(&wire.SegmentBooks{Batches: batches}); err != nil {
 			return err
 		}
-		// Newest first, which is how a restore reads them.
-		rows, _ := tx.Query(ctx, `
-			SELECT u, table_id, tidemark.pieces(delta) FROM tidemark.history WHERE u > $1 AND u <= $2 AND `+history.Applied+` ORDER BY u DESC, step DESC`,
-			int64(from.U), int64(segment.To.U))
-		var u, table int64
-		if err := database.EachDelta(rows, []any{&u, &table}, func(delta change.Flow) error {
-			_, err := w.Delta(u, change.TableID(table), delta, false)
-			return err
-		}); err != nil {
-			return err
-		}
-		rows, _ = tx.Query(ctx, `SELECT u, $3::bigint, tidemark.pieces(records) FROM tidemark.commits WHERE u > $1 AND u <= $2 ORDER BY u, page`,
-			int64(from.U), int64(segment.To.U), archive.CommitsTable)
-		return eachChange(rows, w.Change)
+		return writeChanges(ctx, tx, w, index)
 	})
 	if w != nil {
 		defer w.Close()
@@ -84,6 +71,34 @@ func (s *shift) writeSegment(ctx context.Context, from archive.Point) (segment a
 		}
 	}
 	return segment, err
+}
+
+// writeChanges goes from the newest sync point back, which is how a restore reads. The commits that lead to each follow its deltas at once. They
+// have mostly the same images, so there they take a quarter of the room that they would by themselves.
+func writeChanges(ctx context.Context, tx pgx.Tx, w *archive.Writer, index *wire.SegmentIndex) error {
+	var stops []int64
+	for _, m := range slices.Backward(index.Markers) {
+		if !slices.Contains(index.PassedOver, m.Number) {
+			stops = append(stops, m.U)
+		}
+	}
+	// A plan that was made while the tables were small would read them whole for each sync point.
+	if _, err := tx.Exec(ctx, `SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off`); err != nil {
+		return err
+	}
+	// A nested loop is the only plan for this, and keeps the order. An outer ORDER BY would sort all the bytes.
+	rows, _ := tx.Query(ctx, `
+		SELECT changes.* FROM unnest($1::bigint[], $2::bigint[]) stops (through, above), LATERAL (
+			(SELECT u, table_id, tidemark.pieces(delta) FROM tidemark.history
+			 WHERE u > above AND u <= through AND `+history.Applied+` ORDER BY u DESC, step DESC)
+			UNION ALL
+			(SELECT u, $3::bigint, tidemark.pieces(records) FROM tidemark.commits WHERE u > above AND u <= through ORDER BY u, page)) changes`,
+		stops[:len(stops)-1], stops[1:], archive.CommitsTable)
+	var u, table int64
+	return database.EachDelta(rows, []any{&u, &table}, func(delta change.Flow) error {
+		_, err := w.Delta(u, change.TableID(table), delta, false)
+		return err
+	})
 }
 
 // chainFrom gives markers that are one chain from a stop on. Where the node's table breaks the chain, etcd's are taken if

@@ -1,0 +1,73 @@
+# Restoring any instant
+
+## The problem
+
+`restore --at` gave the sync point before the time, and said OK (Y5). On a healthy fleet that left out up to 20 ms of commits, and in a stall up to 3 s. Beyond that it refused.
+The archive had only folded history, and a checksum sees neither timestamps nor the values in between.
+
+## Where the commits come from
+
+| Option | For | Against |
+|---|---|---|
+| Archive the spool's frames | They are compressed already. | They hold secrets, overlap, and have rows that savepoints took back. A replica, a promoted node, the outbox and a twin's arrears would each need a second way for them. |
+| Give each pair of history its timestamps, and the images that folding removed | It is the smallest, and early apply would write nothing twice. | Lanes lose the order within a commit. Its digest would have to be an LtHash, or a checker would have to sort a transaction of any size. |
+| A table of the commits beside history (chosen) | Whatever replicates, undoes, prunes, salvages or archives history does the same for it. | The standby writes each image twice. |
+
+The first two were not built.
+
+## What the archive keeps
+
+Bytes a transfer, from the segments of 75,662 transfers at 2,500 a second on one node, compressed again in each way. All include 49 bytes of markers and books.
+
+| A segment has | Bytes | Compressing, µs |
+|---|---|---|
+| Folded history, as before | 248 | 2.6 |
+| The commits alone | 252 | 2.7 |
+| Both, the commits after all deltas | 447 | 4.8 |
+| Both, the commits of each sync point beside its deltas (chosen) | 293 | 3.8 |
+
+The third came first, since it looked tidier. Folding saves next to nothing in 20 ms, so the two hold nearly the same images, and Zstandard finds that if they share a block.
+A batch of over half a megabyte gains less, and a bulk load takes twice the room.
+
+The commits alone would save another 14%. But format 1, repairs, and history from before there was an archive need deltas anyway, so every reader would have two ways to a sync point.
+And a restore reads backwards, which a large transaction's commits do not allow without a file.
+
+## What it costs
+
+One node at 2,500 transfers a second, in five alternating runs of 25 s, on four cores of a busy machine. The first two pairs had the commits after all deltas.
+
+| | Before | After |
+|---|---|---|
+| Both agents' CPU a transfer, µs | 150, 135, 140, 139, 144 | 154, 154, 148, 148, 154 |
+| The standby server's | 111, 100, 112, 101, 113 | 116, 116, 111, 114, 121 |
+| Age p50, ms | 113, 103, 134, 111, 125 | 110, 106, 118, 117, 149 |
+| Age p99, ms | 183, 172, 197, 166, 211 | 214, 176, 446, 177, 330 |
+
+So it costs about 18 µs a transfer, which is under 1 ms a batch. That cannot explain the two high p99s, but these runs are too noisy to show that age is unchanged.
+
+## The chain
+
+It is [the earlier design](a-checksum-that-can-lose-a-column.md#the-chain-of-commits-for-an-exact-restore), with these changes:
+
+- **SHA-256.** Hashing, linking and copying a transfer takes 1.2 to 1.6 µs. BLAKE3 takes 1.3 µs for the hashes alone, and Python has no fast one built in.
+- **The standby computes it.** It sees a streamed transaction only with its outcome, or gives up its guess at a savepoint, so no state is kept for savepoints. The primary does not vouch for the chain.
+  It signs the frames from which that is made.
+- **Secrets are not hashed,** or an auditor could not check the chain, and could test guesses against it.
+- **A reign starts from zero.** The new standby does not know the old one's links. A checker tries both starts. That is safe, because the later marker fixes the end, and every commit must lie between the two.
+- **Commits are linked at cuts.** At first a batch sorted them all at its seal. But while another node is copied, one batch takes in hours, at 40 bytes a commit.
+
+## Checking rows that nobody has hashed
+
+The archive has each table's digest, and not its lanes, so the digest at an instant cannot be worked out ahead. Hashing the archive first would double a restore's time.
+So the check goes the other way. The stored rows' lanes, less the commits up to the instant, must give the earlier digest. With the remaining commits they must give the later one.
+Only a table that lost a column or changed its binding in between is hashed from the archive, in both forms.
+
+## Wrong guesses
+
+- The later sync point's sequences looked good enough. But a `RESTART` late in a stall makes it forget how high they were. The samples are kept with the commits.
+- The time after a failover's last sync point looked like any other. Restoring it would have said OK without the commits that were lost. Markers now say how long that lasted.
+
+## What is left
+
+- `lost_until` is from the clock of whoever drives the failover. If that is behind by more than the failover took, the end of the lost time is restored without the lost commits.
+- A node that is copied again has no commits from before its first new sync point. That time is refused.
