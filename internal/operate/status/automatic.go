@@ -30,6 +30,8 @@ func (d *diagnosis) describeAutomatic() {
 		withhold("off", "It is on in this configuration, but not in the coordinator's.", "Give every coordinator the same file.")
 	case r.Automatic.Enabled && r.Coordinator == "":
 		withhold("no_coordinator", fmt.Sprintf("No coordinator of %s is publishing.", d.Role.Standby), "Start one, or read its log.")
+	case r.Automatic.Enabled && len(r.Automatic.Withheld) == 0 && d.Role.AwaitsRejoin(d.Head):
+		r.Automatic.Withheld = r.Objections // the coordinator may still be counting, but nobody should wait for it
 	}
 }
 

@@ -95,8 +95,12 @@ func TestStatusSaysWhyAnAutomaticFailoverHasNotBegun(t *testing.T) {
 		"max_loss":       {Enabled: true, Withheld: handoff.Objections{{Code: "max_loss", Reason: "It costs too much."}}},
 		"off":            {},
 		"no_coordinator": nil,
+		"unfit":          {Enabled: true},
 	} {
 		s := inspected(time.Minute)
+		if want == "unfit" {
+			s.Role.Diverged, s.Head.Epoch = true, 6
+		}
 		s.Config.Failover.Automatic, s.Pulse = true, &lease.Pulse{Watched: time.Minute}
 		for name, answer := range s.Coordinators {
 			if answer.Status.AutomaticFailover, _ = json.Marshal(said); said == nil {
