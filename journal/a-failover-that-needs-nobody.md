@@ -35,8 +35,11 @@ fleet would have cost about 1.1 s, and a limit of 1 s would never have been met.
 **Another.** At first the servers had to be mute for the whole 7 s. The check then missed its 10 s twice, with 10.05 and 10.97 s. In the second run the region took two seconds to die, and its
 servers answered for that long after the last renewal. Two thirds of the span are enough for several questions to each server. The first was a busy machine's: 2.4 s from the first fence to the opening.
 
-**Measured,** with two nodes and their replicas, 80 ms apart, on four cores of a machine at a load of 115 to 200. From the loss until every node took writes: 7.4, 7.9, 8.0, 8.1 and 8.7 s, besides the two above.
+**Measured,** with two nodes and their replicas, 80 ms apart, on four cores of a machine at a load of 115 to 200. From the loss until every node took writes: 7.4, 7.9, 8.0, 8.1 and 8.7 s, besides the two above. After that change, 7.8, 8.6 and 8.8 s.
 About 7 s of that is the silence.
+
+At a load of 270, the lab took three seconds to freeze a region. A coordinator renewed one lease meanwhile, the cost came to 1.7 s, and the failover was withheld. That follows the rule, but fails the full scenario.
+A real region that stops shipping more than `max_loss` before its last renewal needs a person too.
 
 **What it cannot tell.** If the link is cut and the witness dies within a second of each other, the primary writes for one more lease and then stays fenced. When the witness alone returns, the standby takes over.
 That is the same history as a region that was cut off, and loses the same.
