@@ -35,3 +35,20 @@ By itself that did not shorten the announcement's 0.55 s. The driver's first con
   The read could become a comparison in the close, and the partner could be found beforehand. Each would save about 50 ms.
 - *Age* waits for the old primary, which is now far from etcd's leader and pays 120 ms a request. It needs 0.6 s to step down and fetch its base, one after the other.
 - *The checks* still run in the command, and not in the background.
+
+## The old primary's requests
+
+A trace of the agents showed where age goes after the swap. A read of etcd cost the old primary about 230 ms, and not 120, probably because it queues behind another read's round trip. It made five requests in a row.
+
+| Step | Before | After | Change |
+|---|---|---|---|
+| Reading the quarantine, then fetching the base | 0.46 to 0.58 s | 0.01 s | Both are sent at once, beside the first read and the check of the log |
+| Priming the spool | 0.18 to 0.24 s | 0 | A node at its reign's base does not read the head |
+| From opening the stream to its arrival | 0.33 to 0.37 s | 0.04 s | A third connection is made ahead, since the follower of index builds takes one too |
+| The note on the base snapshot | 0.38 s | 0.14 to 0.17 s | The read before the compare-and-swap asks no quorum |
+
+The first three rows have one run in each column, and only "before" had load on the database. With none, the highest age in three switchovers went from 1.81, 2.03 and 2.10 s to 1.26, 1.87 and 1.71 s.
+The machine's load average was 200 before and 330 after, and the runs did not alternate. **The goal of 1 s is still missed.**
+
+What is left is 0.35 s until the swap, three requests to etcd, and the first publication. Under load the old primary also decodes all that its slot holds, to see that no commit passed the seal: 0.15 to 0.2 s for about 27 MiB,
+and a slot may hold 256. A flag in shared memory cannot replace that yet, since a superuser's session with `tidemark.internal` looks like the agent's own.

@@ -24,9 +24,9 @@ func (d duty) prepareToFollow(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		forBase, forStream := d.transport.DialAhead(twin.Address), d.transport.DialAhead(twin.Address)
+		forBase, forBuilds, forStream := d.transport.DialAhead(twin.Address), d.transport.DialAhead(twin.Address), d.transport.DialAhead(twin.Address)
 		<-ctx.Done()
-		time.AfterFunc(aheadLasts, func() { forBase(); forStream() })
+		time.AfterFunc(aheadLasts, func() { forBase(); forBuilds(); forStream() })
 	}
 }
 

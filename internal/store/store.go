@@ -240,8 +240,8 @@ func (s *Store) txn(ctx context.Context, when []clientv3.Cmp, then []clientv3.Op
 }
 
 // get reads one key into value, and gives its revision: 0 if it is absent.
-func (s *Store) get(ctx context.Context, key string, value any) (int64, error) {
-	reply, err := s.txn(ctx, nil, []clientv3.Op{clientv3.OpGet(key)})
+func (s *Store) get(ctx context.Context, key string, value any, options ...clientv3.OpOption) (int64, error) {
+	reply, err := s.txn(ctx, nil, []clientv3.Op{clientv3.OpGet(key, options...)})
 	if err != nil {
 		return 0, err
 	}
@@ -249,12 +249,16 @@ func (s *Store) get(ctx context.Context, key string, value any) (int64, error) {
 }
 
 // amend changes a key's value by compare-and-swap. It writes nothing if the value stays as it is.
+//
+// The swap checks what was read, so the first read asks no quorum. Only a read that has asked one can show that nothing is to be done.
 func amend[T comparable](ctx context.Context, s *Store, key string, change func(T) T) error {
-	for {
+	for unconfirmed := []clientv3.OpOption{clientv3.WithSerializable()}; ; unconfirmed = nil {
 		var stored T
-		revision, err := s.get(ctx, key, &stored)
-		if err != nil || change(stored) == stored {
+		revision, err := s.get(ctx, key, &stored, unconfirmed...)
+		if err != nil || change(stored) == stored && unconfirmed == nil {
 			return err
+		} else if change(stored) == stored {
+			continue
 		}
 		reply, err := s.txn(ctx, []clientv3.Cmp{unchanged(key, revision)}, []clientv3.Op{put(key, change(stored))})
 		if err != nil || reply.Succeeded {

@@ -75,6 +75,8 @@ type follower struct {
 
 	// twin is the server that the base came from.
 	twin config.Server
+	// ahead is nil unless the reign began with a switchover.
+	ahead *readsAhead
 }
 
 // Follow returns once the leader of a node of role's standby cluster is ready to apply role's reign. If it has to wait
@@ -96,6 +98,9 @@ func Follow(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role,
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	f := &follower{Env: env, conn: conn, role: role, consents: env.Store.WatchRejoin(ctx, role.Reign), waiting: waiting, preserve: preserve}
+	if !role.Diverged {
+		f.ahead = f.readAhead(ctx)
+	}
 	if err := f.reviewEarlierRejoin(ctx); err != nil {
 		return err
 	}
@@ -178,6 +183,7 @@ func readProgress(ctx context.Context, q database.Querier, r fleet.Epoch) (p pro
 
 // awaitConsent waits for one that is newer than the last.
 func (f *follower) awaitConsent(ctx context.Context, why error) error {
+	f.ahead = nil // an operator may take hours
 	f.waiting(why)
 	defer f.waiting(nil)
 	for known := max(f.consent.Revision, f.outdated); f.consent.Revision <= known; {
@@ -323,8 +329,17 @@ func (f *follower) unreported(why string) error {
 		WithHint(`Save what you need with pg_dump, then run "tidemark rejoin --discard-unreported".`)
 }
 
-// fetchBase asks the twin's leader, and gives up when that changes.
-func (f *follower) fetchBase(ctx context.Context) (promote.Base, error) {
+func (f *follower) fetchBase(ctx context.Context) (base promote.Base, err error) {
+	if f.ahead != nil && f.ahead.fetching.Wait() == nil {
+		f.twin, base, f.ahead = f.ahead.twin, f.ahead.base, nil
+		return base, nil
+	}
+	base, f.twin, err = f.askTwinForBase(ctx)
+	return base, err
+}
+
+// askTwinForBase asks the twin's leader, and gives up when that changes.
+func (f *follower) askTwinForBase(ctx context.Context) (base promote.Base, twin config.Server, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	leaders := f.Store.WatchLeader(ctx, f.role.Primary, f.Server.Node)
@@ -332,7 +347,7 @@ func (f *follower) fetchBase(ctx context.Context) (promote.Base, error) {
 	for leader.Term == 0 {
 		select {
 		case <-ctx.Done():
-			return promote.Base{}, context.Cause(ctx)
+			return base, twin, context.Cause(ctx)
 		case leader = <-leaders:
 		}
 	}
@@ -343,10 +358,8 @@ func (f *follower) fetchBase(ctx context.Context) (promote.Base, error) {
 			cancel(fmt.Errorf("%s has been admitted as the twin's leader", next.Server))
 		}
 	}()
-	twin, err := f.Config.Server(leader.Server)
-	if err != nil {
-		return promote.Base{}, err
+	if twin, err = f.Config.Server(leader.Server); err == nil {
+		base, err = promote.FetchBase(ctx, f.Env, f.role, twin)
 	}
-	f.twin = twin
-	return promote.FetchBase(ctx, f.Env, f.role, twin)
+	return base, twin, err
 }

@@ -43,7 +43,7 @@ func (f *follower) stepDown(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	damaged, err := f.Store.DamagedAsPrimary(ctx, f.role, f.Server.Node)
+	damaged, err := f.damagedAsPrimary(ctx)
 	if err != nil {
 		return err
 	}

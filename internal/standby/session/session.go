@@ -261,20 +261,29 @@ func (s *session) primeSpool(ctx context.Context) error {
 	if held := s.Receiver.spool.Holding(); held.Reign != 0 {
 		return nil
 	}
-	head, err := s.Store.Head(ctx)
-	if err != nil {
-		return err
-	}
 	overlap, err := initcopy.Overlap(ctx, s.conn)
 	if err != nil {
 		return err
 	}
 	lineage := spool.Lineage{Reign: s.role.Reign, Copy: fleet.Timestamp(overlap.GetReadyAt())}
-	batch, found, err := history.Newest(ctx, s.conn, head.U)
+	batch, found, err := s.newestFinal(ctx)
 	if found && batch.U >= max(lineage.Copy, s.role.Base.U) {
 		s.Receiver.prime(lineage, batch.Position)
 	}
 	return err
+}
+
+// newestFinal gives the newest batch that the ledger's head has reached. A node that is still at its reign's base need not ask etcd.
+func (s *session) newestFinal(ctx context.Context) (history.Batch, bool, error) {
+	batch, found, err := history.Newest(ctx, s.conn, endOfTime)
+	if err != nil || batch.U <= s.role.Base.U {
+		return batch, found, err
+	}
+	head, err := s.Store.Head(ctx)
+	if err != nil {
+		return batch, false, err
+	}
+	return history.Newest(ctx, s.conn, head.U)
 }
 
 // copyAsRequested first saves the node's history for the archive.
