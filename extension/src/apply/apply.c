@@ -47,6 +47,8 @@
 #define INSERT_ROWS		256
 #define INSERT_BYTES	(64 * 1024)
 
+#define PREFETCH_ROWS	128
+
 typedef struct Applier
 {
 	Relation	rel;
@@ -104,6 +106,37 @@ split(Applier *applier, TmBytes image, TmBytes *texts)
 {
 	if (!tm_split_image(applier->layout, image, texts))
 		diverged(applier, "An image has a column that the table lacks.");
+}
+
+static void
+seek(Applier *applier, TmBytes old)
+{
+	split(applier, old, applier->old_texts);
+	if (applier->finder == NULL)
+	{
+		MemoryContextSwitchTo(applier->per_table);
+		applier->finder = tm_begin_finder(applier->rel, applier->layout, applier->snapshot);
+		MemoryContextSwitchTo(applier->per_row);
+	}
+	tm_seek(applier->finder, applier->old_texts);
+}
+
+/* A disk can read many pages in the time of one, but each lookup would wait for its own. */
+static void
+prefetch_old_rows(Applier *applier, TmPair *pairs, int count)
+{
+	int			old_rows = 0;
+
+	for (int i = 0; i < count; i++)
+		old_rows += pairs[i].old.data != NULL;
+	if (applier->emptied || !applier->access->exact || !tm_should_prefetch(old_rows) || old_rows < 2)
+		return;
+	for (int i = 0; i < count; i++)
+		if (pairs[i].old.data != NULL)
+		{
+			seek(applier, pairs[i].old);
+			tm_prefetch_row(applier->finder);
+		}
 }
 
 static inline bool
@@ -386,14 +419,7 @@ replace_row(Applier *applier, TmBytes old, TmBytes new)
 	TupleTableSlot *found;
 
 	Assert(old.data != NULL && !applier->emptied);
-	split(applier, old, applier->old_texts);
-	if (applier->finder == NULL)
-	{
-		MemoryContextSwitchTo(applier->per_table);
-		applier->finder = tm_begin_finder(applier->rel, applier->layout, applier->snapshot);
-		MemoryContextSwitchTo(applier->per_row);
-	}
-	tm_seek(applier->finder, applier->old_texts);
+	seek(applier, old);
 	if (in_place)
 		split(applier, new, applier->new_texts);
 	for (int i = 0; in_place && i < applier->layout->ncolumns; i++)
@@ -502,8 +528,11 @@ run_passes(Applier *applier, TmBytes delta, bool inverse)
 	MemoryContextSwitchTo(applier->per_row);
 	for (TmPair *pair = pairs; pair < pairs + count; pair++)
 	{
-		bool		stored = pair->old.data != NULL && !applier->emptied && replace_row(applier, pair->old, pair->new);
+		bool		stored;
 
+		if ((pair - pairs) % PREFETCH_ROWS == 0)
+			prefetch_old_rows(applier, pair, Min(PREFETCH_ROWS, pairs + count - pair));
+		stored = pair->old.data != NULL && !applier->emptied && replace_row(applier, pair->old, pair->new);
 		CHECK_FOR_INTERRUPTS();
 		MemoryContextReset(applier->per_row);
 		if (stored || pair->new.data == NULL)

@@ -102,6 +102,8 @@ extern TmFinder *tm_begin_finder(Relation rel, TmLayout *layout, Snapshot snapsh
 extern void tm_seek(TmFinder *finder, TmBytes *texts);
 extern TupleTableSlot *tm_next_candidate(TmFinder *finder);
 extern bool tm_has_searched_a_key(TmFinder *finder);
+extern bool tm_should_prefetch(int rows);
+extern void tm_prefetch_row(TmFinder *finder);
 extern void tm_end_finder(TmFinder *finder);
 
 /* fit.c */

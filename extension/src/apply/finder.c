@@ -10,6 +10,8 @@
  */
 #include "postgres.h"
 
+#include <sys/resource.h>
+
 #include "access/genam.h"
 #include "access/relscan.h"
 #include "storage/bufmgr.h"
@@ -23,6 +25,11 @@
 
 /* Once indexes have led to this many wrong rows for each page, a scan is cheaper. */
 #define MISSES_PER_PAGE	16
+
+/* A prefetch costs a second search of the index, about a hundredth of what a read from disk does. */
+#define ROWS_PER_READ	64
+#define ROWS_PER_GAUGE	512
+#define RUSAGE_BLOCK	512
 
 typedef struct Search
 {
@@ -161,4 +168,35 @@ bool
 tm_has_searched_a_key(TmFinder *finder)
 {
 	return finder->is_certain;
+}
+
+/* So many more rows will be looked for.  Have the last ones come from disk?  What is prefetched counts as read, too. */
+bool
+tm_should_prefetch(int rows)
+{
+	static int	counted;
+	static int64 blocks_before;
+	static bool from_disk;
+	struct rusage usage;
+
+	if ((counted += rows) >= ROWS_PER_GAUGE && getrusage(RUSAGE_SELF, &usage) == 0)
+	{
+		from_disk = (usage.ru_inblock - blocks_before) * RUSAGE_BLOCK / BLCKSZ >= counted / ROWS_PER_READ;
+		blocks_before = usage.ru_inblock;
+		counted = 0;
+	}
+	return from_disk;
+}
+
+/* Has the kernel start to read the page of the row that was sought.  The table must have an exact way. */
+void
+tm_prefetch_row(TmFinder *finder)
+{
+	MemoryContext caller = CurrentMemoryContext;
+	Search	   *search = &finder->searches[0];
+	ItemPointer row;
+
+	if (start(finder, &finder->layout->access->ways[0], search) && (row = index_getnext_tid(search->scan, ForwardScanDirection)) != NULL)
+		PrefetchBuffer(finder->rel, MAIN_FORKNUM, ItemPointerGetBlockNumber(row));
+	MemoryContextSwitchTo(caller);
 }
