@@ -29,6 +29,16 @@ func (o *options) defaultProofKey() string {
 	return filepath.Join(filepath.Dir(o.configPath), "proof.key")
 }
 
+// signingKey makes the key if there is none. An empty path stands for the default.
+func (o *options) signingKey(path string) (ed25519.PrivateKey, error) {
+	path = cmp.Or(path, o.defaultProofKey())
+	key, created, err := proof.SigningKey(path)
+	if err == nil && created {
+		fmt.Fprintf(os.Stderr, "Made the signing key %s. Auditors need %s.\n", path, proof.PublicPath(path))
+	}
+	return key, err
+}
+
 func proofCommand(o *options) *cobra.Command {
 	var point uint64
 	var at, out, report, keyPath string
@@ -62,12 +72,9 @@ The first use makes an Ed25519 key. Give auditors the file beside it that ends i
 			if err := d.transport.RequireOperator("sign a proof"); err != nil {
 				return err
 			}
-			keyPath = cmp.Or(keyPath, o.defaultProofKey())
-			key, created, err := proof.SigningKey(keyPath)
+			key, err := o.signingKey(keyPath)
 			if err != nil {
 				return err
-			} else if created {
-				fmt.Fprintf(os.Stderr, "Made the signing key %s. Auditors need %s.\n", keyPath, proof.PublicPath(keyPath))
 			}
 			var statement proof.Statement
 			if at != "" {

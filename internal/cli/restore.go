@@ -93,12 +93,52 @@ func parseTime(text string) (time.Time, error) {
 		WithHint("Give --point with a number from 1 up, or --at with a time and its zone, such as 2027-01-31T23:59:59Z.")
 }
 
+// targetFlags say where a restore goes, and what it may use.
+type targetFlags struct {
+	into           string
+	jobs           int
+	memoryMiB      int64
+	withoutSecrets bool
+}
+
+func (t *targetFlags) addFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&t.into, "into", "", "the `FILE` that describes the target")
+	cmd.Flags().IntVarP(&t.jobs, "jobs", "j", 4, "connections to each node")
+	cmd.Flags().Int64Var(&t.memoryMiB, "memory", 2048, "`MiB` for rows that changed since the base snapshot; with less, the archive is read more often")
+	cmd.Flags().BoolVar(&t.withoutSecrets, "without-secrets", false, "leave the secrets out, even if tls.dir has the keys")
+	_ = cmd.MarkFlagRequired("into")
+}
+
+// options gives all but the choice of a sync point, and fits the process's memory to them.
+func (t *targetFlags) options(o *options) (r restore.Options, cfg *config.Config, err error) {
+	if t.jobs < 1 || t.memoryMiB < 1 {
+		return r, nil, problem.New(problem.BadConfig, "cannot restore with no jobs or no memory").WithHint("Give --jobs and --memory at least 1.")
+	}
+	r = restore.Options{Jobs: t.jobs, Memory: t.memoryMiB << 20}
+	if r.Target, err = restore.LoadTarget(t.into); err != nil {
+		return r, nil, err
+	}
+	if cfg, err = config.Load(o.configPath); err != nil {
+		return r, nil, err
+	}
+	if !t.withoutSecrets {
+		r.Keys = func(node fleet.NodeName, needed []string) sealing.Ring {
+			return identity.FindNodeKeys(cfg.TLS.Dir, node, needed...)
+		}
+	}
+	for _, cluster := range cfg.Clusters {
+		r.Members = append(r.Members, cluster.Servers()...)
+	}
+	// The heap is mostly buffers with no pointers. To collect it costs less than to map more pages and give them back.
+	debug.SetGCPercent(50)
+	debug.SetMemoryLimit(r.Memory + int64(len(r.Target.Nodes)*r.Jobs)*jobBytes)
+	return r, cfg, nil
+}
+
 func restoreCommand(o *options) *cobra.Command {
 	var point pointFlags
-	var into string
-	var memoryMiB int64
-	var withoutSecrets bool
-	var r restore.Options
+	var target targetFlags
+	var shard string
 	cmd := &cobra.Command{
 		Use:   "restore",
 		Short: "Bring a sync point or any instant back from the archive, into an empty cluster",
@@ -117,35 +157,18 @@ ca.key, or in the file of one of its agents.`,
 		Example: `  tidemark restore --point 812 --into audit.yaml
   tidemark restore --at 2027-01-31T23:59:59Z --shard shard_0017 --into audit.yaml`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if r.Jobs < 1 || memoryMiB < 1 {
-				return problem.New(problem.BadConfig, "cannot restore with no jobs or no memory").WithHint("Give --jobs and --memory at least 1.")
-			}
-			if r.Target, err = restore.LoadTarget(into); err != nil {
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			r, _, err := target.options(o)
+			if err != nil {
 				return err
 			}
+			r.Shard = shard
 			var done func()
 			if r.Choice, done, err = point.choice(o); err != nil {
 				return err
 			}
 			defer done()
-			cfg, err := config.Load(o.configPath)
-			if err != nil {
-				return err
-			}
-			if !withoutSecrets {
-				r.Keys = func(node fleet.NodeName, needed []string) sealing.Ring {
-					return identity.FindNodeKeys(cfg.TLS.Dir, node, needed...)
-				}
-			}
-			for _, cluster := range cfg.Clusters {
-				r.Members = append(r.Members, cluster.Servers()...)
-			}
-			r.Memory = memoryMiB << 20
-			// The heap is mostly buffers with no pointers. To collect it costs less than to map more pages and give them back.
-			debug.SetGCPercent(50)
-			debug.SetMemoryLimit(r.Memory + int64(len(r.Target.Nodes)*r.Jobs)*jobBytes)
-			result, err := showRestore(cmd.Context(), cmd.ErrOrStderr(), r)
+			result, err := showRestore(cmd.Context(), cmd.ErrOrStderr(), r, restore.Run)
 			if err != nil {
 				return err
 			}
@@ -153,18 +176,14 @@ ca.key, or in the file of one of its agents.`,
 		},
 	}
 	point.addFlags(cmd)
-	cmd.Flags().StringVar(&into, "into", "", "the `FILE` that describes the target")
-	cmd.Flags().StringVar(&r.Shard, "shard", "", "only this shard, with its node's schemas that are no shards")
-	cmd.Flags().IntVarP(&r.Jobs, "jobs", "j", 4, "connections to each node")
-	cmd.Flags().Int64Var(&memoryMiB, "memory", 2048, "`MiB` for rows that changed since the base snapshot; with less, the archive is read more often")
-	cmd.Flags().BoolVar(&withoutSecrets, "without-secrets", false, "leave the secrets out, even if tls.dir has the keys")
+	target.addFlags(cmd)
+	cmd.Flags().StringVar(&shard, "shard", "", "only this shard, with its node's schemas that are no shards")
 	cmd.MarkFlagsOneRequired("point", "at")
-	_ = cmd.MarkFlagRequired("into")
 	return cmd
 }
 
 // showRestore draws a bar for each node on a terminal. Anywhere else it writes a line for each stage.
-func showRestore(ctx context.Context, w io.Writer, r restore.Options) (restore.Result, error) {
+func showRestore(ctx context.Context, w io.Writer, r restore.Options, run func(context.Context, restore.Options) (restore.Result, error)) (restore.Result, error) {
 	var mu sync.Mutex
 	var display *mpb.Progress
 	bars, heard := map[fleet.NodeName]*mpb.Bar{}, map[fleet.NodeName]restoring{}
@@ -201,7 +220,7 @@ func showRestore(ctx context.Context, w io.Writer, r restore.Options) (restore.R
 			bar.SetCurrent(p.Done)
 		}
 	}
-	result, err := restore.Run(ctx, r)
+	result, err := run(ctx, r)
 	if display != nil {
 		for _, bar := range bars {
 			bar.Abort(false)

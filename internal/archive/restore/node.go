@@ -101,6 +101,9 @@ type node struct {
 	// leavesSecretsOut is set if a key is lacking. Otherwise the itinerary has its secrets.
 	leavesSecretsOut bool
 	forAgent         bool // the server is one of the deployment's
+	// drill is nil for an ordinary restore. replacesDrill says that the target holds an earlier one.
+	drill         *drill
+	replacesDrill bool
 	// rehearsal is set if conn is inside its transaction, and is the only worker.
 	rehearsal *initcopy.Rehearsal
 

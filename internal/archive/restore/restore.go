@@ -43,6 +43,8 @@ type Options struct {
 	// Chosen, if set, is told the sync point, the time and the nodes before any is claimed. Progress is called from many goroutines.
 	Chosen   func(fleet.Marker, fleet.Timestamp, []fleet.NodeName)
 	Progress func(Progress)
+
+	drill *drill // nil for an ordinary restore
 }
 
 // Result describes a restore that was checked.
@@ -165,6 +167,7 @@ func (o Options) assign(itineraries []*archive.Itinerary, instant *Instant) (map
 				WithHint("Give the target a node for each of the %d that sync point %d needs.", len(itineraries), point)
 		}
 		nodes[name] = &node{Itinerary: it, advance: instant.of(it.Base.Node), archive: o.Archive, log: o.Log, jobs: o.Jobs, ahead: loadsAhead * o.Jobs, watcher: o.Progress}
+		nodes[name].drill = o.drill
 		var keys sealing.Ring
 		if o.Keys != nil {
 			keys = o.Keys(it.Base.Node, it.KeysNeeded())
@@ -203,6 +206,9 @@ func (o Options) restore(ctx context.Context, marker fleet.Marker, nodes map[fle
 	if err := each(func(ctx context.Context, name fleet.NodeName, n *node) (err error) {
 		if n.conn, n.server, err = database.ConnectLeader(ctx, o.Target.Node(name), "restore"); err != nil {
 			return err
+		}
+		if o.drill != nil {
+			return o.drill.inspect(ctx, n)
 		}
 		return n.inspect(ctx, o.Shard)
 	}); err != nil {

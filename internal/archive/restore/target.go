@@ -65,7 +65,9 @@ func (n *node) inspect(ctx context.Context, shard string) error {
 		err := n.conn.QueryRow(ctx, `SELECT (SELECT deployment FROM tidemark.node)`).Scan(&deployment)
 		if err != nil {
 			return err
-		} else if deployment != nil && *deployment != enrolledAs {
+		} else if deployment != nil && *deployment == enrolledByDrill && n.drill == nil {
+			return refusal.WithDetail("It holds a drill.")
+		} else if deployment != nil && *deployment != n.enrolment() {
 			return refusal.WithDetail("It is a node of deployment %q.", *deployment)
 		}
 		if n.record, err = readRecord(ctx, n.conn); err != nil {
@@ -74,6 +76,8 @@ func (n *node) inspect(ctx context.Context, shard string) error {
 	}
 	emptied := n.stage == StageDone && table == nil && len(n.Contents.Definitions) > 0
 	switch {
+	case n.replacesDrill:
+		n.record = record{}
 	case n.stage != "" && n.continues(n.record, shard) && !emptied:
 	case n.plan.At != 0 && (table != nil || n.stage != StageDone):
 		return refusal.WithDetail("It holds a restore of node %q as of %s, in the stage %q.", n.node, n.plan.At.Time().Format(time.RFC3339Nano), n.stage).
@@ -105,12 +109,15 @@ func (n *node) warmUp(ctx context.Context) error {
 
 // claim fences the target, and ends any other restore that is still writing to it.
 func (n *node) claim(ctx context.Context, shard string, memory int64) (err error) {
+	if n.replacesDrill {
+		return n.replaceDrill(ctx, memory)
+	}
 	if n.stage == "" {
 		statements := &pgx.Batch{}
 		// A second restore that started at the same moment waits here, and then finds the row.
 		statements.Queue(`
 			INSERT INTO tidemark.node (deployment, cluster, name, shard_pattern, excluded_schemas, side, reign, armed)
-			VALUES ($1, '', $2, $3, $4, 'standby', 1, true)`, enrolledAs, n.Base.Node, n.Manifest.ShardPattern, append([]string{}, n.Manifest.ExcludedSchemas...))
+			VALUES ($1, '', $2, $3, $4, 'standby', 1, true)`, n.enrolment(), n.Base.Node, n.Manifest.ShardPattern, append([]string{}, n.Manifest.ExcludedSchemas...))
 		statements.Queue(`SELECT tidemark.note_local_roles('standby')`)
 		statements.Queue(`DELETE FROM tidemark.copy`)
 		statements.Queue(`INSERT INTO tidemark.kept_secrets SELECT -1, 0, object, secrets, true FROM tidemark.present_secrets() ON CONFLICT DO NOTHING`)
@@ -125,6 +132,9 @@ func (n *node) claim(ctx context.Context, shard string, memory int64) (err error
 
 // release makes the target an ordinary database.
 func (n *node) release(ctx context.Context, members []config.Server) error {
+	if n.drill != nil {
+		return n.endDrill(ctx)
+	}
 	opens, err := n.open(ctx, members)
 	if err != nil {
 		return err
@@ -133,10 +143,17 @@ func (n *node) release(ctx context.Context, members []config.Server) error {
 		n.result.Fenced = []fleet.NodeName{n.Base.Node}
 	}
 	statements := n.term.Statements()
-	statements.Queue(`SELECT tidemark.return_passwords()`) // a role that was there already keeps its own
+	statements.Queue(returnPasswords)
 	for _, table := range []string{"kept_secrets", "restore_loads", "copy", "copy_tables", "regroupings", "tables", "node"} {
 		statements.Queue(`DELETE FROM tidemark.` + table)
 	}
+	return n.finish(ctx, statements)
+}
+
+// returnPasswords lets a role that was there before the restore keep its own.
+const returnPasswords = `SELECT tidemark.return_passwords()`
+
+func (n *node) finish(ctx context.Context, statements *pgx.Batch) error {
 	statements.Queue(`UPDATE tidemark.restore SET finished = now(), plan = jsonb_strip_nulls(jsonb_build_object('at', plan->'at'))`)
 	if err := n.moveTo(ctx, statements, StageDone); err != nil {
 		return err

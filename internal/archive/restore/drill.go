@@ -1,0 +1,145 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/tidemark-db/tidemark/internal/archive"
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/initcopy"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// A drill runs unattended, again and again, so it has to destroy what the last one restored. That is safe only if nobody can have put
+// anything of value there. So a drill never opens its target for writes, and replaces nothing but a target that is still fenced by a drill.
+
+// enrolledByDrill stands for the deployment of such a target. No real one can have this name.
+const enrolledByDrill = "(drill)"
+
+// drill is what the nodes of one drill share.
+type drill struct {
+	members []config.Server
+	// memberIdentities asks the members that are up who they are, once.
+	memberIdentities func() []string
+}
+
+// Drill is Run for the newest sync point, into a target that is empty or holds an earlier drill. It never resumes, so its time is that
+// of a whole restore. It reports whether etcd has named the sync point; otherwise it is the newest that the archive has.
+func Drill(ctx context.Context, o Options) (r Result, published bool, err error) {
+	o.drill = &drill{members: o.Members, memberIdentities: sync.OnceValue(func() []string { return identitiesOf(ctx, o.Members) })}
+	c := &chooser{Choice: o.Choice}
+	c.askLedger(ctx)
+	o.Ledger = c.Ledger
+	if published = o.Ledger != nil; published {
+		o.Point = cmp.Or(c.head.BackTo, c.head.Number) // no history leads to the record of a fork
+	} else if o.Point, err = newestArchived(ctx, o.Archive, o.Members); err != nil {
+		return r, false, err
+	}
+	r, err = Run(ctx, o)
+	return r, published, err
+}
+
+// newestArchived gives the newest sync point that the archive has for every node that it covers.
+func newestArchived(ctx context.Context, a *archive.Archive, members []config.Server) (uint64, error) {
+	var nodes []fleet.NodeName
+	for _, server := range members {
+		nodes = append(nodes, server.Node)
+	}
+	// One node's newest base snapshot may lie beyond the end of another.
+	for _, list := range []func(context.Context) (*archive.View, error){a.Recent, a.View} {
+		view, err := list(ctx)
+		if err != nil {
+			return 0, err
+		}
+		if runs := view.Whole(ctx, view.Restorable(nodes)); len(runs) > 0 {
+			return runs[len(runs)-1].To.Number, nil
+		}
+	}
+	return 0, problem.New(archive.NotYet, "could not find a sync point that the archive can restore").
+		WithHint(`"tidemark status" says what holds the archive back, and "tidemark archive list" what it has.`)
+}
+
+// inspect refuses a server of the deployment even if it is empty, and a restore that was not a drill. It changes nothing.
+func (d *drill) inspect(ctx context.Context, n *node) error {
+	refusal := problem.New(problem.Refused, "cannot drill on server %q", n.server.Name).
+		WithHint("Name an empty server outside the deployment with --into, or one that only drills have used.")
+	if isAmong(ctx, n.conn, d.members) {
+		return refusal.WithDetail("It has the address of a server of the deployment.")
+	}
+	var created bool
+	var identity string
+	if err := n.conn.QueryRow(ctx, `SELECT to_regclass('tidemark.node') IS NOT NULL, (`+selectIdentity+`)`).Scan(&created, &identity); err != nil {
+		return err
+	}
+	if created {
+		err := n.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tidemark.node WHERE deployment = $1)`, enrolledByDrill).Scan(&n.replacesDrill)
+		if err != nil {
+			return err
+		}
+	}
+	if !n.replacesDrill && slices.Contains(d.memberIdentities(), identity) {
+		return refusal.WithDetail("It is a server of the deployment, under another address.")
+	}
+	if err := n.inspect(ctx, ""); err != nil || n.stage == "" {
+		return err
+	}
+	return refusal.WithDetail("It holds a restore that was not a drill.")
+}
+
+// selectIdentity tells a running server from its replicas and its clones too.
+const selectIdentity = `SELECT concat(system_identifier, ' ', extract(epoch FROM pg_postmaster_start_time())) FROM pg_control_system()`
+
+// identitiesOf leaves empty those that do not answer soon, since their region may be gone.
+func identitiesOf(ctx context.Context, servers []config.Server) []string {
+	identities := make([]string, len(servers))
+	var asking sync.WaitGroup
+	for i, server := range servers {
+		asking.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, identityPatience)
+			defer cancel()
+			if conn, err := database.Connect(ctx, server, "drill"); err == nil {
+				defer database.Close(conn)
+				_ = conn.QueryRow(ctx, selectIdentity).Scan(&identities[i])
+			}
+		})
+	}
+	asking.Wait()
+	return identities
+}
+
+// identityPatience is spent only by the first drill on a target.
+const identityPatience = 5 * lookupPatience
+
+// enrolment is what the target has for its deployment while it is fenced.
+func (n *node) enrolment() string {
+	if n.drill != nil {
+		return enrolledByDrill
+	}
+	return enrolledAs
+}
+
+// replaceDrill is claim for a target that holds an earlier drill, whose tables the first stage then drops.
+func (n *node) replaceDrill(ctx context.Context, memory int64) (err error) {
+	if n.term, err = history.TakeTerm(ctx, n.conn); err != nil {
+		return err
+	}
+	if err := initcopy.Reset(ctx, n.conn, n.term); err != nil {
+		return err
+	}
+	statements := n.term.Statements()
+	n.queueRecord(statements, "", memory)
+	return n.conn.SendBatch(ctx, statements).Close()
+}
+
+// endDrill is release for a drill. The target can then be read, and stays fenced.
+func (n *node) endDrill(ctx context.Context) error {
+	statements := n.term.Statements()
+	statements.Queue(returnPasswords)
+	statements.Queue(`DELETE FROM tidemark.copy`)
+	return n.finish(ctx, statements)
+}
