@@ -45,6 +45,8 @@ type Archive struct {
 	Scratch string
 	// Keys sign what is written. An agent must set them before any use, unless its deployment has no TLS.
 	Keys *identity.Keyring
+	// Format0 reads the archive as one of format 0, and as no other: see format0.go. It must be set before any use.
+	Format0 bool
 
 	bucket bucket.Bucket
 	root   string

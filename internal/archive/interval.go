@@ -131,7 +131,7 @@ func (a *Archive) interval(ctx context.Context, c *Catalog, m, next fleet.Marker
 			return nil, Inexact(m, next, "Node %q has not kept its commits of that time: it was repaired, or there was no archive yet.", c.Node)
 		case u == next.U:
 			in.LastLink = fleet.DigestFrom(b.Link)
-			in.Contents, err = addUp(s.label(), batches[:i+1])
+			in.Contents, err = a.addUp(s.label(), batches[:i+1])
 			return in, err
 		}
 	}

@@ -71,7 +71,7 @@ func (a *Archive) ContentsAt(ctx context.Context, s Segment, u fleet.Timestamp) 
 		return history.Contents{}, err
 	}
 	end := slices.IndexFunc(books.Batches, func(b *wire.ArchivedBatch) bool { return b.U == int64(u) })
-	return addUp(s.label(), books.Batches[:end+1])
+	return a.addUp(s.label(), books.Batches[:end+1])
 }
 
 // ResumeAt gives where the commits above an itinerary's sync point begin in the log of the primary that made it, or 0.
@@ -98,7 +98,7 @@ func (a *Archive) BatchAt(ctx context.Context, it *Itinerary) (*wire.ArchivedBat
 }
 
 // addUp gives the contents at the last batch.
-func addUp(key string, batches []*wire.ArchivedBatch) (history.Contents, error) {
+func (a *Archive) addUp(key string, batches []*wire.ArchivedBatch) (history.Contents, error) {
 	contents := history.NewContents()
 	start := len(batches) - 1
 	for start >= 0 && !batches[start].GetFull() {
@@ -112,10 +112,8 @@ func addUp(key string, batches []*wire.ArchivedBatch) (history.Contents, error) 
 			return contents, damaged(key, "The summary of its batch %d cannot be parsed.", b.U)
 		}
 	}
-	if last := batches[len(batches)-1]; contents.Digest() != fleet.DigestFrom(last.Digest) {
-		return contents, damaged(key, "The summaries do not add up to the digest of its batch %d.", last.U)
-	}
-	return contents, nil
+	last := batches[len(batches)-1]
+	return contents, a.requireDigest(key, contents, fleet.DigestFrom(last.Digest), last.U)
 }
 
 // NewBatch gives a batch that stands alone.
@@ -139,6 +137,6 @@ func (a *Archive) Manifest(ctx context.Context, b Base) (m Manifest, err error) 
 	if PointOf(m.Marker.Value()) != b.At || m.Schema == nil {
 		return m, damaged(b.Key(), "It is not of sync point %d.", b.At.Number)
 	}
-	m.Contents, err = addUp(b.Key(), []*wire.ArchivedBatch{m.Batch})
+	m.Contents, err = a.addUp(b.Key(), []*wire.ArchivedBatch{m.Batch})
 	return m, err
 }

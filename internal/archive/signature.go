@@ -66,12 +66,12 @@ func splitSignature(block []byte) (signature, certificate, data []byte) {
 // authenticate gives a block's data, if an agent of the object's node has signed it.
 func (r *Reader) authenticate(before chain, block []byte) ([]byte, error) {
 	signature, certificate, data := splitSignature(block)
-	if r.archive.trustDir == "" {
+	if r.archive.trustDir == "" || r.archive.Format0 && signature == nil {
 		return data, nil
 	}
 	if signature == nil {
 		r.unsigned = true
-		return nil, forged(r.key, "It is not signed.")
+		return nil, forged(r.key, "It is not signed. An archive that is known to be from before format 1 has no signatures, and needs --format 0.")
 	}
 	if r.signer == nil {
 		found, err := r.archive.signerOf(r.key, certificate)

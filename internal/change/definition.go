@@ -40,6 +40,8 @@ type Definition struct {
 
 	// JSON is the definition as the extension wrote it, which may say more than the fields above.
 	JSON []byte `json:"-"`
+	// Format0 says that the table is hashed as in format 0. Only a reader that was asked for that format sets it.
+	Format0 bool `json:"-"`
 }
 
 // Column is one column of a definition.

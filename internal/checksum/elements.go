@@ -15,6 +15,10 @@ func (t *Table) Apply(d change.Delta) error { return d.Each(t.Change) }
 
 // Change takes the old row out and puts the new one in.
 func (t *Table) Change(p change.Pair) {
+	if t.narrow {
+		t.changeNarrow(p)
+		return
+	}
 	if p = p.Without(t.ignored); len(t.binding) == 0 {
 		t.total.Change(p)
 		return
@@ -75,7 +79,7 @@ func (t *Table) countElement(id change.ColumnID, entry, key []byte, isNew bool) 
 
 // count puts a stretched element in, or takes it out. Each row has one that belongs to no column.
 func (t *Table) count(id change.ColumnID, stretched *lanes, isNew bool) {
-	t.total.lanes.combine(stretched, isNew)
+	t.combineTotal(stretched, isNew)
 	if share := t.tally(id, isNew); share != nil {
 		share.combine(stretched, isNew)
 	}

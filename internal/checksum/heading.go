@@ -16,7 +16,7 @@ import (
 //
 // An image has only ids and values. Without the heading, two columns could exchange their names, and so their values, under one checksum.
 type Heading struct {
-	// Version is 2 for a table with a birth value or a binding, and 1 for any other.
+	// Version is 2 for a table with a birth value or a binding, and 1 for any other. It is 0 in format 0, which had no headings.
 	Version int
 	hash    fleet.Digest
 }
@@ -29,6 +29,9 @@ const (
 
 // NewHeading takes a definition's columns, parents and binding in any order.
 func NewHeading(d change.Definition) Heading {
+	if d.Format0 {
+		return Heading{}
+	}
 	h := Heading{Version: 1}
 	if len(d.Binding) > 0 || slices.ContainsFunc(d.Columns, func(c change.Column) bool { return c.Birth.Valid }) {
 		h.Version = 2
@@ -67,6 +70,9 @@ func (h Heading) appendPrefix(b []byte, words string) []byte {
 // Entry gives what stands for a table in the roll-up of its schema. The table's digest covers its count of rows too. The count
 // comes again here so that it can be checked by somebody who does not have the rows.
 func (h Heading) Entry(rows int64, digest fleet.Digest) fleet.Digest {
+	if h.Version == 0 {
+		return digest
+	}
 	b := h.appendPrefix(make([]byte, 0, 128), "tidemark table ")
 	b = append(b, h.hash[:]...)
 	b = binary.BigEndian.AppendUint64(b, uint64(rows))

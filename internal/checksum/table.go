@@ -22,6 +22,7 @@ type Table struct {
 	// columns has the share in total of each column outside the binding. It is nil unless those are kept.
 	columns map[change.ColumnID]*lanes
 	ignored map[change.ColumnID]bool
+	narrow  bool // see format0.go
 }
 
 // NewTable gives the checksum of an empty table. The binding may be empty.
@@ -43,7 +44,7 @@ func (t *Table) Blank() *Table {
 
 // Ignoring is Blank for images that still have some dropped columns. Those are not hashed.
 func (t *Table) Ignoring(dropped map[change.ColumnID]bool) *Table {
-	blank := &Table{binding: t.binding, ignored: dropped}
+	blank := &Table{binding: t.binding, ignored: dropped, narrow: t.narrow}
 	if t.ByColumn() {
 		blank.columns = map[change.ColumnID]*lanes{}
 	}
@@ -77,14 +78,24 @@ func (t *Table) Digest() fleet.Digest { return t.total.Digest() }
 
 // Add makes the changes that other stands for. The columns' shares stay known only if other has them too.
 func (t *Table) Add(other *Table) {
-	t.total.Add(&other.total)
+	t.combineTotal(&other.total.lanes, true)
+	t.total.Rows += other.total.Rows
 	t.combineColumns(other, addLanes)
 }
 
 // Subtract is the inverse of Add.
 func (t *Table) Subtract(other *Table) {
-	t.total.Subtract(&other.total)
+	t.combineTotal(&other.total.lanes, false)
+	t.total.Rows -= other.total.Rows
 	t.combineColumns(other, subtractLanes)
+}
+
+func (t *Table) combineTotal(other *lanes, add bool) {
+	if t.narrow {
+		t.total.lanes.combineNarrow(other, add)
+	} else {
+		t.total.lanes.combine(other, add)
+	}
 }
 
 func (t *Table) combineColumns(other *Table, combine func(dst, src *lanes)) {

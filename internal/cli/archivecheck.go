@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -19,6 +21,7 @@ import (
 func archiveCheckCommand(o *options) *cobra.Command {
 	var expected archive.Expected
 	var wait time.Duration
+	var format0 formatFlag
 	cmd := &cobra.Command{
 		Use:   "check",
 		Short: "Read every object of the archive, and name any damage",
@@ -45,6 +48,7 @@ Each hold is stored twice, so one that was deleted is found. If both objects wer
 				return err
 			}
 			defer done()
+			choice.Archive.Format0 = bool(format0)
 			if !cmd.Flags().Changed("wait") {
 				wait += cfg.Archive.Every
 			}
@@ -63,6 +67,10 @@ Each hold is stored twice, so one that was deleted is found. If both objects wer
 				return problem.New(problem.Unreachable, "could not tell whether the archive is complete: etcd gave no sync point to compare its end with").
 					WithHint("Give --through with the newest sync point that you know to have been published.")
 			}
+			if slices.ContainsFunc(audit.Findings, func(f archive.Finding) bool { return strings.Contains(f.Detail, "--format 0") }) {
+				return problem.New(archive.Damaged, "cannot trust the archive: some of its objects are forged, or of format 0").
+					WithHint("If it is known to be from before format 1, pass --format 0. If not, keep those objects as evidence, and put the true ones back from a copy.")
+			}
 			return problem.New(archive.Damaged, "cannot restore all that the archive should keep").
 				WithHint(`Put the objects back from a copy of the archive. If it only ends early, "tidemark status" says what holds it back. Sync points outside the ranges that are named can still be restored.`)
 		},
@@ -71,6 +79,7 @@ Each hold is stored twice, so one that was deleted is found. If both objects wer
 	cmd.Flags().Uint64Var(&expected.Through, "through", 0, "the archive must reach sync point `N` (default: the newest in etcd)")
 	cmd.Flags().StringArrayVar(&expected.HoldNames, "hold", nil, "the archive must have a hold of this `NAME`; may be repeated")
 	cmd.Flags().DurationVar(&wait, "wait", restore.DefaultWait, "how long it may take to get there, beyond archive.every if this is not given")
+	format0.add(cmd)
 	return cmd
 }
 
@@ -96,6 +105,9 @@ func awaitExpected(ctx context.Context, cfg *config.Config, choice *restore.Choi
 		view, err = choice.Archive.View(ctx)
 		if err != nil || e.Through == 0 || view.Reaches(ctx, *e) || !time.Now().Before(deadline) {
 			return view, err
+		}
+		if _, err := view.Marker(ctx, e.Through); e.Nodes == 0 && problem.Has(err, archive.Damaged) {
+			return view, nil // only that marker could say how many nodes to wait for
 		}
 		if err := supervise.Pause(ctx, 500*time.Millisecond); err != nil {
 			return nil, err

@@ -93,7 +93,7 @@ The first use makes an Ed25519 key. Give auditors the file beside it that ends i
 				return err
 			}
 			public := key.Public().(ed25519.PublicKey)
-			if err := writeProofReport(report, bundle, public); err != nil {
+			if err := writeProofReport(report, bundle, public, false); err != nil {
 				return err
 			}
 			if out == "" {
@@ -238,6 +238,7 @@ func chainAfter(ctx context.Context, d *deployment, point fleet.Marker) ([]fleet
 
 func proofCheckCommand(o *options) *cobra.Command {
 	var report, keyPath string
+	var format0 formatFlag
 	cmd := &cobra.Command{
 		Use:   "check BUNDLE",
 		Short: "Check a proof offline",
@@ -254,27 +255,28 @@ This needs no configuration, and connects to nothing.`,
 			if err != nil {
 				return problem.New(problem.BadConfig, "cannot read the bundle: %w", err).WithHint(`Name a file that "tidemark proof" wrote.`)
 			}
-			statement, err := proof.Open(bundle, key)
+			statement, err := proof.OpenAs(bundle, key, bool(format0))
 			if err != nil {
 				return err
 			}
-			if err := writeProofReport(report, bundle, key); err != nil {
+			if err := writeProofReport(report, bundle, key, bool(format0)); err != nil {
 				return err
 			}
 			return o.printProof(statement, key)
 		},
 	}
+	format0.add(cmd)
 	cmd.Flags().StringVar(&keyPath, "public-key", "", "the `file` of the key to trust (default: proof.key.pub, beside the configuration)")
 	cmd.Flags().StringVar(&report, "report", "", "write a one-page HTML report to this `file`")
 	return cmd
 }
 
-func writeProofReport(path string, bundle []byte, key ed25519.PublicKey) error {
+func writeProofReport(path string, bundle []byte, key ed25519.PublicKey, format0 bool) error {
 	if path == "" {
 		return nil
 	}
 	var page bytes.Buffer
-	if err := proof.WriteReport(&page, bundle, key); err != nil {
+	if err := proof.WriteReport(&page, bundle, key, format0); err != nil {
 		return err
 	}
 	return os.WriteFile(path, page.Bytes(), 0o644)

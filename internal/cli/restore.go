@@ -139,6 +139,7 @@ func restoreCommand(o *options) *cobra.Command {
 	var point pointFlags
 	var target targetFlags
 	var shard string
+	var format0 formatFlag
 	cmd := &cobra.Command{
 		Use:   "restore",
 		Short: "Bring a sync point or any instant back from the archive, into an empty cluster",
@@ -168,6 +169,7 @@ ca.key, or in the file of one of its agents.`,
 				return err
 			}
 			defer done()
+			r.Archive.Format0 = bool(format0)
 			result, err := showRestore(cmd.Context(), cmd.ErrOrStderr(), r, restore.Run)
 			if err != nil {
 				return err
@@ -177,6 +179,7 @@ ca.key, or in the file of one of its agents.`,
 	}
 	point.addFlags(cmd)
 	target.addFlags(cmd)
+	format0.add(cmd)
 	cmd.Flags().StringVar(&shard, "shard", "", "only this shard, with its node's schemas that are no shards")
 	cmd.MarkFlagsOneRequired("point", "at")
 	return cmd

@@ -67,10 +67,10 @@ func (c Contents) KeepsColumns(d change.Definition, rows int64) bool {
 // BlankSum gives an empty checksum in the form that the books should have for a table.
 func (c Contents) BlankSum(id change.TableID) *checksum.Table {
 	d := c.Definitions[id]
-	if c.KeepsColumns(d, c.Tables[id].Rows) {
+	if len(d.Binding) > 0 && c.KeepsColumns(d, c.Tables[id].Rows) {
 		return checksum.NewTableByColumn(d.Binding)
 	}
-	return checksum.NewTable(d.Binding)
+	return checksum.NewTableFor(d)
 }
 
 // Redefine follows a schema change.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -37,8 +38,18 @@ func TestTheFilesOfEveryFormatAreRead(t *testing.T) {
 		pgtest.Must(t, os.WriteFile(file("tidemark.yaml"), fmt.Appendf(nil,
 			`{deployment: lab, state_dir: %[1]s, tls: {dir: %[1]s}, archive: {url: "file://%[1]s/archive"}, etcd: [{name: e, client: "127.0.0.1:%d"}], clusters: [%s, %s]}`,
 			dir, port, fmt.Sprintf(cluster, "east", port), fmt.Sprintf(cluster, "west", port)), 0o600))
+		pgtest.Must(t, os.WriteFile(file("no-tls.yaml"), []byte(strings.Replace(read("tidemark.yaml"), "tls: {", "tls: {disabled: true, ", 1)), 0o600))
 		tidemark := func(args ...string) string {
-			return s.must(s.command(s.present, "tidemark", append([]string{"-c", file("tidemark.yaml")}, args...)...))
+			args = append([]string{"-c", file("tidemark.yaml")}, args...)
+			// Format 0 is read only when it is asked for, and then nothing else is.
+			flagged := append(slices.Clone(args), "--format", "0")
+			if filepath.Base(golden) != "format-0" {
+				s.refuses(s.command(s.present, "tidemark", flagged...), "format 0")
+				return s.must(s.command(s.present, "tidemark", args...))
+			}
+			s.refuses(s.command(s.present, "tidemark", args...), "--format 0")
+			s.refuses(s.command(s.present, "tidemark", append(args, "-c", file("no-tls.yaml"))...), "--format 0")
+			return s.must(s.command(s.present, "tidemark", flagged...))
 		}
 
 		var last fleet.Marker

@@ -34,7 +34,7 @@ func proveTables(ctx context.Context, a *archive.Archive, it *archive.Itinerary,
 		if !wanted(id) {
 			continue
 		}
-		sums[id] = checksum.NewTable(d.Binding)
+		sums[id] = checksum.NewTableFor(d)
 		if l := lineages[id]; l != nil && l.rebound {
 			rebound[id] = it.Contents.Tables[id].Rows
 		} else if l != nil {

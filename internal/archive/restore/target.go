@@ -93,7 +93,19 @@ func (n *node) inspect(ctx context.Context, shard string) error {
 	default:
 		n.record = record{}
 	}
+	if n.archive != nil && n.archive.Format0 {
+		return n.requireEncoding(ctx, refusal)
+	}
 	return database.RequireLocale(ctx, n.conn, n.server.Name, database.Locale(n.Manifest.Locale))
+}
+
+// requireEncoding is for a manifest of format 0, which has only the name of the encoding in the place of the locale.
+func (n *node) requireEncoding(ctx context.Context, refusal *problem.Error) error {
+	var encoding string
+	if err := n.conn.QueryRow(ctx, `SHOW server_encoding`).Scan(&encoding); err != nil || encoding == n.Manifest.Locale {
+		return err
+	}
+	return refusal.WithDetail("Its encoding is %s, and the node's was %s.", encoding, n.Manifest.Locale)
 }
 
 // warmUp does what any restore into this target would need, whichever sync point it is of.

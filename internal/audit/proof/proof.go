@@ -35,6 +35,8 @@ type Statement struct {
 	Nodes []Node         `json:"nodes"`
 	// Instant is set if Nodes are of a time between Marker and the next.
 	Instant *Instant `json:"instant,omitempty"`
+
+	format0 bool // it is checked as one of format 0
 }
 
 // Node is one node's part of a sync point.
@@ -62,8 +64,8 @@ type Table struct {
 	Binding []change.ColumnID `json:"binding,omitempty"`
 }
 
-func (t Table) heading() checksum.Heading {
-	return checksum.NewHeading(change.Definition{Columns: t.Columns, Parents: t.Parents, Binding: t.Binding})
+func (s Statement) heading(t Table) checksum.Heading {
+	return checksum.NewHeading(change.Definition{Columns: t.Columns, Parents: t.Parents, Binding: t.Binding, Format0: s.format0})
 }
 
 // format is the first thing in every statement, so a signature cannot be taken for one on anything else. Its number is the
@@ -76,7 +78,7 @@ func (s Statement) format() string {
 	for _, node := range s.Nodes {
 		for _, shard := range node.Shards {
 			for _, table := range shard.Tables {
-				version = max(version, table.heading().Version)
+				version = max(version, s.heading(table).Version)
 			}
 		}
 	}
@@ -129,7 +131,29 @@ func wrap(fingerprint string, signature, statement []byte) []byte {
 // JSON parsers disagree about a key that comes twice, or in another case. An auditor's parser could then read a statement
 // that ours has not checked. So a bundle must be, byte for byte, what Sign would write for the statement that we read. It
 // follows that a field which is added later must be left out when it is empty, or older bundles would be refused.
-func Open(bundle []byte, key ed25519.PublicKey) (s Statement, err error) {
+func Open(bundle []byte, key ed25519.PublicKey) (Statement, error) { return OpenAs(bundle, key, false) }
+
+// OpenAs is Open, or with format0 its like for a bundle of format 0. That has the same member "format" as one of format 1, but weaker checksums.
+// So neither is ever accepted in the place of the other.
+func OpenAs(bundle []byte, key ed25519.PublicKey, format0 bool) (Statement, error) {
+	s, err := openSigned(bundle, key)
+	if err != nil {
+		return s, err
+	}
+	other := s
+	s.format0, other.format0 = format0, !format0
+	switch err := s.check(); {
+	case err == nil || other.check() != nil:
+		return s, err
+	case format0:
+		return s, problem.New(Invalid, "cannot accept the proof as one of format 0").WithHint("Leave --format out.")
+	}
+	return s, problem.New(Invalid, "cannot accept the proof: it has the weaker checksums of format 0").
+		WithHint("If it is known to be from before format 1, pass --format 0. Only the signature then vouches for the names of columns.")
+}
+
+// openSigned checks all but what the statement says.
+func openSigned(bundle []byte, key ed25519.PublicKey) (s Statement, err error) {
 	var signed struct {
 		Key       string          `json:"key"`
 		Signature []byte          `json:"signature"`
@@ -153,7 +177,7 @@ func Open(bundle []byte, key ed25519.PublicKey) (s Statement, err error) {
 	if again, err := json.Marshal(s); err != nil || !bytes.Equal(again, signed.Statement) {
 		return Statement{}, invalid("Its statement is not in the one form that is allowed, so different programs could read it differently.")
 	}
-	return s, s.check()
+	return s, nil
 }
 
 // distinct reports whether no two of the things have the same name. A reader might otherwise pick the one that does not count.
@@ -203,7 +227,7 @@ func (s Statement) check() error {
 				if (table.Rows == 0) != (table.Digest == empty) {
 					return invalid("Table %s.%s has %d rows, and a digest that says otherwise.", shard.Name, table.Name, table.Rows)
 				} else if table.Rows != 0 {
-					entry := table.heading().Entry(table.Rows, table.Digest)
+					entry := s.heading(table).Entry(table.Rows, table.Digest)
 					tables = append(tables, checksum.Part{Name: table.Name, Digest: entry})
 				}
 			}

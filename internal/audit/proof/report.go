@@ -20,8 +20,8 @@ var reportTemplate string
 const listedNodes = 12
 
 // WriteReport checks a bundle, and describes it on one page that needs no other file.
-func WriteReport(w io.Writer, bundle []byte, key ed25519.PublicKey) error {
-	s, err := Open(bundle, key)
+func WriteReport(w io.Writer, bundle []byte, key ed25519.PublicKey, format0 bool) error {
+	s, err := OpenAs(bundle, key, format0)
 	if err != nil {
 		return err
 	}
@@ -37,6 +37,6 @@ func WriteReport(w io.Writer, bundle []byte, key ed25519.PublicKey) error {
 		"time":  func(t time.Time) string { return t.UTC().Format("2 January 2006, 15:04:05.000000 UTC") },
 	}).Parse(reportTemplate)).Execute(w, map[string]any{
 		"S": s, "Nodes": english.Plural(len(s.Nodes), "node", ""), "Shards": int64(shards), "Tables": int64(tables), "Listed": listed, "Unlisted": len(s.Nodes) - len(listed),
-		"Key": Fingerprint(key), "File": hex.EncodeToString(file[:]),
+		"Format0": format0, "Key": Fingerprint(key), "File": hex.EncodeToString(file[:]),
 	})
 }
