@@ -42,6 +42,7 @@ func Main(version string) int {
 		mergeCommand(),
 		plotCommand(),
 		spareCommand(),
+		agedArchiveCommand(),
 		topologyCommand(),
 		hostCommand(),
 		enrolCommand(),

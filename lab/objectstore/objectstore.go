@@ -28,9 +28,10 @@ const (
 // Server has one bucket.
 type Server struct {
 	// URL is for archive.url.
-	URL    string
-	mood   atomic.Int32
-	policy atomic.Pointer[Policy]
+	URL      string
+	mood     atomic.Int32
+	policy   atomic.Pointer[Policy]
+	requests atomic.Int64
 }
 
 // Start runs a server until the test is over.
@@ -42,6 +43,7 @@ func Start(t testing.TB) *Server {
 	}
 	s, store := &Server{}, gofakes3.New(backend).Server()
 	listener := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		s.requests.Add(1)
 		for Mood(s.mood.Load()) == Hanging && r.Context().Err() == nil {
 			time.Sleep(10 * time.Millisecond)
 		}
@@ -72,6 +74,9 @@ func exists(backend gofakes3.Backend, r *http.Request) bool {
 	_, err := backend.HeadObject("archive", strings.TrimPrefix(r.URL.Path, "/archive/"))
 	return err == nil
 }
+
+// Requests counts all that have come so far.
+func (s *Server) Requests() int64 { return s.requests.Load() }
 
 // Set holds until it is called again.
 func (s *Server) Set(mood Mood) { s.mood.Store(int32(mood)) }
