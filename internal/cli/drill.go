@@ -77,7 +77,7 @@ The record is one line of JSON, signed with the key of "proof". "drill check" ch
 	target.addFlags(cmd)
 	cmd.Flags().StringVar(&out, "out", "", "also write the record to this `file`")
 	cmd.Flags().StringVar(&keyPath, "key", "", "the signing key's `file` (default: proof.key, beside the configuration)")
-	cmd.Flags().DurationVar(&wait, "wait", restore.DefaultWait, "how long the archive may take to reach the sync point, beyond archive.every if this is not given")
+	cmd.Flags().DurationVar(&wait, "wait", restore.DefaultWait, "how long etcd may take to name the sync point, and then the archive to reach it, beyond archive.every if this is not given")
 	cmd.AddCommand(drillCheckCommand(o))
 	return cmd
 }
@@ -91,7 +91,7 @@ func runDrill(cmd *cobra.Command, options restore.Options, deployment string) (p
 	})
 	return proof.Drill{
 		OK: err == nil, Deployment: deployment, Point: r.Point, Epoch: r.Epoch, U: r.U, Checksum: r.Checksum, Published: published,
-		StartedAt: started.UTC(), ElapsedMS: time.Since(started).Milliseconds(),
+		StartedAt: started.UTC(), ElapsedMS: r.ElapsedMS,
 		Nodes: r.Nodes, Tables: r.Tables, Rows: r.Rows, Bytes: r.Bytes, ArchiveBytes: r.ArchiveBytes, WithoutSecrets: r.WithoutSecrets,
 	}, err
 }

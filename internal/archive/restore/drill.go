@@ -3,8 +3,12 @@ package restore
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -13,6 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
 // A drill runs unattended, again and again, so it has to destroy what the last one restored. That is safe only if nobody can have put
@@ -32,16 +37,37 @@ type drill struct {
 // of a whole restore. It reports whether etcd has named the sync point; otherwise it is the newest that the archive has.
 func Drill(ctx context.Context, o Options) (r Result, published bool, err error) {
 	o.drill = &drill{members: o.Members, memberIdentities: sync.OnceValue(func() []string { return identitiesOf(ctx, o.Members) })}
-	c := &chooser{Choice: o.Choice}
-	c.askLedger(ctx)
-	o.Ledger = c.Ledger
-	if published = o.Ledger != nil; published {
-		o.Point = cmp.Or(c.head.BackTo, c.head.Number) // no history leads to the record of a fork
-	} else if o.Point, err = newestArchived(ctx, o.Archive, o.Members); err != nil {
-		return r, false, err
+	var head fleet.Marker
+	// Without etcd an archive that stopped long ago would pass, so a drill gives it longer than a restore does.
+	if o.Ledger != nil {
+		err = insist(ctx, max(o.Wait, ledgerPatience), func(error) bool { return true }, func(ctx context.Context) (err error) {
+			head, err = o.Ledger.Head(ctx)
+			return err
+		})
+	}
+	if err != nil {
+		o.Log.Warn(noLedger, "error", err)
+		o.Ledger = nil
+	}
+	// No history leads to the record of a fork.
+	if o.Point = cmp.Or(head.BackTo, head.Number); o.Point == 0 {
+		if o.Point, err = newestArchived(ctx, o.Archive, o.Members); err != nil {
+			return r, false, err
+		}
 	}
 	r, err = Run(ctx, o)
-	return r, published, err
+	return r, head.Number != 0, err
+}
+
+// insist repeats a question for some time, as long as it fails in a way that may pass.
+func insist(ctx context.Context, patience time.Duration, mayPass func(error) bool, ask func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for {
+		if err := ask(ctx); err == nil || !mayPass(err) || supervise.Pause(ctx, pollEvery) != nil {
+			return err
+		}
+	}
 }
 
 // newestArchived gives the newest sync point that the archive has for every node that it covers.
@@ -97,23 +123,26 @@ const selectIdentity = `SELECT concat(system_identifier, ' ', extract(epoch FROM
 // identitiesOf leaves empty those that do not answer soon, since their region may be gone.
 func identitiesOf(ctx context.Context, servers []config.Server) []string {
 	identities := make([]string, len(servers))
+	isSlow := func(err error) bool { return pgconn.Timeout(err) || errors.Is(err, context.DeadlineExceeded) }
 	var asking sync.WaitGroup
 	for i, server := range servers {
 		asking.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, identityPatience)
-			defer cancel()
-			if conn, err := database.Connect(ctx, server, "drill"); err == nil {
+			_ = insist(ctx, identityPatience, isSlow, func(ctx context.Context) error {
+				conn, err := database.Connect(ctx, server, "drill")
+				if err != nil {
+					return err
+				}
 				defer database.Close(conn)
-				_ = conn.QueryRow(ctx, selectIdentity).Scan(&identities[i])
-			}
+				return conn.QueryRow(ctx, selectIdentity).Scan(&identities[i])
+			})
 		})
 	}
 	asking.Wait()
 	return identities
 }
 
-// identityPatience is spent only by the first drill on a target.
-const identityPatience = 5 * lookupPatience
+// identityPatience is spent only by the first drill on a target, and only on a server that is silent.
+const identityPatience = 30 * time.Second
 
 // enrolment is what the target has for its deployment while it is fenced.
 func (n *node) enrolment() string {

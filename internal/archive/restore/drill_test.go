@@ -47,12 +47,13 @@ func TestADrillCanBeRepeatedAndDestroysNothingElse(t *testing.T) {
 	s.fails(refused, "a server of the deployment", "drill --into", s.ConfigPath(), "--wait", pgtest.Patience)
 	member := s.Leaders("west")[0]
 	pgtest.Must(t, s.Kill(ctx, "etcd:all", "agent:all"))
+	into += " --wait 1s" // for etcd; the archive has all that it will get
 	pgtest.Must(t, s.EmptyDisk(ctx, "server:"+member.Name))
 	for _, conninfo := range []string{member.AdminConninfo, s.relayTo(member)} {
 		other := filepath.Join(t.TempDir(), "into.yaml")
 		pgtest.Must(t, os.WriteFile(other, fmt.Appendf(nil, "clusters: [{nodes: [{name: n0, servers: [{conninfo: %q}]}, {name: n1, servers: [{conninfo: %q}]}]}]",
 			conninfo, s.spare.Leaders("east")[1].AdminConninfo), 0o600))
-		s.fails(refused, "a server of the deployment", "drill --into", other)
+		s.fails(refused, "a server of the deployment", "drill --wait 1s --into", other)
 	}
 	if ask[bool](s, member, `SELECT to_regclass('tidemark.node') IS NOT NULL`) {
 		t.Error("a drill that was refused has changed the server")
