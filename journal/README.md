@@ -82,6 +82,9 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [The archive](archive.md)
 - [Restoring without replaying](restoring.md)
 - [A node's key seals its secrets](a-nodes-key-seals-its-secrets.md)
+- [Merged segments](merged-segments.md)
+- [A drill that can be repeated](drills.md)
+- [Reading format 0](format-0.md)
 - [Encrypting the archive](encrypting-the-archive.md)
 - [An independent verifier for a real shard](a-verifier-for-a-real-shard.md)
 
