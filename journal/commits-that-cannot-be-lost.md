@@ -39,13 +39,18 @@ A deposed primary goes on watching etcd. Its successor's sync points lie above t
 Half an interval of the grid is 10 ms, the link 40, etcd's quorum from the standby's site 40, and the way back 40. That is 130 ms, before any sync or computing. Two round trips are 160.
 With a grid of 20 ms, a link of under about 40 ms cannot have that goal.
 
-| Median | ms |
-|---|---|
-| On one node | 144 |
-| Across nodes, with the Go package | 147 |
-| Across nodes, in plain SQL, with no other load | 158 |
-| While a server of the standby is frozen | 237 |
-| In the first seconds of a lab, which we put down to etcd's leader not having moved yet | 191 |
+| Median, in ms | With the timers | At every cut |
+|---|---|---|
+| On one node | 144 | 147 |
+| Across nodes, with the Go package | 147 | 152 |
+| Across nodes, in plain SQL, with no other load | 158 | |
+| While a server of the standby is frozen | 237 | 146 |
+| In the first seconds of a lab, which we put down to etcd's leader not having moved yet | 191 | |
+
+While the standby is in step, the sync points carry the watermark, and are near the floor. Once apply lags, four timers lie in its way: the pause between syncs, the leader's question to
+its partner, its report to the coordinator, and the coordinator's write. So while clients wait, each step follows the last at once, and a write to etcd does not wait for the one before. Each compares the record
+that its predecessor leaves. That gains nothing in step, and takes about twice the syncs and up to 50 more writes to etcd a second, so it runs only while the primary's agents touch a key to ask for it.
+A node whose only second copy is a replica's spool still asks that every 40 ms.
 
 One hot row with 32 clients had 224 commits a second, and 12.1 under synchronous replication.
 

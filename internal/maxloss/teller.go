@@ -9,6 +9,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -60,6 +61,8 @@ func (t Teller) tell(ctx context.Context, conn *pgx.Conn) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	tips, records, suspensions := t.Store.WatchTip(ctx), t.Store.WatchSecured(ctx), t.watchSuspension(ctx)
+	var waits atomic.Int64
+	go t.hurryStandby(ctx, &waits)
 	var through fleet.Timestamp
 	var suspendedUntil time.Time
 	var hasTip, hasRecord, hasSuspension bool
@@ -86,13 +89,26 @@ func (t Teller) tell(ctx context.Context, conn *pgx.Conn) error {
 			continue // the server would refuse on half of the news
 		}
 		awaitsRejoin := t.Role.Diverged && through <= t.Role.Base.U
-		err := conn.QueryRow(ctx, `SELECT tidemark.note_secured($1, $2, $3, $4)`,
-			int64(t.Role.Reign), int64(through), awaitsRejoin, max(time.Until(suspendedUntil), 0).Milliseconds()).Scan(&asked)
+		var waited int64
+		err := conn.QueryRow(ctx, `SELECT tidemark.note_secured($1, $2, $3, $4), (tidemark.max_loss_state()).waits`,
+			int64(t.Role.Reign), int64(through), awaitsRejoin, max(time.Until(suspendedUntil), 0).Milliseconds()).Scan(&asked, &waited)
 		if err != nil {
 			return err
 		}
+		waits.Store(waited)
 	}
 	return nil
+}
+
+// hurryStandby tells the standby while the server's count of waits rises. With a bound of some seconds, it does not.
+func (t Teller) hurryStandby(ctx context.Context, waits *atomic.Int64) {
+	var noted int64
+	_ = supervise.Every(ctx, repeatEvery, func(ctx context.Context) error {
+		if count := waits.Load(); count > noted && t.Store.NoteAwaited(ctx) == nil {
+			noted = count
+		}
+		return nil
+	})
 }
 
 // securedByTip gives how far the ledger's head vouches for this node's commits, or 0.

@@ -28,6 +28,7 @@ type agentKey struct {
 func agentKeys() []agentKey {
 	return []agentKey{
 		{pattern: "sync", valid: isEmpty},
+		{pattern: "awaited", side: fleet.Primary, valid: isEmpty},
 		{pattern: "leaders/{cluster}/{node}", valid: namesOwnServer},
 		{pattern: "vigil/{cluster}/{node}", valid: parses[fleet.Timestamp]},
 		{pattern: "archives/{cluster}/{node}", valid: parses[string]},

@@ -17,6 +17,8 @@ type SecuredRecord struct {
 	Stranded bool            `json:"stranded,omitempty"`
 	// RaisedUnder is the revision of the role record under which Through last rose.
 	RaisedUnder int64 `json:"raised_under,omitempty"`
+	// Series is new at each Secure, and kept by SecureNext.
+	Series int64 `json:"series,omitempty"`
 }
 
 // Secured is the secured watermark: every standby node holds all changes up to it durably, in its tables or its spool.
@@ -35,6 +37,7 @@ type Secured struct {
 	RaisedUnder int64
 
 	revision int64
+	record   SecuredRecord // zero unless it is of this reign
 }
 
 func decodeSecured(reply *clientv3.TxnResponse, i int, role fleet.Role, head fleet.Marker) (Secured, error) {
@@ -42,6 +45,7 @@ func decodeSecured(reply *clientv3.TxnResponse, i int, role fleet.Role, head fle
 	revision, err := decodeReply(reply, i, &record)
 	secured := Secured{Through: head.U, Under: role.Revision, revision: revision}
 	if record.Reign == role.Reign {
+		secured.record = record
 		secured.Through = max(secured.Through, record.Through)
 		secured.Stranded = record.Stranded && record.Through > head.U
 		if record.Through > head.U {
@@ -79,7 +83,7 @@ func (s *Store) Secure(ctx context.Context, a Authority, last Secured, through f
 	if a.Role.Phase == fleet.Revoked {
 		return last, lapsed(a)
 	}
-	record := SecuredRecord{Reign: a.Role.Reign, Through: last.Through, Stranded: stranded, RaisedUnder: last.RaisedUnder}
+	record := SecuredRecord{Reign: a.Role.Reign, Through: last.Through, Stranded: stranded, RaisedUnder: last.RaisedUnder, Series: last.revision + 1}
 	if through > last.Through {
 		record.Through = through
 		record.RaisedUnder = a.Role.Revision
@@ -88,4 +92,40 @@ func (s *Store) Secure(ctx context.Context, a Authority, last Secured, through f
 	now, err := s.standingAfter(ctx, 0, append(s.holds(a), unchanged(s.securedKey(), last.revision)),
 		[]clientv3.Op{put(s.securedKey(), record)})
 	return now.Secured, err
+}
+
+// CanBeFollowed reports whether SecureNext may be used after this.
+func (s Secured) CanBeFollowed() bool { return s.record.Series != 0 && !s.record.Stranded }
+
+// SecureNext is Secure for a caller who does not wait for each write. send succeeds only if etcd holds exactly last by then, and the next
+// call may build on next at once. So the writes take effect in order or not at all.
+func (s *Store) SecureNext(a Authority, last Secured, through fleet.Timestamp) (next Secured, send func(context.Context) bool) {
+	next = last
+	next.Through, next.RaisedUnder = max(through, last.Through), a.Role.Revision
+	next.record.Through, next.record.RaisedUnder = next.Through, next.RaisedUnder
+	follows := clientv3.Compare(clientv3.Value(s.securedKey()), "=", encode(last.record))
+	write := put(s.securedKey(), next.record)
+	return next, func(ctx context.Context) bool {
+		if a.Role.Phase == fleet.Revoked {
+			return false
+		}
+		reply, err := s.txnUnder(ctx, a, []clientv3.Cmp{follows}, []clientv3.Op{write})
+		return err == nil && reply.Succeeded
+	}
+}
+
+// VoidSecuring returns once etcd will refuse every write of the watermark that is still on its way. It begins a new series for that.
+func (s *Store) VoidSecuring(ctx context.Context, a Authority) error {
+	now, err := s.Secured(ctx)
+	for err == nil {
+		last := now
+		now, err = s.Secure(ctx, a, last, last.Through, last.Stranded)
+		if now.record.Series == last.revision+1 {
+			break
+		}
+		if err == nil && now.revision == last.revision {
+			return lapsed(a)
+		}
+	}
+	return err
 }

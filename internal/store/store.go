@@ -50,6 +50,7 @@ type Store struct {
 	counted        atomic.Pointer[raftTerm]   // the last term in which etcd was seen to have enough members
 	hurry          *hurry                     // nil unless Hurry was called
 	announcement   atomic.Pointer[fleet.Role] // see Announced
+	awaiting       awaiting
 }
 
 type member struct {

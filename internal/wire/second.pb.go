@@ -132,7 +132,9 @@ type TendRequest struct {
 	Grounded  int64 `protobuf:"varint,8,opt,name=grounded,proto3" json:"grounded,omitempty"`
 	RestoreMs int64 `protobuf:"varint,9,opt,name=restore_ms,json=restoreMs,proto3" json:"restore_ms,omitempty"`
 	// The reply waits a little for a cut above this.
-	Beyond        int64 `protobuf:"varint,10,opt,name=beyond,proto3" json:"beyond,omitempty"`
+	Beyond int64 `protobuf:"varint,10,opt,name=beyond,proto3" json:"beyond,omitempty"`
+	// If this is not 0, a sync of a cut above it ends that wait too.
+	DurableBeyond int64 `protobuf:"varint,20,opt,name=durable_beyond,json=durableBeyond,proto3" json:"durable_beyond,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,6 +235,13 @@ func (x *TendRequest) GetRestoreMs() int64 {
 func (x *TendRequest) GetBeyond() int64 {
 	if x != nil {
 		return x.Beyond
+	}
+	return 0
+}
+
+func (x *TendRequest) GetDurableBeyond() int64 {
+	if x != nil {
+		return x.DurableBeyond
 	}
 	return 0
 }
@@ -429,7 +438,7 @@ const file_internal_wire_second_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/second.proto\x12\vtidemark.v1\x1a\x18internal/wire/feed.proto\"&\n" +
 	"\bDeputies\x12\x1a\n" +
-	"\bpartners\x18\x01 \x03(\tR\bpartners\"\xd1\x02\n" +
+	"\bpartners\x18\x01 \x03(\tR\bpartners\"\xf8\x02\n" +
 	"\vTendRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x124\n" +
 	"\x05order\x18\x02 \x01(\x0e2\x1e.tidemark.v1.TendRequest.OrderR\x05order\x12\x14\n" +
@@ -442,7 +451,8 @@ const file_internal_wire_second_proto_rawDesc = "" +
 	"\n" +
 	"restore_ms\x18\t \x01(\x03R\trestoreMs\x12\x16\n" +
 	"\x06beyond\x18\n" +
-	" \x01(\x03R\x06beyond\"'\n" +
+	" \x01(\x03R\x06beyond\x12%\n" +
+	"\x0edurable_beyond\x18\x14 \x01(\x03R\rdurableBeyond\"'\n" +
 	"\x05Order\x12\b\n" +
 	"\x04LOOK\x10\x00\x12\n" +
 	"\n" +

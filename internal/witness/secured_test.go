@@ -11,8 +11,8 @@ import (
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
-func TestTheSecuredWatermarkNeverGoesBackAndAFailoverFreezesIt(t *testing.T) {
-	t.Parallel()
+// seatedCoordinator gives a coordinator's store and an operator's, on an etcd of their own.
+func seatedCoordinator(t *testing.T) (*store.Store, *store.Store, store.Authority) {
 	cfg, ctx := newConfig(t), t.Context()
 	cfg.Etcd = cfg.Etcd[:1]
 	var running sync.WaitGroup
@@ -35,6 +35,13 @@ func TestTheSecuredWatermarkNeverGoesBackAndAFailoverFreezesIt(t *testing.T) {
 		}
 		return err == nil
 	})
+	return s, operator, authority
+}
+
+func TestTheSecuredWatermarkNeverGoesBackAndAFailoverFreezesIt(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	s, operator, authority := seatedCoordinator(t)
 	secure := func(last store.Secured, through, want fleet.Timestamp) store.Secured {
 		t.Helper()
 		now, err := s.Secure(ctx, authority, last, through, false)
@@ -63,4 +70,38 @@ func TestTheSecuredWatermarkNeverGoesBackAndAFailoverFreezesIt(t *testing.T) {
 	if now, err := s.Secured(ctx); err != nil || now.Through != 0 {
 		t.Fatalf("the next primary inherits the watermark %v (%v)", now.Through, err)
 	}
+}
+
+func TestWritesOfTheWatermarkOnTheirWayTakeEffectInOrderOrNotAtAll(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	s, operator, authority := seatedCoordinator(t)
+	holds := func(when string, want fleet.Timestamp) store.Secured {
+		t.Helper()
+		now, err := s.Secured(ctx)
+		if err != nil || now.Through != want {
+			t.Fatalf("%s the watermark is %v (%v), not %v", when, now.Through, err, want)
+		}
+		return now
+	}
+	start, err := s.Secure(ctx, authority, store.Secured{}, 100, false)
+	pgtest.Must(t, err)
+	first, sendFirst := s.SecureNext(authority, start, 200)
+	second, sendSecond := s.SecureNext(authority, first, 300)
+	_, sendThird := s.SecureNext(authority, second, 400)
+	sendFirst(ctx)
+	sendSecond(ctx)
+	sendFirst(ctx)
+	holds("after a late copy", 300)
+
+	pgtest.Must(t, s.VoidSecuring(ctx, authority))
+	sendThird(ctx)
+	_, sendFourth := s.SecureNext(authority, holds("after a node's withdrawal", 300), 500)
+
+	fenced := authority.Role
+	fenced.Phase, fenced.CatchingUp = fleet.Revoked, true
+	_, err = operator.SwapRole(ctx, fenced)
+	pgtest.Must(t, err)
+	sendFourth(ctx)
+	holds("after the fence", 300)
 }

@@ -161,6 +161,9 @@ func (c *Copies) tend(ctx context.Context, i int, asked func()) {
 			_ = supervise.Pause(ctx, tendEvery)
 			continue
 		}
+		if c.keeper.Store.Awaited() {
+			request.DurableBeyond = int64(p.Durable)
+		}
 		calledAt = time.Now()
 		kept, err := c.keeper.call(ctx, p.Candidate, tendTimeout, request)
 		if err != nil || kept.Received > p.Received || int64(kept.Received) >= request.Received {

@@ -146,7 +146,7 @@ func (k *Keeper) serve(ctx context.Context, role fleet.Role) error {
 				})
 			})
 			if w.node != k.Node {
-				working.Go(func() { _ = w.frames.KeepSynced(ctx, k.Log) })
+				working.Go(func() { _ = w.frames.KeepSynced(ctx, k.Log, k.Store.Awaited) })
 			}
 			if w.node != k.Node && role.Standby == k.Cluster && role.Publishes() {
 				working.Go(func() { w.fill(ctx, role) })

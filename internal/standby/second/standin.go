@@ -63,7 +63,8 @@ func (w *ward) receive(ctx context.Context, role fleet.Role, twin fleet.ServerNa
 		_ = supervise.Every(ctx, ship.AttendEvery, func(context.Context) error { return stream.Send(&wire.ShipRequest{}) })
 	})
 	beside.Go(func() {
-		_ = coordinator.Reporter{Config: cfg, Store: w.env.Store, Transport: w.env.Transport, Log: w.env.Log}.Run(ctx, role, w.claim)
+		changes := func() (here, elsewhere <-chan struct{}) { return w.frames.Synced(), nil }
+		_ = coordinator.Reporter{Config: cfg, Store: w.env.Store, Transport: w.env.Transport, Log: w.env.Log, Changes: changes}.Run(ctx, role, w.claim)
 	})
 
 	defer w.noteWord(nil)

@@ -47,9 +47,18 @@ func (w *ward) tend(ctx context.Context, request *wire.TendRequest) error {
 
 	ctx, cancel := context.WithTimeout(ctx, tendEvery)
 	defer cancel()
-	for changed := w.frames.Changed(); ctx.Err() == nil && w.frames.Holding().Received <= fleet.Timestamp(request.Beyond); changed = w.frames.Changed() {
+	for ctx.Err() == nil {
+		var synced <-chan struct{}
+		if request.DurableBeyond != 0 {
+			synced = w.frames.Synced()
+		}
+		changed, held := w.frames.Changed(), w.frames.Holding()
+		if int64(held.Received) > request.Beyond || synced != nil && int64(held.Durable) > request.DurableBeyond {
+			break
+		}
 		select {
 		case <-changed:
+		case <-synced:
 		case <-ctx.Done():
 		}
 	}

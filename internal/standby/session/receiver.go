@@ -80,7 +80,9 @@ func NewReceiver(cfg *config.Config, server config.Server, s *store.Store, t *tr
 func (r *Receiver) Register(server *grpc.Server) { wire.RegisterSpoolServer(server, r) }
 
 // Sync keeps making the spool durable until ctx ends.
-func (r *Receiver) Sync(ctx context.Context) error { return r.spool.KeepSynced(ctx, r.log) }
+func (r *Receiver) Sync(ctx context.Context) error {
+	return r.spool.KeepSynced(ctx, r.log, r.store.Awaited)
+}
 
 // Keeper has the agent's second spools. The agent must register it and run it.
 func (r *Receiver) Keeper() *second.Keeper { return r.keeper }

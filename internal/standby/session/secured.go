@@ -53,7 +53,8 @@ func (r *Receiver) reportSecured(ctx context.Context, cfg *config.Config, role f
 	if r.keeper.SawEndOf(role) {
 		return nil
 	}
-	return coordinator.Reporter{Config: cfg, Store: r.store, Transport: r.transport, Log: r.log}.Run(ctx, role, func() *wire.Secured {
+	changes := func() (here, elsewhere <-chan struct{}) { return r.spool.Synced(), r.secondSpools().Changed }
+	return coordinator.Reporter{Config: cfg, Store: r.store, Transport: r.transport, Log: r.log, Changes: changes}.Run(ctx, role, func() *wire.Secured {
 		through, earliest := r.claim()
 		r.monitor.update(func(p *Progress) { p.MostSecured = max(p.MostSecured, through) })
 		return &wire.Secured{Node: string(r.server.Node), Earliest: int64(earliest), Through: int64(through)}

@@ -67,6 +67,7 @@ type Spool struct {
 	mu      sync.Mutex
 	limit   int64         // allowed, or less on a small disk; see fitDisk
 	changed chan struct{} // closed and replaced on every change
+	synced  chan struct{} // nil unless somebody has called Synced
 	lineage Lineage
 	final   fleet.Position // only its U is known until the node's tables have been read
 	last    fleet.Position // the newest cut

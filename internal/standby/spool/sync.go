@@ -13,17 +13,24 @@ import (
 )
 
 // syncGap is the pause between two syncs. It adds to the age of the secured watermark, and keeps the spool from
-// competing for the disk with the server's own commits.
-const syncGap = 40 * time.Millisecond
+// competing for the disk with the server's own commits. While clients wait for the watermark, each cut is synced at once.
+const (
+	syncGap        = 40 * time.Millisecond
+	awaitedSyncGap = 5 * time.Millisecond
+)
 
 // KeepSynced keeps making the spool durable until ctx ends.
-func (s *Spool) KeepSynced(ctx context.Context, log *slog.Logger) error {
+func (s *Spool) KeepSynced(ctx context.Context, log *slog.Logger, awaited func() bool) error {
 	return supervise.Retry(ctx, log, "syncing the spool", func(ctx context.Context) error {
 		for {
 			if err := s.Sync(ctx); err != nil {
 				return err
 			}
-			if err := supervise.Pause(ctx, syncGap); err != nil {
+			gap := syncGap
+			if awaited() {
+				gap = awaitedSyncGap
+			}
+			if err := supervise.Pause(ctx, gap); err != nil {
 				return err
 			}
 		}
@@ -66,7 +73,21 @@ func (s *Spool) Sync(ctx context.Context) error {
 	if rewinds == s.rewinds {
 		s.durable = through
 	}
+	if s.synced != nil {
+		close(s.synced)
+		s.synced = nil
+	}
 	return nil
+}
+
+// Synced gives a channel that is closed after the next sync.
+func (s *Spool) Synced() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.synced == nil {
+		s.synced = make(chan struct{})
+	}
+	return s.synced
 }
 
 // syncSegment is called with the lock held, and lets go of it while it waits for the disk.

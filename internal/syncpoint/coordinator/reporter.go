@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// claimEvery is how often a Reporter looks whether it has something new to tell.
+	// claimEvery is how often a Reporter looks whether it has something new to tell, while no client waits for that.
 	claimEvery = 40 * time.Millisecond
 	// repeatEvery is how often it tells the same again, because only a send shows that the stream has ended.
 	repeatEvery = 250 * time.Millisecond
@@ -27,6 +27,8 @@ type Reporter struct {
 	Store     *store.Store
 	Transport *transport.Transport
 	Log       *slog.Logger
+	// Changes gives channels that are closed when the claim may have risen. Either may be nil.
+	Changes func() (here, elsewhere <-chan struct{})
 }
 
 // Run keeps the elected coordinator told how far a node's changes are held durably, until ctx ends.
@@ -54,18 +56,27 @@ func (r Reporter) report(ctx context.Context, role fleet.Role, to string, claim 
 		return wire.FromStatus(err)
 	}
 	sent, sentAt := int64(0), time.Time{}
-	return supervise.Every(ctx, claimEvery, func(context.Context) error {
-		report := claim()
-		if report.Through == sent && time.Since(sentAt) < repeatEvery {
-			return nil
+	for tick := time.Tick(claimEvery); ; {
+		var here, elsewhere <-chan struct{}
+		if r.Store.Awaited() {
+			here, elsewhere = r.Changes()
 		}
-		sent, sentAt, report.Reign = report.Through, time.Now(), uint64(role.Reign)
-		if stream.Send(report) == nil {
-			return nil
+		if report := claim(); report.Through != sent || time.Since(sentAt) >= repeatEvery {
+			sent, sentAt, report.Reign = report.Through, time.Now(), uint64(role.Reign)
+			if stream.Send(report) != nil {
+				break
+			}
 		}
-		if _, err := stream.CloseAndRecv(); err != nil {
-			return wire.FromStatus(err)
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-here:
+		case <-elsewhere:
+		case <-tick:
 		}
-		return errors.New("the node has withdrawn since this stream began")
-	})
+	}
+	if _, err := stream.CloseAndRecv(); err != nil {
+		return wire.FromStatus(err)
+	}
+	return errors.New("the node has withdrawn since this stream began")
 }

@@ -6,25 +6,20 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/partner"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/barrier"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/word"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// securedEvery bounds how often the secured watermark is written to etcd.
-const securedEvery = 50 * time.Millisecond
-
 // holdings is what the nodes have said that they hold. It is apart from the barrier, because a node goes on receiving while it
 // has no session.
 type holdings struct {
-	// writing is held from the moment that the holdings are judged until etcd has answered.
+	// writing is held from the moment that the holdings are judged until it is settled which record the write must find in etcd.
 	writing sync.Mutex
 
 	mu     sync.Mutex
@@ -33,6 +28,25 @@ type holdings struct {
 	byPartner map[uint64]standIn
 	// withdrawn has, for each node that has withdrawn, the number of the newest stream of reports at that time.
 	withdrawn map[fleet.NodeName]uint64
+	reported  chan struct{} // see news
+}
+
+// news gives a channel that holds a token after each report.
+func (h *holdings) news() <-chan struct{} {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.reported == nil {
+		h.reported = make(chan struct{}, 1)
+	}
+	return h.reported
+}
+
+// announce is called with the lock held.
+func (h *holdings) announce() {
+	select {
+	case h.reported <- struct{}{}:
+	default:
+	}
 }
 
 // set is false if the node has withdrawn since the stream began, so that the report may be older than the withdrawal.
@@ -46,6 +60,7 @@ func (h *holdings) set(node fleet.NodeName, stream uint64, held barrier.Secured)
 		h.byNode = map[fleet.NodeName]barrier.Secured{}
 	}
 	h.byNode[node] = held
+	h.announce()
 	return true
 }
 
@@ -62,6 +77,7 @@ func (h *holdings) setStandIn(stream uint64, report standIn) bool {
 		h.byPartner = map[uint64]standIn{}
 	}
 	h.byPartner[stream] = report
+	h.announce()
 	return stream > h.withdrawn[report.node]
 }
 
@@ -90,12 +106,7 @@ func (r *round) withdraw(ctx context.Context, node fleet.NodeName, newestStream 
 	}
 	r.holdings.writing.Lock()
 	defer r.holdings.writing.Unlock()
-	// A write that timed out may still be on its way. Writing the same values again makes etcd refuse it.
-	stored, err := r.store.Secured(ctx)
-	if err == nil {
-		_, err = r.store.Secure(ctx, r.authority, stored, stored.Through, stored.Stranded)
-	}
-	return err
+	return r.store.VoidSecuring(ctx, r.authority)
 }
 
 // judge gives the watermark that the nodes' reports come to, and whether some node can no longer apply up to the stored one.
@@ -185,27 +196,4 @@ func (c *Coordinator) Secured(reign fleet.Epoch) fleet.Timestamp {
 		return 0
 	}
 	return fleet.Timestamp(r.secured.Load())
-}
-
-// keepSecured raises the secured watermark in etcd until ctx ends. While the standby is in step, the sync points themselves are
-// as new, and it writes nothing.
-func (r *round) keepSecured(ctx context.Context) error {
-	return supervise.Retry(ctx, r.log, "storing the secured watermark", func(ctx context.Context) error {
-		stored, err := r.store.Secured(ctx)
-		if err != nil {
-			return err
-		}
-		return supervise.Every(ctx, securedEvery, func(ctx context.Context) (err error) {
-			r.holdings.writing.Lock()
-			defer r.holdings.writing.Unlock()
-			r.secured.Store(int64(stored.Through))
-			through, stranded := r.holdings.judge(r.authority.Role.Nodes, stored.Through)
-			proposed := fleet.Timestamp(r.proposed.Load())
-			if through > max(stored.Through, proposed) || stranded != stored.Stranded && stored.Through > proposed {
-				r.mostSecured.raise(through)
-				stored, err = r.store.Secure(ctx, r.authority, stored, through, stranded)
-			}
-			return err
-		})
-	})
 }
