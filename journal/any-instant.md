@@ -71,3 +71,5 @@ Only a table that lost a column or changed its binding in between is hashed from
 
 - `lost_until` is from the clock of whoever drives the failover. If that is behind by more than the failover took, the end of the lost time is restored without the lost commits.
 - A node that is copied again has no commits from before its first new sync point. That time is refused.
+- A salvage that passes the time of a copy cannot find the published links again, and `archive check` called that forgery. The node now compares its links with the markers, and marks those
+  that it has lost. If another node is silent just then, it cannot, and the check still reports them.

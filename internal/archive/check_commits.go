@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/checksum"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -35,7 +36,8 @@ func (k *checker) checkCommits(ctx context.Context, c *Catalog, index *Index) er
 		}
 	}
 	// If a node has not come that far, this check is made at its own end.
-	if len(links) == last.Nodes && checksum.RollUp(checksum.Chain, links) != last.Commits {
+	lost := slices.ContainsFunc(links, func(p checksum.Part) bool { return p.Digest == history.LostLink })
+	if len(links) == last.Nodes && !lost && checksum.RollUp(checksum.Chain, links) != last.Commits {
 		return damaged(index.label(), "Its commits, or those of another node, are not the ones of sync point %d.", last.Number)
 	}
 	return nil
@@ -87,7 +89,7 @@ func (i *Index) beginsEpochAt(u fleet.Timestamp) bool {
 }
 
 // linkAt gives a node's link at a marker, according to its segment that leads into some sync point. It is false if there is no such segment,
-// or the chain may start again on the way. Damage there is for that segment's own check to report.
+// or the chain may break or start again on the way. Damage there is for that segment's own check to report.
 func (k *checker) linkAt(ctx context.Context, c *Catalog, m fleet.Marker, into uint64) (link fleet.Digest, found bool, err error) {
 	defer func() {
 		if problem.Has(err, Damaged) {
@@ -104,6 +106,9 @@ func (k *checker) linkAt(ctx context.Context, c *Catalog, m fleet.Marker, into u
 		}
 	}
 	batches, err := k.batches(ctx, s)
+	if into > m.Number && slices.ContainsFunc(batches, func(b *wire.ArchivedBatch) bool { return b.U > int64(m.U) && !b.HasCommits }) {
+		return link, false, nil
+	}
 	for _, b := range batches {
 		if b.U == int64(m.U) {
 			return fleet.DigestFrom(b.Link), true, nil

@@ -125,6 +125,8 @@ func (a *Archive) interval(ctx context.Context, c *Catalog, m, next fleet.Marker
 	}
 	for i, b := range batches {
 		switch u := fleet.Timestamp(b.U); {
+		case u >= m.U && fleet.DigestFrom(b.Link) == history.LostLink:
+			return nil, Inexact(m, next, "Node %q lost its disk just after it was copied, and nothing vouches for its commits of that time.", c.Node)
 		case u == m.U:
 			in.FirstLink = fleet.DigestFrom(b.Link)
 		case u > m.U && !b.HasCommits:

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/jackc/pgx/v5"
@@ -20,6 +21,13 @@ type Batch struct {
 	Link       fleet.Digest
 	HasCommits bool
 }
+
+// LostLink stands for a published link that a node could not work out again. That is so if its salvage passes the time of a copy, where the
+// chain had started anew. The instants next to such a batch are refused, and the chain goes on from this value.
+var LostLink = fleet.Digest(bytes.Repeat([]byte{0xff}, len(fleet.Digest{})))
+
+// LoseLink marks the batch as one whose commits nothing vouches for.
+func (b *Batch) LoseLink() { b.Link, b.HasCommits = LostLink, false }
 
 // Queue adds the statement that stores the batch.
 func (b Batch) Queue(statements *pgx.Batch) {

@@ -108,8 +108,8 @@ type Sealed struct {
 	Held bool
 }
 
-// Through applies and seals everything up to u. approve is nil unless u has been published already. It may refuse the node's digest.
-func (a *Applier) Through(ctx context.Context, source Source, u fleet.Timestamp, approve func(fleet.Digest) error) (Sealed, error) {
+// Through applies and seals everything up to u. approve is nil unless u has been published already. It may refuse the node's digest, or give up its link.
+func (a *Applier) Through(ctx context.Context, source Source, u fleet.Timestamp, approve func(*history.Batch) error) (Sealed, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	b := &batch{
 		Applier: a, end: a.state.Position, expected: map[change.TableID]checksum.Tag{}, changed: checksum.Effects{}, changes: map[string]int64{},

@@ -9,7 +9,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/checksum"
 	"github.com/tidemark-db/tidemark/internal/database"
-	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
@@ -21,7 +20,7 @@ const (
 	batchRowWeight = 256
 )
 
-func (b *batch) seal(ctx context.Context, approve func(fleet.Digest) error) (Sealed, error) {
+func (b *batch) seal(ctx context.Context, approve func(*history.Batch) error) (Sealed, error) {
 	statements := b.term.Statements()
 	if b.chunk.bytes >= 2*laneBytes {
 		if err := b.flush(ctx); err != nil {
@@ -42,7 +41,10 @@ func (b *batch) seal(ctx context.Context, approve func(fleet.Digest) error) (Sea
 	}
 	row := b.summarise()
 	if approve != nil {
-		if err := approve(row.Digest); err != nil {
+		if b.state.Link == history.LostLink {
+			row.LoseLink()
+		}
+		if err := approve(&row); err != nil {
 			return Sealed{}, err
 		}
 	}

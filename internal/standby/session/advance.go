@@ -119,7 +119,7 @@ func (s *session) advanceAlone(ctx context.Context, applier *apply.Applier, fram
 }
 
 func (s *session) seal(ctx context.Context, applier *apply.Applier, frames *spool.Reader, u fleet.Timestamp,
-	approve func(fleet.Digest) error) (apply.Sealed, error) {
+	approve func(*history.Batch) error) (apply.Sealed, error) {
 	s.Monitor.update(func(m *Progress) { m.BatchBegan = time.Now() })
 	before := frames.Weight()
 	sealed, err := applier.Through(ctx, frames, u, approve)

@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/checksum"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
@@ -27,12 +28,12 @@ const (
 )
 
 // withChecks gives each marker with a function that judges this node's digest at it.
-func (s *session) withChecks(ctx context.Context, markers []fleet.Marker) iter.Seq2[fleet.Marker, func(fleet.Digest) error] {
-	return func(yield func(fleet.Marker, func(fleet.Digest) error) bool) {
+func (s *session) withChecks(ctx context.Context, markers []fleet.Marker) iter.Seq2[fleet.Marker, func(*history.Batch) error] {
+	return func(yield func(fleet.Marker, func(*history.Batch) error) bool) {
 		for page := range slices.Chunk(markers, partsPage) {
 			others, unanswered := s.askOtherParts(ctx, page)
 			for _, m := range page {
-				if !yield(m, func(own fleet.Digest) error { return cmp.Or(unanswered, others.check(m, s.Server.Node, own)) }) {
+				if !yield(m, func(own *history.Batch) error { return cmp.Or(unanswered, others.check(m, s.Server.Node, own)) }) {
 					return
 				}
 			}
@@ -40,12 +41,16 @@ func (s *session) withChecks(ctx context.Context, markers []fleet.Marker) iter.S
 	}
 }
 
-// otherParts has the other nodes' digests, by U.
-type otherParts map[fleet.Timestamp][]checksum.Part
+// otherParts has the other nodes' digests and links, by U.
+type otherParts map[fleet.Timestamp]struct{ digests, links []checksum.Part }
 
 // check fails if a node's digest cannot be the one that went into a marker. It cannot tell if another node no longer has its own.
-func (p otherParts) check(m fleet.Marker, node fleet.NodeName, own fleet.Digest) error {
-	parts := append(slices.Clone(p[m.U]), checksum.Part{Name: string(node), Digest: own})
+func (p otherParts) check(m fleet.Marker, node fleet.NodeName, own *history.Batch) error {
+	links := append(slices.Clone(p[m.U].links), checksum.Part{Name: string(node), Digest: own.Link})
+	if len(links) == m.Nodes && m.Commits != (fleet.Digest{}) && checksum.RollUp(checksum.Chain, links) != m.Commits {
+		own.LoseLink()
+	}
+	parts := append(slices.Clone(p[m.U].digests), checksum.Part{Name: string(node), Digest: own.Digest})
 	if len(parts) != m.Nodes || checksum.RollUp(checksum.Fleet, parts) == m.Checksum {
 		return nil
 	}
@@ -65,10 +70,13 @@ func (s *session) askOtherParts(ctx context.Context, markers []fleet.Marker) (ot
 			continue
 		}
 		asking.Go(func() error {
-			err := s.readDigests(ctx, node, markers, func(u fleet.Timestamp, digest fleet.Digest) {
+			err := s.readDigests(ctx, node, markers, func(u fleet.Timestamp, digest, link fleet.Digest) {
 				mu.Lock()
 				defer mu.Unlock()
-				parts[u] = append(parts[u], checksum.Part{Name: string(node), Digest: digest})
+				at := parts[u]
+				at.digests = append(at.digests, checksum.Part{Name: string(node), Digest: digest})
+				at.links = append(at.links, checksum.Part{Name: string(node), Digest: link})
+				parts[u] = at
 			})
 			if err != nil {
 				return fmt.Errorf("node %q does not give its digests: %w", node, err)
@@ -78,7 +86,7 @@ func (s *session) askOtherParts(ctx context.Context, markers []fleet.Marker) (ot
 	}
 	err := asking.Wait()
 	for _, m := range markers {
-		if err != nil && len(parts[m.U]) < m.Nodes-1 {
+		if err != nil && len(parts[m.U].digests) < m.Nodes-1 {
 			return nil, problem.New(problem.Unreachable, "cannot compare the sync points that this node has missed with their checksums: %v", err).
 				WithHint("Bring that node's leader on the standby back. This one then goes on by itself.")
 		}
@@ -86,7 +94,7 @@ func (s *session) askOtherParts(ctx context.Context, markers []fleet.Marker) (ot
 	return parts, nil
 }
 
-func (s *session) readDigests(ctx context.Context, node fleet.NodeName, markers []fleet.Marker, visit func(fleet.Timestamp, fleet.Digest)) error {
+func (s *session) readDigests(ctx context.Context, node fleet.NodeName, markers []fleet.Marker, visit func(u fleet.Timestamp, digest, link fleet.Digest)) error {
 	leader, err := s.Store.Leader(ctx, s.Server.Cluster, node)
 	if err != nil {
 		return err
@@ -101,10 +109,10 @@ func (s *session) readDigests(ctx context.Context, node fleet.NodeName, markers 
 	}
 	defer database.Close(conn)
 	var u fleet.Timestamp
-	var digest []byte
+	var digest, link []byte
 	rows, _ := conn.Query(ctx, `SELECT * FROM tidemark.peer_digests($1)`, timestampsOf(markers))
-	_, err = pgx.ForEachRow(rows, []any{&u, &digest}, func() error {
-		visit(u, fleet.DigestFrom(digest))
+	_, err = pgx.ForEachRow(rows, []any{&u, &digest, &link}, func() error {
+		visit(u, fleet.DigestFrom(digest), fleet.DigestFrom(link))
 		return nil
 	})
 	return err
