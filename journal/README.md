@@ -87,6 +87,7 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [Reading format 0](format-0.md)
 - [Encrypting the archive](encrypting-the-archive.md)
 - [An independent verifier for a real shard](a-verifier-for-a-real-shard.md)
+- [Hashing 32 blocks at once](hashing-32-blocks-at-once.md)
 
 ## Operating
 

@@ -10,6 +10,7 @@ from __future__ import annotations
 
 import base64
 import collections
+import contextlib
 import glob
 import hashlib
 import hmac
@@ -113,16 +114,26 @@ def unpacked(block: bytes, node: str, key_file: str | None) -> Message:
     return Message(through(["zstd", "-dcq"], block))
 
 
-def segments_in(path: str) -> list[list[tuple[int, int]]]:
+def open_object(root: str, start: int, end: int) -> BinaryIO:
+    """Agents may be merging. That moves segments only to the later of these folders, and an open file can still be read."""
+    for folder in "segments", "merged/1", "merged/2":
+        for path in glob.glob(os.path.join(glob.escape(root), folder, "*")):
+            name = re.fullmatch(r"\d{20}-\d{20}-(\d+)-(\d+)", os.path.basename(path))
+            if name and int(name[2]) <= start and end <= int(name[1]):
+                with contextlib.suppress(FileNotFoundError):
+                    return open(path, "rb")
+    raise ValueError(f"{os.path.dirname(root)} has no segment of {os.path.basename(root)} that leads from U = {start} to {end}")
+
+
+def segments_in(file: BinaryIO) -> list[list[tuple[int, int]]]:
     """Gives the offset and the length of each block, for each of the objects that lie one after another in a file."""
     objects = []
-    with open(path, "rb") as file:
-        while file.read(len(HEADER)) == HEADER:
-            objects.append([])
-            while length := int.from_bytes(exactly(file, 4), "big"):
-                objects[-1].append((file.tell(), length))
-                file.seek(length + 32, os.SEEK_CUR)
-            exactly(file, 32)
+    while file.read(len(HEADER)) == HEADER:
+        objects.append([])
+        while length := int.from_bytes(exactly(file, 4), "big"):
+            objects[-1].append((file.tell(), length))
+            file.seek(length + 32, os.SEEK_CUR)
+        exactly(file, 32)
     return [blocks for blocks in objects if len(blocks) >= 2]  # a merged object ends with its contents, in one block
 
 
@@ -131,14 +142,8 @@ class Segment:
 
     def __init__(self, folder: str, node: str, key_file: str | None, start: int, end: int) -> None:
         self.node, self.key_file, self.start, self.end = node, key_file, start, end
-        root = glob.escape(os.path.join(folder, "nodes", node))
-        for self.path in glob.glob(root + "/segments/*") + glob.glob(root + "/merged/[0-9]/*"):
-            name = re.fullmatch(r"\d{20}-\d{20}-(\d+)-(\d+)", os.path.basename(self.path))
-            if name and int(name[2]) <= start and end <= int(name[1]):
-                break
-        else:
-            raise ValueError(f"{folder} has no segment of {node} that leads from U = {start} to {end}")
-        candidates = segments_in(self.path)
+        self.file = open_object(os.path.join(folder, "nodes", node), start, end)
+        candidates = segments_in(self.file)
         while len(candidates) > 1:
             half = len(candidates) // 2
             reaches = self.read(candidates[half - 1][1]).each(BOOKS_BATCHES)[-1].integer(BATCH_U) >= end
@@ -147,9 +152,8 @@ class Segment:
         self.batches = self.read(books).each(BOOKS_BATCHES)
 
     def read(self, block: tuple[int, int]) -> Message:
-        with open(self.path, "rb") as file:
-            file.seek(block[0])
-            return unpacked(exactly(file, block[1]), self.node, self.key_file)
+        self.file.seek(block[0])
+        return unpacked(exactly(self.file, block[1]), self.node, self.key_file)
 
     def pages(self) -> Iterator[bytes]:
         for block in self.changes:

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -28,7 +29,7 @@ func (s *site) verifierSays(words string) {
 	out, err := exec.CommandContext(s.Context(), filepath.Join(filepath.Dir(pgtest.BinDir()), "contrib/auditor/verify_instant.py"),
 		"--jobs", "2", "--public-key", filepath.Join(s.Dir, "proof.key.pub"), "--key", identity.File(s.TLSDir(), "operator"),
 		s.bundlePath(), "odd", s.target().AdminConninfo, filepath.Join(s.Dir, "archive")).CombinedOutput()
-	if (err == nil) != (words == verified) || !strings.Contains(string(out), words) {
+	if (err == nil) != strings.Contains(string(out), verified) || !regexp.MustCompile(words).Match(out) || err == nil && !strings.Contains(words, verified) {
 		s.Fatalf("the verifier should say %q, and ended with %v:\n%s", words, err, out)
 	}
 }

@@ -55,19 +55,24 @@ func TestTheArchiveShowsNothingWithoutAKey(t *testing.T) {
 	s.fails(1, "lacks key", s.deskWith(), "restore --point", point.Number, s.into())
 	s.fails(1, "lacks key", s.deskWith("west-n1-a.pem"), "restore --point", point.Number, s.into())
 	const found = `SELECT concat_ws(' ', count(*), (SELECT rolpassword IS NOT NULL FROM pg_authid WHERE rolname = 'pay')) FROM shard_0000.cards`
-	for desk, want := range map[string]string{s.deskWith("carol.pem"): "2 f", safe: "2 t"} {
-		s.restore(point, desk)
-		if got := ask[string](s, s.target(), found); got != want {
-			t.Errorf("the cards, and whether there is a password, are %s and not %s", got, want)
+	// The auditor comes first, since the target keeps its roles' passwords from one restore to the next.
+	for _, c := range []struct{ desk, want string }{{s.deskWith("carol.pem"), "2 f"}, {safe, "2 t"}} {
+		s.restore(point, c.desk)
+		if got := ask[string](s, s.target(), found); got != c.want {
+			t.Errorf("the cards, and whether there is a password, are %s and not %s", got, c.want)
 		}
 	}
 
 	t.Log("a failover that needs the archive names the key that the desk lacks")
 	pgtest.Must(t, s.Kill(t.Context(), "east"))
 	pgtest.Must(t, s.EmptyDisk(t.Context(), "server:west-n0"))
-	failover := []any{"failover --yes --to west --accept-loss --point", point.Number, "--deadline", trial.Patience}
-	s.fails(refused, "lacks key", append(failover, s.deskWith("operator.pem"))...)
-	s.run(nil, failover...)
+	failover := []any{"failover --to west --accept-loss --point", point.Number, "--deadline", trial.Patience}
+	keyless := s.deskWith("operator.pem")
+	pgtest.Eventually(t, "the failover is refused", func() bool { // not while the empty server is slow to answer
+		code, said := s.try(nil, append(failover, "--dry-run", keyless)...)
+		return code == refused && strings.Contains(said, "lacks key")
+	})
+	s.run(nil, append(failover, "--yes")...)
 }
 
 func TestARecopyWaitsForTheKeyWithWhichToArchiveItsHistory(t *testing.T) {

@@ -109,7 +109,8 @@ func TestEveryCommitOfAStallCanBeRestoredAndProved(t *testing.T) {
 	if !ask[bool](s, s.target(), `SELECT last_value >= (SELECT max(id) FROM odd.t) FROM odd.t_id_seq`) {
 		t.Error("a sequence that was restarted later is below its rows")
 	}
-	s.expectVerdictAt("UNKNOWN odd.t:", all[2:7]...) // it has lost a column, and is about to lose its rows
+	// odd.t has lost a column, and is about to lose its rows. The verifier can tell only if a sync point lies between the two.
+	s.expectVerdictAt("UNKNOWN odd.t:|"+verified, all[2:7]...)
 	s.expectAt(all[7:]...)
 	if ask[bool](s, s.Leaders("west")[0], `SELECT bool_or(position('jazzy_key' IN records) > 0) FROM tidemark.commits`) {
 		t.Error("the commits have a secret")

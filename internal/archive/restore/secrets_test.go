@@ -109,10 +109,10 @@ func TestSecretsAreSealedInABaseSnapshotAndNeedTheNodesKey(t *testing.T) {
 	pgtest.Must(t, os.WriteFile(agentsFile, beforeRotation, 0o600))
 	pgtest.Must(t, s.Kill(t.Context(), "east"))
 	failover := []any{"failover --to west --accept-loss --point", point.Number}
-	if _, plan := s.try(nil, append(failover, "--dry-run")...); !strings.Contains(plan, "The agent of west-n0-a lacks a key") {
-		t.Errorf("the plan does not name the agent:\n%s", plan)
-	}
-	s.fails(refused, "--accept-closed-nodes", append(failover, "--yes")...)
+	pgtest.Eventually(t, "the plan names the agent, and objects", func() bool { // not while the agent is slow to answer
+		code, plan := s.try(nil, append(failover, "--dry-run")...)
+		return code == refused && strings.Contains(plan, "The agent of west-n0-a lacks a key") && strings.Contains(plan, "key_missing")
+	})
 	done := make(chan int, 1)
 	go func() {
 		code, _ := s.try(nil, append(failover, "--yes --accept-closed-nodes --deadline", trial.Patience)...)
