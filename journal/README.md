@@ -15,6 +15,7 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [A decision names its parts](tickets.md)
 - [No client holds the watermark](no-client-holds-the-watermark.md)
 - [Telling the partner by a datagram](telling-the-partner-by-a-datagram.md)
+- [What a commit and a backlog cost](what-a-commit-and-a-backlog-cost.md)
 - [Commits wait only at grid lines](commits-wait-at-grid-lines.md)
 - [The output plugin](output-plugin.md)
 - [Messages that nobody else can write or read](messages-without-a-database.md)

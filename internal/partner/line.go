@@ -17,7 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
-// A line is the quick way for a server's commits to be heard: each sends a datagram to the port on which this process listens.
+// A line is the quick way for a server's commits to be heard: the first of each flush sends a datagram to the port on which this process listens.
 // extension/src/node/line.c has the layout and the reasons.
 const (
 	lineFormat = 1
