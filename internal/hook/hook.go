@@ -56,11 +56,8 @@ func Run(ctx context.Context, hooks config.Hooks, name config.HookName, occasion
 	defer cancel()
 	cmd := exec.CommandContext(limited, "/bin/sh", "-c", command)
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(cmd.Environ(), occasion.environment()...), output, output
-	// What the shell has started must not act after the hook has been given up.
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 	cmd.WaitDelay = outputPatience
-	err := cmd.Run()
+	err := runInGroup(cmd)
 	switch {
 	case err == nil || errors.Is(err, exec.ErrWaitDelay):
 		return nil
@@ -71,4 +68,26 @@ func Run(ctx context.Context, hooks config.Hooks, name config.HookName, occasion
 	}
 	return problem.New(problem.Refused, "cannot go on: %w", &Failure{name, err}).
 		WithHint("Mend what its output says, and run this again. hooks.%s and hooks.timeout are in the configuration.", name)
+}
+
+// runInGroup keeps what a command has started from acting after it has been given up, or after this process has been killed. In the second
+// case nobody would keep its time limit, and it might hold a lock that the next run needs. So its process group is led by a warden,
+// which kills the group when our end of a pipe closes. A command that ends by itself may leave a daemon behind.
+func runInGroup(cmd *exec.Cmd) error {
+	warden := exec.Command("/bin/sh", "-c", "trap '' HUP INT TERM; read -r line; kill -s KILL 0")
+	warden.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if _, err := warden.StdinPipe(); err != nil { // Wait closes it
+		return err
+	}
+	if err := warden.Start(); err != nil {
+		return err
+	}
+	defer func() {
+		_ = warden.Process.Kill()
+		_ = warden.Wait()
+	}()
+	group := warden.Process.Pid
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: group}
+	cmd.Cancel = func() error { return syscall.Kill(-group, syscall.SIGKILL) }
+	return cmd.Run()
 }
