@@ -132,6 +132,7 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [Status: a node was called closed, or a primary lost, while it was committing](status-of-a-moment-ago.md)
 - [Lost disks of etcd were not named](lost-disks-of-etcd-were-not-named.md)
 - [The work on large tables, which was taken back](the-work-on-large-tables.md)
+- [Scans under short snapshots](short-snapshots.md)
 - [Three limits that no code can lift](what-no-code-can-mend.md)
 
 ## Bugs

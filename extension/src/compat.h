@@ -38,6 +38,7 @@
 #define tm_tablespace_aclcheck(space, mode) object_aclcheck(TableSpaceRelationId, space, GetUserId(), mode)
 #define tm_settings(count)		get_guc_variables(count)
 #define tm_catalog_row_file(change) ((change)->data.tuplecid.locator)
+#define tm_database_of_file(file) ((file).dbOid)
 #define tm_relation_in_file(file) RelidByRelfilenumber((file).spcOid, (file).relNumber)
 #define tm_permissions(plan)	((plan)->permInfos)
 #define TM_CHECK_PERMISSIONS_PARAMETERS List *range_table, List *permissions, bool report
@@ -65,6 +66,7 @@
 #define tm_tablespace_aclcheck(space, mode) pg_tablespace_aclcheck(space, GetUserId(), mode)
 #define tm_settings(count)		(*(count) = GetNumConfigOptions(), get_guc_variables())
 #define tm_catalog_row_file(change) ((change)->data.tuplecid.node)
+#define tm_database_of_file(file) ((file).dbNode)
 #define tm_relation_in_file(file) RelidByRelfilenode((file).spcNode, (file).relNode)
 #define tm_permissions(plan)	((plan)->rtable)
 #define TM_CHECK_PERMISSIONS_PARAMETERS List *permissions, bool report

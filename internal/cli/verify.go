@@ -100,9 +100,8 @@ has been retired is always read from there.`,
 		},
 	}
 	cmd.Flags().Uint64Var(&point, "point", 0, "the sync point's `number` (default: the newest)")
-	// This also finds damage on the primary and in the history. It is off because the primary then holds a long snapshot. The same
-	// scan in the background took pgbench from 7,000 to 3,950 transactions a second (N56 in the README). Pass it at a quiet time, or
-	// when damage is suspected. See journal/deep-verification.md.
+	// This also finds damage on the primary and in the history. It is off because the primary then reads and hashes all its rows.
+	// Pass it when damage is suspected. See journal/deep-verification.md.
 	cmd.Flags().BoolVar(&deep, "deep", false, "also scan the primary's stored rows, and the history")
 	cmd.Flags().BoolVar(&archived, "archive", false, "read the archive's rows, not the standby's")
 	cmd.Flags().BoolVar(&scan.schemas, "schemas", false, "compare the clusters' schemas and roles, and read no rows")

@@ -80,9 +80,8 @@ type Archive struct {
 
 // Verify paces the scan of stored rows that runs in the background.
 type Verify struct {
-	// Disabled spares the primary the scan's long snapshot, which took pgbench from 7,000 to 3,950 transactions a second. It is
-	// off because no stream shows a row that rots on disk. Turn it on only if "tidemark verify --deep" is run at quiet times
-	// instead. See journal/N56-a-verification-holds-back-vacuum.md and journal/deep-verification.md.
+	// Disabled spares both twins the reading and hashing of their rows, at RateMiB. It is off because no stream shows a row that rots
+	// on disk. Turn it on only if "tidemark verify --deep" is run at quiet times instead. See journal/deep-verification.md.
 	Disabled bool          `yaml:"disabled,omitempty"`
 	Every    time.Duration `yaml:"every,omitempty"` // from the end of one scan to the start of the next
 	RateMiB  int           `yaml:"rate_mib,omitempty"`

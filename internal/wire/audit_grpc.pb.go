@@ -35,8 +35,8 @@ type AuditClient interface {
 	Check(ctx context.Context, in *CheckRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CheckReply], error)
 	// Mend has a standby node make some tables equal to its twin's, and check them again.
 	Mend(ctx context.Context, in *MendRequest, opts ...grpc.CallOption) (*CheckReply, error)
-	// Scan has a primary node tally its stored rows as they were at the ledger's head. The first reply names that U,
-	// and the second has the tally.
+	// Scan has a primary node tally its stored rows as they were at the ledger's head. One reply names that U,
+	// and the next has the tally. A long scan sends an empty one first.
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ScanReply], error)
 	// Inventory has a primary node dump its schema and roles, and give a digest of each object.
 	Inventory(ctx context.Context, in *InventoryRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[InventoryReply], error)
@@ -127,8 +127,8 @@ type AuditServer interface {
 	Check(*CheckRequest, grpc.ServerStreamingServer[CheckReply]) error
 	// Mend has a standby node make some tables equal to its twin's, and check them again.
 	Mend(context.Context, *MendRequest) (*CheckReply, error)
-	// Scan has a primary node tally its stored rows as they were at the ledger's head. The first reply names that U,
-	// and the second has the tally.
+	// Scan has a primary node tally its stored rows as they were at the ledger's head. One reply names that U,
+	// and the next has the tally. A long scan sends an empty one first.
 	Scan(*ScanRequest, grpc.ServerStreamingServer[ScanReply]) error
 	// Inventory has a primary node dump its schema and roles, and give a digest of each object.
 	Inventory(*InventoryRequest, grpc.ServerStreamingServer[InventoryReply]) error

@@ -7,8 +7,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/change"
-	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -75,19 +73,4 @@ func (c correction) checkSchemaChange(r *change.Record) error {
 		}
 	}
 	return err
-}
-
-// takeBackHistory takes the tables' changes above u out of the tally.
-func (r *reader) takeBackHistory(ctx context.Context, tables []int64, u fleet.Timestamp) error {
-	asStored, asWhole, err := history.SplitByRebinding(ctx, r, u, tables)
-	if err != nil {
-		return err
-	}
-	if len(r.tally.salt) > 0 && len(r.tally.sums[change.TableID(tables[0])].Binding()) > 0 { // a sketch counts the whole rows of one table
-		asStored, asWhole = nil, tables
-	}
-	if err := r.countQuery(ctx, true, history.NetSince, int64(u), asWhole); err != nil {
-		return err
-	}
-	return r.countQuery(ctx, true, `SELECT table_id, tidemark.pieces(delta) FROM tidemark.history WHERE u > $1 AND table_id = ANY ($2)`, int64(u), asStored)
 }

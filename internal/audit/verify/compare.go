@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/scan"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -73,18 +74,41 @@ func (a *audit) compareOnce(ctx context.Context, request *wire.ScanRequest) (c c
 	}
 	defer twin.Close()
 	stream, err := wire.NewAuditClient(twin).Scan(ctx, request)
-	if err == nil {
-		c.primary, err = stream.Recv()
-	}
 	if err != nil {
 		return c, fmt.Errorf("could not scan the primary: %w", wire.FromStatus(err))
 	}
-	c.u, c.standby = fleet.Timestamp(c.primary.U), newTally(request)
-	if c.contents, err = a.scanStandby(ctx, request.Tables, c); err != nil {
+	// If the primary fails before it has named U, the standby's scan is of no use. Afterwards it may be.
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	next := func() (*wire.ScanReply, error) {
+		reply, err := stream.Recv()
+		if err != nil {
+			err = fmt.Errorf("could not scan the primary: %w", wire.FromStatus(err))
+		}
+		return reply, err
+	}
+	first, err := next()
+	if err != nil {
 		return c, err
 	}
-	if c.primary, err = stream.Recv(); err != nil {
-		return c, fmt.Errorf("could not scan the primary: %w", wire.FromStatus(err))
+	named := make(chan *wire.ScanReply, 1)
+	if first.U != 0 {
+		named <- first
+	} else {
+		go func() {
+			if reply, err := next(); err != nil {
+				fail(err)
+			} else {
+				named <- reply
+			}
+		}()
+	}
+	c.standby = newTally(request)
+	if err := a.scanStandby(ctx, request.Tables, cmp.Or(fleet.Timestamp(first.U), scan.Present), named, &c); err != nil {
+		return c, cmp.Or(context.Cause(ctx), err)
+	}
+	if c.primary, err = next(); err != nil {
+		return c, err
 	}
 	if len(c.primary.Digests) != len(request.Tables) || len(c.primary.Sketch) != len(c.standby.sketch) {
 		return c, problem.New(problem.WrongPeer, "cannot use the primary's scan: it is not the one that was asked for").
@@ -99,31 +123,64 @@ func (a *audit) primaryID() *wire.Twin {
 	return &wire.Twin{Deployment: a.config.Deployment, Cluster: string(a.role.Primary), Node: string(a.Server.Node), Reign: uint64(a.role.Reign)}
 }
 
-func (a *audit) scanStandby(ctx context.Context, tables []int64, c comparison) (contents history.Contents, err error) {
-	r, err := openReader(ctx, a.Server, tables, a.onStandby(tables), c.standby, &a.meter)
+// scanStandby fills in c. named gives the primary's reply with its U. past is that U if it is known already.
+func (a *audit) scanStandby(ctx context.Context, tables []int64, past fleet.Timestamp, named <-chan *wire.ScanReply, c *comparison) error {
+	r, err := a.openReader(ctx, tables, past, c.standby)
 	if err != nil {
-		return contents, err
+		return err
 	}
 	defer r.close()
-	if contents, err = contentsAt(ctx, r, c.u); err != nil {
-		return contents, err
+	if err := r.watchPlacement(ctx, tables); err != nil {
+		return err
 	}
-	if err := a.confirmBindings(c.standby, contents.Definitions); err != nil {
-		return contents, err
+	earliest := past
+	if past == scan.Present {
+		earliest = 0
+	}
+	if err := r.countStandby(ctx, tables, earliest); err != nil {
+		return err
+	}
+	if past != scan.Present {
+		c.primary = <-named
+	} else if c.primary, err = r.awaitPrimary(ctx, named); err != nil {
+		return err
+	}
+	if err := r.finish(ctx); err != nil {
+		return err
+	}
+	c.u = fleet.Timestamp(c.primary.U)
+	if c.contents, err = contentsAt(ctx, r, c.u); err != nil {
+		return err
 	}
 	if batch, _, err := history.Newest(ctx, r, c.u); err != nil {
-		return contents, err
+		return err
 	} else if fleet.LSN(c.primary.Slot) > batch.Resume {
-		return contents, problem.New(problem.StreamGap, "could not take the primary's rows back to U = %v: its slot is past that", c.u).
+		return problem.New(problem.StreamGap, "could not take the primary's rows back to U = %v: its slot is past that", c.u).
 			WithHint("Wait until the node has been copied again.")
 	}
-	if _, err := a.checkDefinitions(ctx, r, tables, contents, c.u); err != nil {
-		return contents, err
+	return a.settleAt(ctx, r, tables, past, c.u, c.contents)
+}
+
+// awaitPrimary follows the tables until the primary has named its U, and then for a while until the snapshot has that batch. One
+// that changes the schema is published a moment before it is committed.
+func (r *reader) awaitPrimary(ctx context.Context, named <-chan *wire.ScanReply) (reply *wire.ScanReply, err error) {
+	err = r.Await(ctx, func(ctx context.Context) error {
+		select {
+		case reply = <-named:
+			return nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	})
+	for giveUp, pause, sealed := time.Now().Add(commandPatience), time.Duration(0), false; err == nil && !sealed && time.Now().Before(giveUp); pause = burst {
+		if err = r.Pause(ctx, pause); err == nil {
+			err = r.Renew(ctx)
+		}
+		if err == nil {
+			err = r.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tidemark.batches WHERE u >= $1)`, reply.U).Scan(&sealed)
+		}
 	}
-	if err := r.watchPlacement(ctx, tables); err != nil {
-		return contents, err
-	}
-	return contents, r.countAt(ctx, tables, c.u)
+	return reply, err
 }
 
 // checkStored compares what both twins store with the recorded digests.

@@ -3,10 +3,8 @@ package verify
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -22,7 +20,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// A round is the tables that are read under one snapshot. It is kept short, because a snapshot holds back vacuum.
+// A round is the tables that are read in one scan. It is kept short, because a restart or a rewrite costs all of it.
 const (
 	roundTables = 200
 	// maxScanTables bounds what a twin may ask for, since each table takes a checksum's 2 KiB of memory.
@@ -42,6 +40,8 @@ type audit struct {
 	uncompared string
 	// definitions are those of the last comparison with the primary.
 	definitions map[change.TableID]change.Definition
+	// hasLastWord says that no other scan will confirm what this one finds.
+	hasLastWord bool
 	// progress is nil except in the background.
 	progress *progress
 
@@ -210,86 +210,10 @@ func recorded(contents history.Contents, id change.TableID) fleet.Digest {
 	return cmp.Or(contents.Tables[id].Digest, new(checksum.Sum).Digest())
 }
 
-// checkRead hashes tables as an auditor reads them at the point.
-func (a *audit) checkRead(ctx context.Context, tables []int64, contents history.Contents, point fleet.Marker) error {
-	t := newTally(&wire.ScanRequest{Tables: tables})
-	t.bind(contents.Definitions)
-	r, err := openReader(ctx, a.Server, tables, a.onStandby(tables), t, &a.meter)
-	if err != nil {
-		return err
-	}
-	defer r.close()
-	if _, err := contentsAt(ctx, r, point.U); err != nil { // it may have been pruned since
-		return err
-	}
-	migrated, err := a.checkDefinitions(ctx, r, tables, contents, point.U)
-	if err != nil {
-		return err
-	}
-	if migrated {
-		// The tables may no longer have the columns of that time, so the rows are put together from their images.
-		err = r.countAt(ctx, tables, point.U)
-	}
-	for i := 0; err == nil && i < len(tables); i++ {
-		id := change.TableID(tables[i])
-		detail := fmt.Sprintf("Read at sync point %d, it does not have that point's checksum.", point.Number)
-		var unreadable error
-		if _, exists := r.pages[id]; exists && !migrated {
-			if unreadable, err = r.countPast(ctx, id, point.U); unreadable != nil {
-				detail = fmt.Sprintf("It cannot be read at sync point %d: %v.", point.Number, unreadable)
-			}
-		}
-		if err == nil && (unreadable != nil || t.unreadable[id] != "" || t.sums[id].Digest() != recorded(contents, id)) {
-			a.report(inTable(contents.Definitions[id], InStandby, detail))
-		}
-	}
-	return err
-}
-
-// countPast counts a table through the code that serves reads at D. Damage can make that code refuse.
-func (r *reader) countPast(ctx context.Context, id change.TableID, u fleet.Timestamp) (refusal, err error) {
-	if _, err := r.Exec(ctx, `SAVEPOINT past`); err != nil {
-		return nil, err
-	}
-	err = r.countQuery(ctx, false, `SELECT $1::bigint, tidemark.pieces(tidemark.images_at($1, $2))`, int64(id), int64(u))
-	if isDamage(err) {
-		refusal = fmt.Errorf("%s", database.ServerError(err).Message)
-		_, err = r.Exec(ctx, `ROLLBACK TO past`)
-	}
-	return refusal, err
-}
-
 // isDamage tells the server's complaints about stored bytes from failures that may pass.
 func isDamage(err error) bool {
 	code := database.ServerError(err).Code
 	return code == database.RowDiverged || len(code) == 5 && (code[:2] == "22" || code[:2] == "XX")
-}
-
-// countAt counts the standby's tables as they were at u: their rows, less their later history.
-func (r *reader) countAt(ctx context.Context, tables []int64, u fleet.Timestamp) error {
-	var ended []int64 // files that were set aside by then count for nothing
-	if err := r.QueryRow(ctx, `SELECT ARRAY(SELECT table_id FROM tidemark.discarded_tables WHERE u <= $1 AND table_id = ANY ($2))`, int64(u), tables).
-		Scan(&ended); err != nil {
-		return err
-	}
-	for _, id := range ended {
-		delete(r.pages, change.TableID(id))
-	}
-	if _, err := r.Exec(ctx, `SAVEPOINT stored`); err != nil {
-		return err
-	}
-	for _, id := range tables {
-		err := r.countStored(ctx, change.TableID(id), u)
-		// A page that cannot be read is a finding about its table, and must not end the scan of the others.
-		if e := database.ServerError(err); e.SeverityUnlocalized == "ERROR" && (strings.HasPrefix(e.Code, "XX") || strings.HasPrefix(e.Code, "58")) {
-			r.tally.unreadable[change.TableID(id)] = e.Message
-			_, err = r.Exec(ctx, `ROLLBACK TO stored`)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return r.takeBackHistory(ctx, tables, u)
 }
 
 // checkDefinitions makes sure that each identity still goes by its recorded names, unless the schema has been changed

@@ -99,7 +99,7 @@ var passingFailures = []string{"40", "53", "55", "57"}
 
 // countMisplaced looks at the pages that have just been hashed. A key can need what only the application's sessions have, such as
 // a custom setting. If it fails here, nothing can be said about that table.
-func (r *reader) countMisplaced(ctx context.Context, id change.TableID, page int64) error {
+func (r *reader) countMisplaced(ctx context.Context, id change.TableID, first, pages int64) error {
 	if _, watched := r.tally.misplaced[id]; !watched {
 		return nil
 	}
@@ -107,7 +107,7 @@ func (r *reader) countMisplaced(ctx context.Context, id change.TableID, page int
 		return err
 	}
 	var count int64
-	err := r.QueryRow(ctx, `SELECT tidemark.misplaced_rows($1, $2, $3)`, int64(id), page, pagesPerQuery).Scan(&count)
+	err := r.QueryRow(ctx, `SELECT tidemark.misplaced_rows($1, $2, $3)`, int64(id), first, pages).Scan(&count)
 	failure := database.ServerError(err)
 	switch {
 	case err == nil:

@@ -1,12 +1,12 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/tidemark-db/tidemark/internal/change"
@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/primary/decode"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/scan"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -22,8 +23,8 @@ const markPatience = time.Minute
 
 // Scan implements wire.AuditServer.
 //
-// The order matters. The slot is confirmed no further than the ledger's head, so a copy that is made before the head is
-// read can decode every commit above it. The snapshot comes last, and so holds every commit at or below it.
+// A short scan names its U in the first reply. One that has to renew its snapshot sends an empty reply instead, so that its twin can begin.
+// It names a U when it has read the tables, and so needs only the last moments of the log.
 func (s *Service) Scan(request *wire.ScanRequest, stream grpc.ServerStreamingServer[wire.ScanReply]) error {
 	if err := s.Admit(request.Twin); err != nil {
 		return err
@@ -33,27 +34,49 @@ func (s *Service) Scan(request *wire.ScanRequest, stream grpc.ServerStreamingSer
 	}
 	ctx, stop := context.WithCancelCause(stream.Context())
 	defer stop(nil)
-	log, slot, err := decode.OpenCopy(ctx, s.Server)
+	origin, err := s.openOrigin(ctx)
 	if err != nil {
 		return err
 	}
-	defer log.Close()
-	head, err := s.Store.Head(ctx)
-	if err != nil {
-		return err
-	}
+	defer origin.log.Close()
 	stopWatch, err := database.EndSilentSessions(ctx, s.Server, database.SilenceLimit)
 	if err != nil {
 		return err
 	}
 	defer stopWatch()
 	t, m := newTally(request), &meter{bytesPerSecond: request.BytesPerSecond}
-	r, err := openReader(ctx, s.Server, request.Tables, onPrimary(request.Tables), t, m)
+	r, err := openReader(ctx, scan.Options{Server: s.Server, Tables: request.Tables, Past: scan.Present, Queue: queueFor(request.Tables), Renewing: func() error {
+		origin.log.Close() // it pins WAL
+		return stream.Send(&wire.ScanReply{})
+	}}, t, m)
 	if err != nil {
 		return err
 	}
 	defer r.close()
-	c := correction{u: head.U, tally: t}
+	for _, id := range request.Tables {
+		if err := r.countStored(ctx, change.TableID(id), func(error) bool { return false }); err != nil {
+			return err
+		}
+	}
+	if err := r.Settle(ctx); err != nil {
+		return err
+	}
+	if r.Renewed() {
+		// The log lasts as long as ctx.
+		if err := r.Await(ctx, func(context.Context) (err error) {
+			origin, err = s.openOrigin(ctx)
+			return err
+		}); err != nil {
+			return err
+		}
+		if err := r.Renew(ctx); err != nil {
+			return err
+		}
+	}
+	if err := r.finish(ctx); err != nil {
+		return err
+	}
+	c := correction{u: origin.u, tally: t}
 	var text string
 	if err := r.QueryRow(ctx, `SELECT pg_current_snapshot()::text, tidemark.clock()`).Scan(&text, &c.clock); err != nil {
 		return err
@@ -61,39 +84,19 @@ func (s *Service) Scan(request *wire.ScanRequest, stream grpc.ServerStreamingSer
 	if c.snapshot, err = database.ParseSnapshot(text); err != nil {
 		return err
 	}
-	if err := stream.Send(&wire.ScanReply{U: int64(head.U), Slot: uint64(slot)}); err != nil {
+	reply := &wire.ScanReply{Images: map[uint64][]byte{}}
+	if reply.Untracked, err = untracked(ctx, r); err != nil {
 		return err
 	}
-
-	reply := &wire.ScanReply{Images: map[uint64][]byte{}}
-	var group errgroup.Group
-	if len(request.Salt) > 0 {
-		group.SetLimit(1) // a sketch needs the log first
+	r.close()
+	if err := stream.Send(&wire.ScanReply{U: int64(origin.u), Slot: uint64(origin.slot)}); err != nil {
+		return err
 	}
-	for _, work := range []func() error{
-		func() error {
-			defer log.Close() // it pins WAL
-			return c.follow(log, stop)
-		},
-		func() (err error) {
-			defer r.close() // it holds locks
-			for i := 0; err == nil && i < len(request.Tables); i++ {
-				err = r.countStored(ctx, change.TableID(request.Tables[i]), c.u)
-			}
-			if err == nil {
-				reply.Untracked, err = untracked(ctx, r)
-			}
-			return err
-		},
-	} {
-		group.Go(func() error {
-			if err := work(); err != nil {
-				stop(err)
-			}
-			return context.Cause(ctx)
-		})
+	if err := c.follow(origin.log, stop); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
 	}
-	if err := group.Wait(); err != nil {
+	origin.log.Close()
+	if err := m.spend(ctx, 0); err != nil {
 		return err
 	}
 	for _, id := range request.Tables {
@@ -107,6 +110,27 @@ func (s *Service) Scan(request *wire.ScanRequest, stream grpc.ServerStreamingSer
 	}
 	reply.Sketch, reply.Rows, reply.Bytes = t.sketch, m.rows.Load(), m.bytes.Load()
 	return stream.Send(reply)
+}
+
+// origin is a sync point, and the log of all commits above it.
+type origin struct {
+	u    fleet.Timestamp
+	log  *decode.Stream
+	slot fleet.LSN
+}
+
+// openOrigin gives one to which any later snapshot can be taken back. The slot is confirmed no further than the ledger's head, so a copy
+// that is made before the head is read can decode every commit above it.
+func (s *Service) openOrigin(ctx context.Context) (origin, error) {
+	log, slot, err := decode.OpenCopy(ctx, s.Server)
+	if err != nil {
+		return origin{}, err
+	}
+	head, err := s.Store.Head(ctx)
+	if err != nil {
+		log.Close()
+	}
+	return origin{head.U, log, slot}, err
 }
 
 func untracked(ctx context.Context, q database.Querier) ([]*wire.TableName, error) {

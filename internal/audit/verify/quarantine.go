@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/scan"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -28,7 +29,7 @@ const (
 // quarantine is what an agent remembers of tidemark.quarantine, the list of the tables that are known to read wrongly.
 // Reads at D, proofs and handoffs consult that list. Sync points go on, since stopping them would mend nothing.
 //
-// Only examine puts a table's rows on the list or takes them off, and it looks only at the standby, in one snapshot. So
+// Only examine puts a table's rows on the list or takes them off, and it looks only at the standby, as of one snapshot. So
 // neither the primary's state nor a race with replication can raise a false alarm. But a primary that steps down begins with
 // the tables on the list that its twin had found damaged, until examine has looked at them.
 type quarantine struct {
@@ -178,23 +179,17 @@ func (a *audit) examine(ctx context.Context, tables []int64) (damaged []int64, e
 
 func (a *audit) examineOnce(ctx context.Context, tables []int64) (damaged []int64, err error) {
 	began, look, t := time.Now(), a.aside(), newTally(&wire.ScanRequest{Tables: tables})
-	r, err := openReader(ctx, a.Server, tables, a.onStandby(tables), t, &look.meter)
+	look.hasLastWord = true
+	r, err := look.openReader(ctx, tables, scan.Present, t)
 	if err != nil {
 		return nil, err
 	}
 	// It stays open until the verdict is stored. Its lock on tidemark.batches keeps a new copy from beginning in between.
 	defer r.close()
-	u, contents, err := newestPublished(ctx, r.Conn)
+	contents, err := look.countAtNewest(ctx, r, tables)
 	if problem.Has(err, problem.NoSuchPoint) {
 		return nil, nil // a new copy has begun, and has emptied the list
 	} else if err != nil {
-		return nil, err
-	}
-	if _, err := look.checkDefinitions(ctx, r, tables, contents, u); err != nil {
-		return nil, err
-	}
-	t.bind(contents.Definitions)
-	if err := r.countAt(ctx, tables, u); err != nil {
 		return nil, err
 	}
 	for _, id := range tables {
@@ -220,6 +215,27 @@ func (a *audit) examineOnce(ctx context.Context, tables []int64) (damaged []int6
 			}
 		}
 	})
+}
+
+// countAtNewest counts the tables at the sync point that is the newest when the scan ends, and gives its contents.
+func (a *audit) countAtNewest(ctx context.Context, r *reader, tables []int64) (history.Contents, error) {
+	u, contents, err := newestPublished(ctx, r.Conn)
+	if err != nil {
+		return contents, err
+	}
+	r.tally.bind(contents.Definitions)
+	if err := r.countStandby(ctx, tables, u); err != nil {
+		return contents, err
+	}
+	if err := r.finish(ctx); err != nil {
+		return contents, err
+	}
+	if r.Renewed() {
+		if u, contents, err = newestPublished(ctx, r.Conn); err != nil {
+			return contents, err
+		}
+	}
+	return contents, a.settleAt(ctx, r, tables, scan.Present, u, contents)
 }
 
 // queueQuarantine refuses a table at the batches below a U.

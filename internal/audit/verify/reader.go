@@ -4,62 +4,39 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"io"
-	"strings"
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark-db/tidemark/internal/change"
-	"github.com/tidemark-db/tidemark/internal/config"
-	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/history"
-	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/scan"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
 const (
-	pagesPerQuery = 256
-	hashers       = 3
-	// A schema change waits about this long for a scan, and so do the queries behind it.
-	yieldEvery = 250 * time.Millisecond
-	// How long a reader queues for its first lock. One with several tables can go on with fewer instead.
+	hashers = 3
+	// burst is how far a reader may get ahead of its rate, or fall behind it and catch up.
+	burst = 200 * time.Millisecond
+	// How long a reader queues for a lock. One with several tables can go on with fewer instead.
+	queueInHaste  = 250 * time.Millisecond
 	queueWithMany = 5 * time.Second
 	queueWithOne  = time.Minute
-	// standbyLinger is how long a reader of one table may keep the applier waiting. No payment waits behind that.
-	standbyLinger = time.Second
 )
 
-// manners say how a reader shares its tables with schema changes.
-type manners struct {
-	queue  time.Duration // for the first lock. Holding none, it keeps nobody waiting meanwhile.
-	linger time.Duration // for which someone may wait for it before it gives way
-}
-
-func onPrimary(tables []int64) manners {
+func queueFor(tables []int64) time.Duration {
 	if len(tables) == 1 {
-		return manners{queue: queueWithOne}
+		return queueWithOne
 	}
-	return manners{queue: queueWithMany}
+	return queueWithMany
 }
 
-func (a *audit) onStandby(tables []int64) manners {
-	switch {
-	case a.patience == 0:
-		return manners{queue: yieldEvery}
-	case len(tables) == 1:
-		return manners{queue: queueWithOne, linger: standbyLinger}
-	}
-	return manners{queue: queueWithMany}
-}
+// Interrupted is the code for a scan that a schema change has spoiled. It is tried again.
+const Interrupted = scan.Interrupted
 
-// Interrupted is the code for a scan that gave way to a schema change. It is tried again.
-const Interrupted problem.Code = "scan_interrupted"
+const afterMigration = scan.AfterMigration
 
 // meter counts what is read, and holds the reader to a rate. Its counts may be read at any time.
 type meter struct {
@@ -81,7 +58,7 @@ func (m *meter) charge(bytes int) {
 		return
 	}
 	// Time spent on anything else earns only a short burst.
-	if earliest := time.Now().Add(-yieldEvery); m.due.Before(earliest) {
+	if earliest := time.Now().Add(-burst); m.due.Before(earliest) {
 		m.due = earliest
 	}
 	m.due = m.due.Add(time.Duration(int64(bytes) * int64(time.Second) / m.bytesPerSecond))
@@ -103,178 +80,118 @@ func measured(delta *change.Flow) *gauge {
 	return g
 }
 
-// reader is a snapshot in which some tables can be read exactly. A rewrite would hide rows from an older snapshot, so
-// the tables are locked before it is taken. It gives up when anyone waits for one of those locks.
+// reader is a scan that counts rows in a tally.
 type reader struct {
-	*pgx.Conn
+	*scan.Reader
 	tally   *tally
 	meter   *meter
-	pages   map[change.TableID]int64 // of the tables that exist
-	linger  time.Duration
-	checked time.Time
+	hashing errgroup.Group
+	// counted is the bytes so far. Only those of pieces and of history are held to the rate, since the changes that a renewal counts
+	// would grow with the pause.
+	counted int
+	begun   bool
 }
 
-func openReader(ctx context.Context, server config.Server, tables []int64, how manners, t *tally, m *meter) (_ *reader, err error) {
-	conn, err := database.Connect(ctx, server, "verify")
-	if err != nil {
-		return nil, err
+// openReader needs the server, the tables, Past and Queue.
+func openReader(ctx context.Context, o scan.Options, t *tally, m *meter) (_ *reader, err error) {
+	r := &reader{tally: t, meter: m}
+	r.hashing.SetLimit(hashers)
+	o.Purpose, o.Count = "verify", r.count
+	o.WatchNames = o.WatchNames || len(t.salt) > 0
+	if o.Past == scan.Present {
+		o.DropColumns = func(id change.TableID, columns map[change.ColumnID]bool) bool {
+			return r.hashing.Wait() == nil && t.dropColumns(id, columns)
+		}
 	}
-	r := &reader{Conn: conn, tally: t, meter: m, pages: map[change.TableID]int64{}, linger: how.linger}
-	defer func() {
-		if err != nil {
-			r.close()
-		}
-		if database.ServerError(err).SeverityUnlocalized == "ERROR" {
-			err = interrupted(server, err)
-		}
-	}()
-	if err := r.lock(ctx, tables, how.queue); err != nil {
-		return nil, err
-	}
-	r.checked = time.Now()
-	var id, pages int64
-	rows, _ := conn.Query(ctx, `
-		SELECT id, CASE WHEN relid IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation')
-		           THEN pg_relation_size(relid) / current_setting('block_size')::int ELSE -1 END `+existing, tables)
-	_, err = pgx.ForEachRow(rows, []any{&id, &pages}, func() error {
-		if r.pages[change.TableID(id)] = pages; pages < 0 {
-			return interrupted(server, errors.New("one was renamed"))
-		}
-		return nil
-	})
+	r.Reader, err = scan.Open(ctx, o)
 	return r, err
 }
 
-const existing = `FROM ` + history.StoredTables + ` t JOIN pg_class c ON c.oid = t.relid WHERE t.id = ANY ($1)`
-
-// lock begins the transaction. It queues for one table, a busy one if there is any, and is given it when that schema change
-// commits. The others are most likely free at that moment, even if the next change follows at once.
-func (r *reader) lock(ctx context.Context, tables []int64, queue time.Duration) error {
-	var names []string
-	if err := r.QueryRow(ctx, `
-		SELECT ARRAY(SELECT 'ONLY ' || relid `+existing+` ORDER BY c.oid NOT IN (
-			SELECT relation FROM pg_locks WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock'), t.id)`, tables).Scan(&names); err != nil {
-		return err
+// openReader begins a scan of the standby, once the rate allows.
+func (a *audit) openReader(ctx context.Context, tables []int64, past fleet.Timestamp, t *tally) (*reader, error) {
+	if err := a.meter.spend(ctx, 0); err != nil {
+		return nil, err
 	}
-	sql := `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;`
-	if len(names) > 0 {
-		sql += fmt.Sprintf(`SET LOCAL lock_timeout = %d; LOCK %s IN ACCESS SHARE MODE;`, queue.Milliseconds(), names[0])
+	o := scan.Options{Server: a.Server, Tables: tables, Past: past, Queue: queueFor(tables), WatchNames: a.hasLastWord}
+	if a.patience == 0 {
+		o.Queue = queueInHaste
 	}
-	// Once we hold a lock, we give up before the deadlock detector could choose an application's transaction instead.
-	sql += `SET LOCAL lock_timeout = 200;`
-	if len(names) > 1 {
-		sql += `LOCK ` + strings.Join(names[1:], ", ") + ` IN ACCESS SHARE MODE`
-	}
-	_, err := r.Exec(ctx, sql)
-	return err
+	return openReader(ctx, o, t, &a.meter)
 }
 
-func (r *reader) close() { database.Close(r.Conn) }
+func (r *reader) close() {
+	r.Close()
+	_ = r.hashing.Wait() // finish has reported any error that matters
+}
 
-// countStored counts the rows that the table holds in the snapshot, with the columns that it has lost since u.
-func (r *reader) countStored(ctx context.Context, id change.TableID, u fleet.Timestamp) error {
-	return r.counting(ctx, false, func(count func(string, ...any) error) error {
-		for page := int64(0); page < r.pages[id]; page += pagesPerQuery {
-			if err := r.yield(ctx); err != nil {
-				return err
-			}
-			if err := count(`SELECT $1::bigint, tidemark.pieces(tidemark.page_images_for($1, $2, $3, $4))`, int64(id), page, pagesPerQuery, int64(u)); err != nil {
-				return err
-			}
-			if err := r.countMisplaced(ctx, id, page); err != nil {
-				return err
-			}
+// count hashes on other goroutines while the reader goes on.
+func (r *reader) count(id change.TableID, flow change.Flow, back bool) error {
+	if flow.Rest != nil {
+		counted := measured(&flow)
+		images, err := r.tally.countLong(id, flow, back)
+		if r.counted += counted.size; !back {
+			r.meter.rows.Add(images)
 		}
-		return nil
+		return err
+	}
+	delta := change.Delta(bytes.Clone(flow.Head))
+	r.counted += len(delta)
+	r.hashing.Go(func() error {
+		if !back {
+			var n int64
+			_ = delta.Each(func(change.Pair) { n++ }) // count reports a bad delta
+			r.meter.rows.Add(n)
+		}
+		return r.tally.count(id, delta, back)
 	})
+	return nil
 }
 
-// countQuery counts, or takes back, what a query gives: table ids and the pieces of deltas.
-func (r *reader) countQuery(ctx context.Context, back bool, sql string, args ...any) error {
-	if err := r.yield(ctx); err != nil {
-		return err
-	}
-	return r.counting(ctx, back, func(count func(string, ...any) error) error { return count(sql, args...) })
+// charged holds what work counts to the rate.
+func (r *reader) charged(work func() error) error {
+	before := r.counted
+	defer func() { r.meter.charge(r.counted - before) }()
+	return work()
 }
 
-// counting hashes on other goroutines while work reads.
-func (r *reader) counting(ctx context.Context, back bool, work func(count func(sql string, args ...any) error) error) error {
-	var hashing errgroup.Group
-	hashing.SetLimit(hashers)
-	err := work(func(sql string, args ...any) error {
-		var id int64
-		rows, _ := r.Query(ctx, sql, args...)
-		return database.EachDelta(rows, []any{&id}, func(flow change.Flow) error {
-			if flow.Rest != nil {
-				counted := measured(&flow)
-				images, err := r.tally.countLong(change.TableID(id), flow, back)
-				if !back {
-					r.meter.rows.Add(images)
-				}
-				r.meter.charge(counted.size)
-				return cmp.Or(err, ctx.Err())
-			}
-			id, delta := change.TableID(id), change.Delta(bytes.Clone(flow.Head))
-			hashing.Go(func() error {
-				if !back {
-					var n int64
-					_ = delta.Each(func(change.Pair) { n++ }) // count reports a bad delta
-					r.meter.rows.Add(n)
-				}
-				return r.tally.count(id, delta, back)
-			})
-			r.meter.charge(len(delta))
-			return ctx.Err()
-		})
-	})
-	if hashErr := hashing.Wait(); err == nil {
-		err = hashErr
-	}
-	if err != nil {
-		return err
-	}
-	return r.keepPace(ctx)
-}
-
-// yield is called between queries. It waits for as long as the rate asks, and fails if somebody is waiting for the reader.
-func (r *reader) yield(ctx context.Context) error {
-	if err := r.keepPace(ctx); err != nil {
-		return err
-	}
-	return r.giveWay(ctx)
-}
-
-// keepPace looks for waiters all through its pause. The twin chooses the rate, and so could make that pause as long as it liked.
-// For the same reason a reader never pauses inside a query, where its connection could not ask.
-func (r *reader) keepPace(ctx context.Context) error {
-	for r.meter.bytesPerSecond > 0 && time.Now().Before(r.meter.due) {
-		if err := supervise.Pause(ctx, min(time.Until(r.meter.due), yieldEvery)); err != nil {
+// countStored counts the rows that the table holds. unreadable says whether an error of the server's is a finding about the table, which
+// must not end the scan of the others.
+func (r *reader) countStored(ctx context.Context, id change.TableID, unreadable func(error) bool) error {
+	for !r.IsRead(id) {
+		if err := r.yield(ctx); err != nil || r.IsRead(id) {
 			return err
 		}
-		if err := r.giveWay(ctx); err != nil {
+		var first, pages int64
+		err := r.charged(func() (err error) {
+			first, pages, err = r.Piece(ctx, id)
+			return err
+		})
+		if err == nil {
+			err = r.countMisplaced(ctx, id, first, pages)
+		}
+		if err != nil && unreadable(err) {
+			err = r.GiveUp(ctx, id)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (r *reader) giveWay(ctx context.Context) error {
-	if time.Since(r.checked) < yieldEvery {
+// yield is called before each query. It waits for as long as the rate asks. The first query keeps the locks that came before the snapshot.
+func (r *reader) yield(ctx context.Context) error {
+	if !r.begun {
+		r.begun = true
 		return nil
 	}
-	r.checked = time.Now()
-	var blocking bool
-	err := r.QueryRow(ctx, `
-		SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'relation' AND NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid))
-			AND coalesce(clock_timestamp() - waitstart, '0') >= $1)`, r.linger).Scan(&blocking)
-	if blocking {
-		return problem.New(Interrupted, "could not finish a scan: a schema change was waiting for it").WithHint(afterMigration)
+	if wait := time.Until(r.meter.due); wait > burst {
+		return r.Pause(ctx, wait)
 	}
-	return err
+	return r.Yield(ctx)
 }
 
-const afterMigration = "Try again when the migration is over."
-
-func interrupted(server config.Server, cause error) error {
-	return problem.New(Interrupted, "could not lock tables on server %q: %w", server.Name, cause).WithHint(afterMigration)
+// finish keeps the snapshot, and completes the tally of it.
+func (r *reader) finish(ctx context.Context) error {
+	return cmp.Or(r.Finish(ctx), r.hashing.Wait())
 }

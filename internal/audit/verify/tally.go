@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"io"
+	"slices"
 	"sync"
 
 	"lukechampine.com/blake3"
@@ -19,6 +20,9 @@ const maxImageBytes = 24 << 20
 // tally is what one scan computes. Both twins make theirs from the same request. It is safe for concurrent use.
 type tally struct {
 	salt []byte
+	// byColumn lets a table lose a column while it is read. That takes memory, so it is only for a table that is scanned by itself, as a
+	// large one is, or one that has been interrupted. A sketch cannot lose a column.
+	byColumn bool
 
 	mu     sync.Mutex
 	sums   checksum.Tables
@@ -48,10 +52,10 @@ func newTally(request *wire.ScanRequest) *tally {
 	t := &tally{
 		salt: request.Salt, sums: checksum.Tables{}, sketch: newSketch(int(min(request.Cells, largeSketch))),
 		images: map[uint64]change.Image{}, room: maxImageBytes, unreadable: map[change.TableID]string{}, misplaced: map[change.TableID]int64{},
-		waiting: map[rowKey][]counted{},
+		waiting: map[rowKey][]counted{}, byColumn: len(request.Tables) == 1 && len(request.Salt) == 0,
 	}
 	for _, id := range request.Tables {
-		t.sums.Of(change.TableID(id), requestedBinding(request, id))
+		t.sums[change.TableID(id)] = t.blank(requestedBinding(request, id))
 	}
 	for _, key := range request.Wanted {
 		t.images[key] = nil
@@ -62,8 +66,25 @@ func newTally(request *wire.ScanRequest) *tally {
 // bind is for a scan of the standby alone. It must come before anything is counted.
 func (t *tally) bind(definitions map[change.TableID]change.Definition) {
 	for id := range t.sums {
-		t.sums[id] = checksum.NewTable(definitions[id].Binding)
+		t.sums[id] = t.blank(definitions[id].Binding)
 	}
+}
+
+func (t *tally) blank(binding []change.ColumnID) *checksum.Table {
+	if t.byColumn {
+		return checksum.NewTableByColumn(binding)
+	}
+	return checksum.NewTable(binding)
+}
+
+// dropColumns reports whether it could. Nothing may be being counted.
+func (t *tally) dropColumns(id change.TableID, columns map[change.ColumnID]bool) bool {
+	sum := t.sums[id]
+	if !sum.ByColumn() || slices.ContainsFunc(sum.Binding(), func(c change.ColumnID) bool { return columns[c] }) {
+		return false
+	}
+	sum.DropColumns(columns)
+	return true
 }
 
 // covers reports whether the table is one of the request's.
@@ -71,7 +92,7 @@ func (t *tally) covers(id change.TableID) bool { return t.sums[id] != nil }
 
 // count makes a delta's changes to a table that it covers, or takes them back.
 func (t *tally) count(id change.TableID, delta change.Delta, back bool) error {
-	sum := checksum.NewTable(t.sums[id].Binding())
+	sum := t.blank(t.sums[id].Binding())
 	if err := sum.Apply(delta); err != nil {
 		return err
 	}
@@ -103,7 +124,7 @@ func (t *tally) countLong(id change.TableID, delta change.Flow, back bool) (imag
 			}
 			return t.count(id, change.Delta{}.Append(change.Pair{New: held}), back == isNew)
 		}
-		sum := checksum.NewTable(t.sums[id].Binding())
+		sum := t.blank(t.sums[id].Binding())
 		salted := blake3.New(32, nil)
 		salted.Write(t.salt)
 		if err := sum.ChangeFrom(io.TeeReader(image, salted), isNew != back); err != nil {
