@@ -32,8 +32,8 @@ const barrenRounds = 4
 // baseTaker is one attempt at a base snapshot.
 //
 // It does not work out the tables as they were at the sync point. It stores them as they are now, with the inverse of the
-// history since, and a restore adds the two up. That holds across any schema change, needs no memory, and divides by
-// pages. The sum must give the checksum that was published, so a base that is stored is known to be right.
+// history since, and a restore adds the two up. That holds across any schema change, and needs no memory.
+// The sum must give the checksum that was published, so a base that is stored is known to be right.
 type baseTaker struct {
 	*Archiver
 	archive  *archive.Archive
@@ -49,6 +49,9 @@ type baseTaker struct {
 	closesGap bool
 	// ofOutline says that the node has no batch where its history begins. See RestoreOutline.
 	ofOutline bool
+	// attempt is nil if nothing is noted for a restart. resumed are the shares that were stored before one.
+	attempt *attempt
+	resumed []share
 }
 
 // takeBase stores a base snapshot at the first stop from earliest on whose schema is known.
@@ -65,10 +68,15 @@ func (s *shift) takeBase(ctx context.Context, earliest archive.Point, waitsForTw
 	}
 	defer database.Close(t.conn)
 	started := time.Now()
-	if err := t.describe(ctx, earliest.U); err != nil {
+	if err := t.begin(ctx, s.role.Reign, earliest); err != nil {
 		return fmt.Errorf("could not start a base snapshot: %w", err)
 	}
-	if err := t.storeRows(ctx); err != nil {
+	err = t.storeRows(ctx)
+	if err != nil && (ctx.Err() != nil || problem.Has(err, archive.Unavailable) || t.conn.Ping(ctx) != nil) {
+		return err // the next attempt goes on with this one
+	}
+	// Before the manifest, so that no later attempt can take the parts of a stored snapshot for its own, and discard them.
+	if err := cmp.Or(err, t.forgetAttempt()); err != nil {
 		ctx, cancel := context.WithTimeout(ctx, time.Minute)
 		defer cancel()
 		_ = t.archive.DiscardParts(ctx, t.base) // else they expire
@@ -240,13 +248,16 @@ func (t *baseTaker) seal(ctx context.Context, tx pgx.Tx, schema *wire.CopySchema
 	return archive.SealSchema(schema, open, keys)
 }
 
-// storeRows reads the tables in rounds. One that a schema change disturbs is left for the next round's snapshot.
+// storeRows reads the tables in rounds. One that a schema change disturbs is left for the next round, with those that shared its scan.
 func (t *baseTaker) storeRows(ctx context.Context) error {
 	// One that was empty needs nothing, whatever has happened to it since.
 	pending := slices.Sorted(maps.Keys(t.contents.Tables))
 	for number, barren := 0, 0; len(pending) > 0; number++ {
-		r := &round{baseTaker: t, number: number}
-		left, err := r.run(ctx, pending)
+		r, err := t.newRound(number)
+		if err != nil {
+			return err
+		}
+		left, err := r.run(ctx, pending, number > 0)
 		if err != nil {
 			return err
 		}

@@ -2,10 +2,11 @@ package archiver
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
@@ -15,200 +16,235 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/scan"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 const (
-	// partPages is 32 MiB of a table. It bounds how long a schema change can be kept waiting for a table's lock.
-	partPages = 4096
-	// partTables bounds the small tables that share a part.
-	partTables = 200
+	// Small tables share a scan, up to so many pages and tables.
+	sharePages  = 4096
+	shareTables = 200
+	// lockPatience outlasts a schema change that waits for its sync point.
+	lockPatience = 10 * time.Minute
 )
 
-// round reads some tables of a base snapshot under one database snapshot.
+// round reads some tables of a base snapshot once.
 type round struct {
 	*baseTaker
-	number int
-	export string
+	number  int
+	named   atomic.Int64 // parts
+	isNoted bool         // see attempt.go
 
 	mu      sync.Mutex
-	sums    checksum.Tables
+	shares  []share
 	failure error // the last error that the server gave for a table
 }
 
-// piece is a range of a table's pages.
-type piece struct {
-	table        change.TableID
-	first, pages int64
+// share is what one scan has stored of its tables. With their backlog it adds up to the sync point.
+type share struct {
+	Tables  []int64                   `json:"tables"`
+	Parts   []storedPart              `json:"parts"`
+	Sums    map[change.TableID][]byte `json:"sums"`
+	Backlog scan.Backlog              `json:"backlog"`
 }
 
-// run adds the tables that add up to the manifest, and gives the others.
-func (r *round) run(ctx context.Context, tables []change.TableID) (left []change.TableID, err error) {
-	r.sums = checksum.Tables{}
-	// It holds no lock, so it keeps nothing waiting but vacuum.
-	holder, err := database.Connect(ctx, r.server, "archive snapshot")
+// run adds the tables that add up to the manifest, and gives the others. It scans them one by one, or else several together. Those of
+// the round's shares so far need no scan.
+func (r *round) run(ctx context.Context, tables []change.TableID, oneByOne bool) (left []change.TableID, err error) {
+	if err := r.requireHistory(ctx); err != nil {
+		return nil, err
+	}
+	stored := map[int64]bool{}
+	for _, s := range r.shares {
+		for _, id := range s.Tables {
+			stored[id] = true
+		}
+	}
+	loads, err := r.divide(ctx, slices.DeleteFunc(asIntegers(tables), func(id int64) bool { return stored[id] }), oneByOne)
 	if err != nil {
 		return nil, err
 	}
-	defer database.Close(holder)
-	if _, err := holder.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY`); err != nil {
-		return nil, err
-	}
-	if err := holder.QueryRow(ctx, `SELECT pg_export_snapshot()`).Scan(&r.export); err != nil {
-		return nil, err
-	}
-	loads, err := r.divide(ctx, tables)
-	if err != nil {
-		return nil, err
-	}
-
-	parts := make([]*wire.BaseManifestPart, 1+len(loads))
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(r.config.Agent.CopyWorkers)
-	for i := range parts {
-		parts[i] = &wire.BaseManifestPart{Name: fmt.Sprintf("%03d-%06d", r.number, i)}
-		holds, read := tables, r.readInverse
-		if i > 0 {
-			holds, read = nil, func(ctx context.Context, conn *pgx.Conn, _ []change.TableID, add adder) error {
-				return r.readPieces(ctx, conn, loads[i-1], add)
+	for _, load := range loads {
+		group.Go(func() error {
+			s, err := r.storeShare(groupCtx, load)
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			if err == nil {
+				r.shares = append(r.shares, s)
+			} else if problem.Has(err, scan.Interrupted) || database.ServerError(err).Code != "" {
+				r.failure, err = err, nil // its tables will not add up
 			}
-			for _, p := range loads[i-1] {
-				holds = append(holds, p.table)
-			}
-		}
-		for _, id := range holds {
-			parts[i].Tables = append(parts[i].Tables, int64(id))
-		}
-		group.Go(func() error { return r.storePart(groupCtx, parts[i], holds, read) })
+			return err
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	return r.addUp(ctx, tables)
+}
 
-	found := history.NewContents()
-	for _, id := range tables {
-		if found.SetTable(id, r.sums.Of(id, nil)); found.Tables[id] != r.contents.Tables[id] {
-			left = append(left, id)
+// addUp stores the backlogs, and lists the parts in the order in which a restore needs them: see storeShare.
+func (r *round) addUp(ctx context.Context, tables []change.TableID) (left []change.TableID, err error) {
+	backlog, err := r.storeBacklogs(ctx)
+	if err == nil {
+		err = r.requireHistory(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	shares, sums := append([]share{backlog}, r.shares...), checksum.Tables{}
+	for _, s := range shares {
+		for id, encoded := range s.Sums {
+			sum, err := checksum.ParseTable(encoded)
+			if err != nil {
+				return nil, err
+			}
+			sums.Of(id, sum.Binding()).Add(sum)
 		}
 	}
-	for _, part := range parts {
-		part.Tables = slices.DeleteFunc(part.Tables, func(id int64) bool {
+	left = slices.DeleteFunc(slices.Clone(tables), func(id change.TableID) bool { return r.contents.Matches(id, sums.Of(id, nil)) })
+	for _, s := range shares {
+		right := slices.DeleteFunc(s.Tables, func(id int64) bool {
 			_, isLeft := slices.BinarySearch(left, change.TableID(id))
 			return isLeft
 		})
-		if len(part.Tables) > 0 && part.Size > 0 {
-			r.manifest.Parts = append(r.manifest.Parts, part)
+		for _, part := range s.Parts {
+			if len(right) > 0 {
+				r.manifest.Parts = append(r.manifest.Parts, &wire.BaseManifestPart{Name: part.Name, Tables: right, Size: part.Size})
+			}
 		}
 	}
 	return left, nil
 }
 
-// divide cuts the tables into the pieces of each part. A table that has been dropped has none.
-func (r *round) divide(ctx context.Context, tables []change.TableID) (loads [][]piece, err error) {
-	var id, length, room int64
+// divide gives the tables of each scan.
+func (r *round) divide(ctx context.Context, tables []int64, oneByOne bool) (loads [][]int64, err error) {
+	var id, pages, room int64
 	rows, _ := r.conn.Query(ctx, `
-		SELECT id, coalesce(pg_relation_size(relid), 0) / current_setting('block_size')::int FROM `+history.StoredTables+` t WHERE id = ANY ($1) ORDER BY id`, asIntegers(tables))
-	_, err = pgx.ForEachRow(rows, []any{&id, &length}, func() error {
-		for first := int64(0); first < length; first += partPages {
-			p := piece{change.TableID(id), first, min(partPages, length-first)}
-			if p.pages > room || len(loads[len(loads)-1]) == partTables {
-				loads, room = append(loads, nil), partPages
-			}
-			loads[len(loads)-1], room = append(loads[len(loads)-1], p), room-p.pages
+		SELECT id, coalesce(pg_table_size(relid), 0) / current_setting('block_size')::int
+		FROM unnest($1::bigint[]) id LEFT JOIN `+history.StoredTables+` t USING (id) ORDER BY id`, tables)
+	_, err = pgx.ForEachRow(rows, []any{&id, &pages}, func() error {
+		if len(loads) == 0 || oneByOne || pages > room || len(loads[len(loads)-1]) == shareTables {
+			loads, room = append(loads, nil), sharePages
 		}
+		loads[len(loads)-1], room = append(loads[len(loads)-1], id), room-pages
 		return nil
 	})
 	return loads, err
 }
 
-// adder puts a delta, or its inverse, into a part.
-type adder func(table change.TableID, delta change.Flow, inverse bool) error
-
-// storePart writes what read gives. If the server cuts that short, the part is dropped, and its tables will not add up.
-func (r *round) storePart(ctx context.Context, part *wire.BaseManifestPart, tables []change.TableID,
-	read func(context.Context, *pgx.Conn, []change.TableID, adder) error) error {
-	w, err := r.archive.Create(r.base.PartKey(part.Name), r.scratch)
-	if err != nil {
-		return err
+// storeShare scans some tables. A restore must meet the removal of a row before its creation. So the parts with the inverse of history
+// come first, then those with the rows that left during the scan, and then all other rows.
+func (r *round) storeShare(ctx context.Context, tables []int64) (s share, err error) {
+	sums := checksum.Tables{}
+	inverse, gone, rows := r.newSeries(sums, true), r.newSeries(sums, true), r.newSeries(sums, false)
+	all := []*series{inverse, gone, rows}
+	for _, each := range all {
+		defer each.close()
 	}
-	defer w.Close()
-	conn, err := database.Connect(ctx, r.server, "archive reader")
-	if err != nil {
-		return err
-	}
-	sums, bytes := checksum.Tables{}, 0
-	_, err = conn.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT '`+r.export+`'`)
-	if err == nil {
-		err = read(ctx, conn, tables, func(table change.TableID, delta change.Flow, inverse bool) error {
-			sum := checksum.NewTable(r.contents.Definitions[table].Binding)
-			err := sum.Watch(delta, func(delta change.Flow) error {
-				size, err := w.Delta(0, table, delta, inverse)
-				bytes += size
-				return err
-			})
-			if inverse {
-				sums.Of(table, sum.Binding()).Subtract(sum)
-			} else {
-				sums.Of(table, sum.Binding()).Add(sum)
+	reader, err := scan.Open(ctx, scan.Options{
+		Server: r.server, Purpose: "archive reader", Tables: tables, Past: r.base.At.U, Queue: lockPatience,
+		Count: func(table change.TableID, delta change.Flow, back bool) error {
+			if back {
+				return gone.add(table, delta)
 			}
-			return err
-		})
-	}
-	database.Close(conn)
-	if database.ServerError(err).Code != "" {
-		r.note(err)
-		return nil
-	} else if err != nil || bytes == 0 {
-		return err
-	}
-	if err := w.Store(ctx); err != nil {
-		return err
-	}
-	part.Size = w.Size()
-	r.mu.Lock()
-	for id, sum := range sums {
-		r.sums.Of(id, sum.Binding()).Add(sum)
-	}
-	r.mu.Unlock()
+			return rows.add(table, delta)
+		},
+	})
 	if err != nil {
+		return s, err
+	}
+	defer reader.Close()
+	unpaid := 0 // Only pieces are held to the rate. The changes that a renewal adds would grow with the pause.
+	for _, id := range tables {
+		for !reader.IsRead(change.TableID(id)) {
+			if rows.bytes+gone.bytes >= partBytes {
+				storeGone, storeRows, due := gone.cut(), rows.cut(), unpaid
+				unpaid = 0
+				err = reader.Await(ctx, func(ctx context.Context) error { return r.storeAtRate(ctx, due, storeGone, storeRows) })
+			} else if unpaid > 0 {
+				err = reader.Yield(ctx)
+			}
+			if before := rows.bytes; err == nil && !reader.IsRead(change.TableID(id)) {
+				_, _, err = reader.Piece(ctx, change.TableID(id))
+				unpaid += max(rows.bytes-before, 1)
+			}
+			if err != nil {
+				return s, err
+			}
+		}
+	}
+	if err := reader.Finish(ctx); err != nil {
+		return s, err
+	}
+	backlog, err := reader.Since(ctx, tables, r.base.At.U, false, inverse.add)
+	if reader.Close(); err != nil {
+		return s, err
+	}
+	if err := r.storeAtRate(ctx, unpaid, inverse.cut(), gone.cut(), rows.cut()); err != nil {
+		return s, err
+	}
+	s = newShare(tables, sums, backlog, all...)
+	r.noteShare(s)
+	return s, nil
+}
+
+func newShare(tables []int64, sums checksum.Tables, backlog scan.Backlog, parts ...*series) share {
+	s := share{Tables: tables, Sums: map[change.TableID][]byte{}, Backlog: backlog}
+	for id, sum := range sums {
+		s.Sums[id] = sum.AppendTo(nil)
+	}
+	for _, each := range parts {
+		s.Parts = append(s.Parts, each.stored...)
+	}
+	return s
+}
+
+func (r *round) storeAtRate(ctx context.Context, bytes int, stores ...func(context.Context) error) error {
+	var storing errgroup.Group
+	for _, store := range stores {
+		storing.Go(func() error { return store(ctx) })
+	}
+	if err := storing.Wait(); err != nil {
 		return err
 	}
-	// Between parts, when no lock is held.
 	return waitFor(ctx, r.limiter, bytes)
 }
 
-func (r *round) note(failure error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.failure = failure
+// storeBacklogs goes through history once for all the shares.
+func (r *round) storeBacklogs(ctx context.Context) (share, error) {
+	var backlogs []scan.Backlog
+	var tables []int64
+	for _, s := range r.shares {
+		backlogs, tables = append(backlogs, s.Backlog), append(tables, s.Backlog.Tables...)
+	}
+	sums := checksum.Tables{}
+	inverse := r.newSeries(sums, true)
+	defer inverse.close()
+	err := scan.ReadBacklogs(ctx, r.conn, r.base.At.U, backlogs, inverse.add, func() error {
+		if bytes := inverse.bytes; bytes >= partBytes {
+			return r.storeAtRate(ctx, bytes, inverse.cut())
+		}
+		return nil
+	})
+	if err == nil {
+		err = inverse.cut()(ctx)
+	}
+	return newShare(tables, sums, scan.Backlog{}, inverse), err
 }
 
-// readInverse gives the deltas that take the tables from the snapshot back to the sync point, oldest first.
-func (r *round) readInverse(ctx context.Context, conn *pgx.Conn, tables []change.TableID, add adder) error {
-	var intact bool
-	if err := conn.QueryRow(ctx, `
-		SELECT EXISTS (SELECT FROM tidemark.batches WHERE u = $1) AND NOT EXISTS (SELECT FROM tidemark.batches WHERE u > $1 AND opens)
-		FROM tidemark.node WHERE side = 'standby'`, int64(r.base.At.U)).Scan(&intact); err != nil && !errors.Is(err, pgx.ErrNoRows) {
+func (r *round) requireHistory(ctx context.Context) error {
+	intact, err := r.historyLeadsFrom(ctx, r.base.At.U)
+	if err != nil || intact || r.ofOutline {
 		return err
 	}
-	if !intact && !r.ofOutline {
-		return problem.New(problem.Superseded, "could not finish a base snapshot: the node's history no longer leads from sync point %d", r.base.At.Number).
-			WithHint("It has been promoted or copied again. Another snapshot is taken by itself.")
-	}
-	same, rebound, err := history.SplitByRebinding(ctx, conn, r.base.At.U, asIntegers(tables))
-	if err != nil {
-		return err
-	}
-	addInverse := func(query string, tables []int64) error {
-		var table change.TableID
-		rows, _ := conn.Query(ctx, query, int64(r.base.At.U), tables)
-		return database.EachDelta(rows, []any{(*int64)(&table)}, func(delta change.Flow) error { return add(table, delta, true) })
-	}
-	if err := addInverse(history.NetSince, rebound); err != nil {
-		return err
-	}
-	return addInverse(`SELECT table_id, tidemark.pieces(delta) FROM tidemark.history WHERE u > $1 AND table_id = ANY ($2) ORDER BY u, step`, same)
+	return problem.New(problem.Superseded, "could not finish a base snapshot: the node's history no longer leads from sync point %d", r.base.At.Number).
+		WithHint("It has been promoted or copied again. Another snapshot is taken by itself.")
 }
+
+func (r *round) nextName() string { return fmt.Sprintf("%03d-%06d", r.number, r.named.Add(1)) }
 
 func asIntegers(tables []change.TableID) []int64 {
 	ids := make([]int64, len(tables))
@@ -216,27 +252,4 @@ func asIntegers(tables []change.TableID) []int64 {
 		ids[i] = int64(id)
 	}
 	return ids
-}
-
-func (r *round) readPieces(ctx context.Context, conn *pgx.Conn, pieces []piece, add adder) error {
-	if _, err := conn.Exec(ctx, `SAVEPOINT unlocked`); err != nil {
-		return err
-	}
-	for _, p := range pieces {
-		rows, _ := conn.Query(ctx, `SELECT tidemark.pieces(tidemark.page_images_for($1, $2, $3, $4))`, int64(p.table), p.first, p.pages, int64(r.base.At.U))
-		var torn error // half of a long delta spoils whatever follows it in the part
-		err := database.EachDelta(rows, nil, func(delta change.Flow) error {
-			torn = add(p.table, delta, false)
-			return torn
-		})
-		if torn == nil && database.ServerError(err).SeverityUnlocalized == "ERROR" {
-			r.note(err)
-		} else if err != nil {
-			return err
-		}
-		if _, err := conn.Exec(ctx, `ROLLBACK TO unlocked`); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -304,6 +304,9 @@ func (s *shift) review(ctx context.Context) {
 
 func (s *shift) startBase(ctx context.Context, earliest archive.Point) {
 	s.baseAt = earliest
+	if last := s.lastAttempt(); last != nil && last.Base.At.U < earliest.U {
+		s.baseAt = last.Base.At
+	}
 	waitsForTwin := time.Since(s.gapSince) < TwinPatience
 	closesGap := !s.gapSince.IsZero()
 	s.startChore(func() error { return s.takeBase(ctx, earliest, waitsForTwin, closesGap) })
