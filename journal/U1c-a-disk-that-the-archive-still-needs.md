@@ -35,6 +35,9 @@ checksum before anything is undone. The price is that the fleet's sync points wa
 for the rows anyway, and unlike a partner it does not change. A base snapshot is the present rows and the inverse of history, whatever the schema. So the new copy and the kept changes are written as the parts of one, and restored
 into the outline's schema (`archiver/refit.go`). That loads the node twice, so it is done only if the schema has changed.
 
+The scenario `no-base-snapshot` found one more case. If the disk is lost just after a copy, the twin's log may still lead on from the copy before, and no rewind is needed. But each copy begins a new chain of commits, and that salvage
+went on with the old one, so `archive check` failed. It now takes the link from the outline.
+
 A salvage used to seal only the last 100,000 sync points again, which is half an hour. It now goes through them all, that many at a time.
 
 Our first version asked for a new copy in the ordinary way, in case it should die half rewound. That request also takes the apply term, so the undo failed, and the node was copied for ever.

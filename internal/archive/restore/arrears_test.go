@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/lab/objectstore"
@@ -134,4 +135,24 @@ func TestATruncateCostsOnlyTheSyncPointsBeforeItThatHaveNoBaseSnapshot(t *testin
 		s.fresh()
 		return []moment{after}
 	})
+}
+
+func TestASalvageAcrossACopyTakesUpThatCopysChainOfCommits(t *testing.T) {
+	bucket := objectstore.Start(t)
+	s := startSite(t, rig.Options{Tune: func(c *config.Config) {
+		c.Archive.URL = bucket.URL
+		c.Archive.Every = 20 * time.Second // so that the primary keeps its log for a minute
+	}}, createNotes)
+	pgtest.Eventually(t, "the first base snapshots are stored", func() bool { return len(s.restorable()) > 0 })
+	bucket.Set(objectstore.ReadOnly)
+	s.run(nil, "recopy --node n0 --yes --accept-unarchived")
+	s.note("which only the new copy can apply")
+	exposed := s.note("after the copy")
+	pgtest.Must(t, s.Kill(t.Context(), "agent:west-n0"))
+	pgtest.Must(t, s.EmptyDisk(t.Context(), "server:west-n0"))
+	bucket.Set(objectstore.Well)
+	pgtest.Must(t, s.Start(t.Context(), "agent:west-n0"))
+	s.archived()
+	s.expect(exposed)
+	s.run(nil, "archive check")
 }

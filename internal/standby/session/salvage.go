@@ -120,6 +120,9 @@ func (s *session) trySalvage(ctx context.Context) error {
 	if err != nil || !restored {
 		return err
 	}
+	if err := s.passLostCopy(ctx); err != nil {
+		return err
+	}
 	return s.replayMissed(ctx)
 }
 
@@ -217,25 +220,10 @@ func (s *session) startOfReign(ctx context.Context) (fleet.Position, error) {
 func (s *session) replayMissed(ctx context.Context) error {
 	s.Monitor.enter(Copying)
 	s.Monitor.update(func(p *Progress) { p.Copy = initcopy.Progress{Stage: initcopy.StageSalvage} })
-	for {
-		batch, _, err := history.Settle(ctx, s.conn, s.term, s.head.U)
-		if err != nil {
-			return err
-		}
-		missed, err := s.missedPoints(ctx, batch.U)
-		if err != nil || len(missed) == 0 {
-			return err
-		}
-		if err := s.replay(ctx, batch, missed); err != nil || !s.goesOn(missed) {
-			return err
-		}
-	}
+	return s.replayUpTo(ctx, s.head.U)
 }
 
 func (s *session) replay(ctx context.Context, batch history.Batch, missed []fleet.Marker) error {
-	if err := history.SaveMarkers(ctx, s.conn, missed); err != nil {
-		return err
-	}
 	state, err := history.Load(ctx, s.conn, batch)
 	if err != nil {
 		return err
