@@ -158,6 +158,7 @@ func (a *Agent) Run(ctx context.Context) error {
 		})
 	})
 	group.Go(func() error { return supervise.Follow(ctx, a.store.WatchRole(ctx), a.keepFence) })
+	group.Go(func() error { return supervise.Follow(ctx, a.store.WatchRole(ctx), partners.DateFolder) })
 	group.Go(func() error { return a.archiver.EmptyOutbox(ctx) })
 	group.Go(func() error { return a.receiver.Sync(ctx) })
 	group.Go(func() error { return a.receiver.Keeper().Run(ctx) })

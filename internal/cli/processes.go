@@ -24,6 +24,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/standby/second"
 	"github.com/tidemark-db/tidemark/internal/statedir"
 	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/truetime"
@@ -183,6 +184,7 @@ func coordinatorCommand(o *options) *cobra.Command {
 		group.Go(func() error {
 			return gossip.StandIn(ctx, cfg, self.Cluster, d.store.WatchRole(ctx), d.transport, clock)
 		})
+		group.Go(func() error { return supervise.Follow(ctx, d.store.WatchRole(ctx), partners.DateFolder) })
 		group.Go(func() error { return lease.KeepVigil(ctx, leases, name) })
 		overseer := maxloss.Overseer{Store: d.store, Log: o.log, Clock: clock, AfterFailover: cfg.Failover.SuspendMaxLoss}
 		group.Go(func() error { return overseer.Run(ctx) })

@@ -1,12 +1,15 @@
 package lease_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/lease"
+	"github.com/tidemark-db/tidemark/internal/partner"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -149,6 +152,11 @@ func TestAPartnerTellsOnlyThoseWhoRenewANodesLeaseWhatItHasHeard(t *testing.T) {
 	// An empty server of this node must not be filled at the reign's base, whatever etcd says. In a later reign it may be.
 	env := lease.Env{Config: cfg, Server: server, Transport: as(primary)}
 	pgtest.Eventually(t, "a partner has heard from the node", func() bool { return problem.Has(lease.RequireUnheard(ctx, env, role), lease.OldDisk) })
+	pgtest.Eventually(t, "each candidate knows since when it has had its folder", func() bool {
+		asked := fleet.TimestampAt(time.Now())
+		return !slices.ContainsFunc(partner.Recall(ctx, cfg, env.Transport, role, server, nil),
+			func(r partner.Recollection) bool { return r.Silent || r.KeptSince >= asked })
+	})
 	later := role
 	later.Reign++
 	pgtest.Must(t, lease.RequireUnheard(ctx, env, later))

@@ -70,11 +70,6 @@ type attendance struct {
 func NewService(cfg *config.Config, name, login string, log *slog.Logger) *Service {
 	s := &Service{config: cfg, folder: filepath.Join(cfg.StateDir, name, "partner"), login: login, log: log, wards: map[fleet.ServerName]*ward{}}
 	s.life, s.end = context.WithCancel(context.Background())
-	s.running.Go(func() {
-		if err := s.dateFolder(); err != nil {
-			log.Warn("could not date the folder of notes", "error", err)
-		}
-	})
 	return s
 }
 

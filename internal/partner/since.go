@@ -1,6 +1,7 @@
 package partner
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -24,6 +25,17 @@ func (s *Service) keptSince() (since fleet.Timestamp, stored bool) {
 		return fleet.TimestampAt(time.Now()), false
 	}
 	return since, true
+}
+
+// DateFolder takes each role record. A process that was started before its deployment's upgrade can read none, and so changes nothing.
+func (s *Service) DateFolder(_ context.Context, role fleet.Role) error {
+	if role.Epoch == 0 {
+		return nil
+	}
+	if err := s.dateFolder(); err != nil {
+		s.log.Warn("could not date the folder of notes, so it counts as new", "error", err)
+	}
+	return nil
 }
 
 func (s *Service) dateFolder() error {
