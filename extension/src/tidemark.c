@@ -88,7 +88,7 @@ static void (*const parts[]) (void) = {
 	tm_durable_init,			/* emit_log */
 	tm_order_init,				/* settings */
 	tm_reply_init,				/* ResourceRelease, settings */
-	tm_max_loss_init,			/* settings */
+	tm_max_loss_init,			/* fmgr, settings */
 	tm_decision_init,			/* SubXact */
 	tm_receipt_init,			/* settings */
 	tm_logins_init,				/* ProcessUtility, ClientAuthentication, Xact */

@@ -180,9 +180,7 @@ func TestARetryWaitsForTheCommitThatItFinds(t *testing.T) {
 	} {
 		first := s.held(noLoss, simpleQuery(fmt.Sprintf(`SELECT pay(%d)`, id))...)
 		sql := fmt.Sprintf(retry.sql, id)
-		if got := commitAsk(t, s.session(noLoss+`; SET tidemark.max_loss_timeout = 1`), sql); got != "cut off" && got != "TM001" {
-			t.Errorf("%s: got %q while the first commit was not secured", sql, got)
-		}
+		s.unanswered(noLoss, sql)
 		s.tell(0)
 		first.expect(t, "")
 		if id > 0 { // these have no timestamp of their own to wait for
@@ -265,4 +263,48 @@ func TestTheHomeHoldsItsReplyIfAnyPartHasAsked(t *testing.T) {
 	commitExpect(t, s.admin, `SELECT count(*) FROM pg_prepared_xacts`, "0")
 	s.tell(0)
 	home.expect(t, "")
+}
+
+// unanswered expects a session that will not wait to get no answer that tells of a commit.
+func (s lossServer) unanswered(setup, sql string) {
+	s.t.Helper()
+	if got := commitAsk(s.t, s.session(setup+`; SET tidemark.max_loss_timeout = 1`), sql); got != "cut off" && got != "TM001" {
+		s.t.Errorf("%s: got %q while the first commit was not secured", sql, got)
+	}
+}
+
+func TestARetryWaitsIfOnlyItsFunctionHasTheSetting(t *testing.T) {
+	s := startLossServer(t)
+	s.Exec(`ALTER FUNCTION pay SET tidemark.max_loss = 0`)
+	first := s.held(anyLoss, simpleQuery(`SELECT pay(1)`)...)
+	s.unanswered(anyLoss, `SELECT pay(1)`)
+	s.unanswered(anyLoss, payment+`; SELECT pay(1)`)
+	s.tell(0)
+	first.expect(t, "")
+	commitExpect(t, s.session(anyLoss), `SELECT pay(1)`, "")
+}
+
+func TestARetryWaitsForAPartThatItFinds(t *testing.T) {
+	s := startLossServer(t)
+	part := s.session(anyLoss)
+	commitExpect(t, part, `BEGIN; SELECT pay(1); PREPARE TRANSACTION 'tidemark:n1:a'`, "")
+	s.tell(0)
+	commitExpect(t, part, `COMMIT PREPARED 'tidemark:n1:a@`+commitAsk(t, s.admin, `SELECT tidemark.clock() + 1`)+`'`, "")
+	s.unanswered(noLoss, `SELECT pay(1)`)
+	s.unanswered(noLoss, `INSERT INTO k VALUES (1)`)
+	s.tell(0)
+	commitExpect(t, s.session(noLoss), `SELECT pay(1)`, "", `INSERT INTO k VALUES (1)`, "23505")
+}
+
+// The watermark waits for prepared parts, and their agents ask the home. Coordinators renew leases also while the link is cut.
+func TestADatabasesBoundHoldsUpNoOtherMachine(t *testing.T) {
+	s := startLossServer(t)
+	s.Exec(`CREATE ROLE tidemark_peer LOGIN; CREATE ROLE tidemark_lease LOGIN; ALTER ROLE app SET tidemark.max_loss_timeout = '10min';
+		DO $$BEGIN EXECUTE format('ALTER DATABASE %1$I SET tidemark.max_loss = 0; ALTER DATABASE %1$I SET tidemark.max_loss_timeout = 1', current_database()); END$$`)
+	first := s.held(anyLoss, simpleQuery(payment)...)
+	commitExpect(t, loginAs(t, s.Server, database.PeerLogin), `SELECT ts IS NULL FROM tidemark.peer_inquire('tidemark:n0:a')`, "t",
+		`SELECT ts IS NULL FROM tidemark.peer_resolve('tidemark:n0:a')`, "t")
+	commitExpect(t, loginAs(t, s.Server, database.LeaseLogin), `SELECT tidemark.lease_facts() -> 'state' ->> 'writable'`, "true")
+	s.tell(0)
+	first.expect(t, "")
 }

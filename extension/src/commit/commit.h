@@ -56,6 +56,7 @@ extern void tm_max_loss_before_write(void);
 extern void tm_max_loss_before_finding(void);
 extern void tm_max_loss_check(int64 ts);
 extern void tm_max_loss_begin(int64 ts, bool tells_decision);
+extern void tm_max_loss_begin_part(int64 ts);
 extern void tm_max_loss_end(bool committed, bool top_level);
 
 /* nextval.c */

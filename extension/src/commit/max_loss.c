@@ -15,8 +15,12 @@
  */
 #include "postgres.h"
 
+#include "catalog/pg_proc.h"
+#include "fmgr.h"
+#include "libpq/libpq-be.h"
 #include "miscadmin.h"
 #include "utils/guc.h"
+#include "utils/lsyscache.h"
 #include "utils/wait_event.h"
 
 #include "commit/secured.h"
@@ -30,6 +34,7 @@
 
 int			tm_max_loss_ms = TM_ANY_LOSS;
 static char *max_loss_text;
+static fmgr_hook_type next_fmgr;
 
 /* This transaction's. */
 static int	asked_ms = TM_ANY_LOSS;
@@ -43,15 +48,27 @@ static struct
 /*
  * A client whose commit had no answer tries again, and finds the row there.  That
  * acknowledges the first commit, so it must wait as that did.  It does not wait at
- * all while no commit does.  Those of an earlier life of the server are unknown.
+ * all while no commit does.  Those of an earlier life of the server are unknown,
+ * and so is whether the home of a transaction across nodes is holding its reply.
  */
 static int64
 goal_of_finding(void)
 {
 	int64		highest = Max(tm_get(&tm_secured->highest_goal), tm_shared->boot_ceiling);
+	int64		of_part = tm_get(&tm_secured->newest_part) - asked_ms * INT64CONST(1000);
 	int64		own = tm_clock_peek() - asked_ms * INT64CONST(1000);
 
-	return Min(highest, own);
+	return Min(Max(highest, of_part), own);
+}
+
+/*
+ * Our logins from other machines get the database's setting too.  They must not wait
+ * for the watermark, since they finish the prepared parts that it waits for.
+ */
+static bool
+serves_application(void)
+{
+	return !tm_internal && MyBackendType == B_BACKEND && !tm_is_our_login(MyProcPort->user_name) && tm_is_armed_primary();
 }
 
 static void
@@ -178,11 +195,33 @@ tm_max_loss_begin(int64 ts, bool tells_decision)
 		tm_raise(&tm_secured->highest_goal, reply.goal);
 }
 
+/* The same for a prepared part.  Its home has decided, so it is never refused. */
+void
+tm_max_loss_begin_part(int64 ts)
+{
+	tm_raise(&tm_secured->newest_part, ts);
+	if (tm_internal)
+		return;
+	tm_max_loss_ask(tm_max_loss_ms);
+	tm_max_loss_begin(ts, false);
+}
+
+/* PostgreSQL calls this for every function that has a SET clause, while that is in force.  The function may then write nothing. */
+static void
+on_function(FmgrHookEventType event, FmgrInfo *function, Datum *private)
+{
+	if (next_fmgr)
+		next_fmgr(event, function, private);
+	if (unlikely(tm_max_loss_ms != TM_ANY_LOSS) && event == FHET_START && tm_max_loss_ms != asked_ms &&
+		!tm_in_gate() && serves_application() && func_volatile(function->fn_oid) == PROVOLATILE_VOLATILE)
+		tm_max_loss_ask(tm_max_loss_ms);
+}
+
 /* A transaction is about to end whose function or procedure could have written, and may have found its work done. */
 void
 tm_max_loss_before_finding(void)
 {
-	if (likely(tm_max_loss_ms == TM_ANY_LOSS) || tm_internal || !tm_is_armed_primary())
+	if (likely(tm_max_loss_ms == TM_ANY_LOSS && asked_ms == TM_ANY_LOSS) || !serves_application())
 		return;
 	tm_max_loss_ask(tm_max_loss_ms);
 	await_first_news(false);
@@ -249,4 +288,6 @@ tm_max_loss_init(void)
 							"Closes the connection if a reply has waited this long for tidemark.max_loss.",
 							NULL, &tm_max_loss_timeout_ms, tm_max_loss_timeout_ms, 1, INT_MAX,
 							PGC_USERSET, GUC_UNIT_MS, NULL, NULL, NULL);
+	next_fmgr = fmgr_hook;
+	fmgr_hook = on_function;
 }

@@ -31,6 +31,7 @@ typedef struct TmSecured
 	ConditionVariable asked;
 
 	pg_atomic_uint64 highest_goal;	/* for the watermark, of any commit that has had to wait */
+	pg_atomic_uint64 newest_part;	/* the timestamp of a prepared transaction that was committed */
 	pg_atomic_uint64 refused_at;
 
 	/* Counts since the server started. */

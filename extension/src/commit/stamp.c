@@ -501,12 +501,7 @@ tm_finish_begin(bool committing, int64 ts)
 	{
 		commit.ts = ts != 0 ? ts : fresh;
 		stamp(commit.ts);
-	}
-	/* The home has decided, so this is never refused for tidemark.max_loss. */
-	if (committing && !tm_internal)
-	{
-		tm_max_loss_ask(tm_max_loss_ms);
-		tm_max_loss_begin(commit.ts, false);
+		tm_max_loss_begin_part(commit.ts);
 	}
 	if (must_be_durable())
 		make_synchronous();

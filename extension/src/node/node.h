@@ -350,6 +350,7 @@ extern bool tm_line_ask(XLogRecPtr record);
 extern bool tm_line_is_answered(bool wait);
 
 /* partner.c */
+extern bool tm_is_our_login(const char *name);
 extern bool tm_mac(const void *key, size_t key_size, const void *text, size_t size, uint8 mac[TM_MAC_SIZE]);
 extern bool tm_sign_note(int64 reign, int64 life, int64 through, Oid lives, int64 *signature);
 extern void tm_hear_partners_clock(int64 secret, int64 reading, int64 asked_at);

@@ -170,16 +170,21 @@ keep_calls_out_of_the_log(void)
 	done = true;
 }
 
+/* Is this one of the roles with which Tidemark logs in from other machines? */
+bool
+tm_is_our_login(const char *name)
+{
+	return strcmp(name, "tidemark_peer") == 0 || strcmp(name, "tidemark_lease") == 0;
+}
+
 static void
 require_our_login(void)
 {
 	static bool checked;
-	const char *login;
 
 	if (checked || tm_internal)
 		return;
-	login = GetUserNameFromId(GetSessionUserId(), false);
-	if (strcmp(login, "tidemark_peer") != 0 && strcmp(login, "tidemark_lease") != 0)
+	if (!tm_is_our_login(GetUserNameFromId(GetSessionUserId(), false)))
 		ereport(ERROR,
 				(errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
 				 errmsg("only the roles \"tidemark_peer\" and \"tidemark_lease\" may call this function")));

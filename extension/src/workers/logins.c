@@ -41,12 +41,6 @@
 static ClientAuthentication_hook_type next_client_authentication;
 static ProcessUtility_hook_type next_process_utility;
 
-static bool
-is_our_login(const char *name)
-{
-	return strcmp(name, "tidemark_peer") == 0 || strcmp(name, "tidemark_lease") == 0;
-}
-
 /*
  * get_database_oid for a process that has not chosen its database yet.  That can
  * open no index unless it has found the file that caches the shared catalogs,
@@ -106,7 +100,7 @@ tm_close_logins(PG_FUNCTION_ARGS)
 static void
 check_logins_open(const char *name)
 {
-	if (tm_monotonic() < tm_get(&tm_shared->logins_closed_until) && !am_walsender && !is_our_login(name) &&
+	if (tm_monotonic() < tm_get(&tm_shared->logins_closed_until) && !am_walsender && !tm_is_our_login(name) &&
 		!superuser_arg(get_role_oid(name, true)))
 		ereport(FATAL,
 				(errcode(ERRCODE_CANNOT_CONNECT_NOW),
@@ -122,7 +116,7 @@ client_authentication(Port *port, int status)
 		next_client_authentication(port, status);
 	if (status == STATUS_OK)
 		check_logins_open(port->user_name);
-	if (status == STATUS_OK && is_our_login(port->user_name))
+	if (status == STATUS_OK && tm_is_our_login(port->user_name))
 	{
 		tm_superuser_reserved_connections /= 2;
 		if (strcmp(port->database_name, tm_database) == 0)
@@ -133,7 +127,7 @@ client_authentication(Port *port, int status)
 static void
 protect_name(const char *name)
 {
-	if (name != NULL && is_our_login(name) && !superuser())
+	if (name != NULL && tm_is_our_login(name) && !superuser())
 		ereport(ERROR,
 				(errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
 				 errmsg("must be superuser to create, change, grant or drop role \"%s\"", name),
@@ -220,7 +214,7 @@ skip_login_triggers(XactEvent event, void *arg)
 {
 	if (event == XACT_EVENT_PRE_COMMIT && IsInitProcessingMode() && (MyBackendType == B_BACKEND || am_walsender) &&
 		OidIsValid(MyDatabaseId) &&
-		(tm_internal || is_our_login(MyProcPort->user_name) || (strncmp(application_name, "tidemark ", 9) == 0 && superuser())))
+		(tm_internal || tm_is_our_login(MyProcPort->user_name) || (strncmp(application_name, "tidemark ", 9) == 0 && superuser())))
 		tm_forget_login_triggers();
 }
 
