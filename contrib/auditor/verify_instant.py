@@ -116,7 +116,7 @@ def unpacked(block: bytes, node: str, key_file: str | None) -> Message:
 
 def open_object(root: str, start: int, end: int) -> BinaryIO:
     """Agents may be merging. That moves segments only to the later of these folders, and an open file can still be read."""
-    for folder in "segments", "merged/1", "merged/2":
+    for folder in "segments", "merged/segments-1", "merged/segments-2":
         for path in glob.glob(os.path.join(glob.escape(root), folder, "*")):
             name = re.fullmatch(r"\d{20}-\d{20}-(\d+)-(\d+)", os.path.basename(path))
             if name and int(name[2]) <= start and end <= int(name[1]):
