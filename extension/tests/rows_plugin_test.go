@@ -214,7 +214,7 @@ func TestRowsPluginSendsLargeWholeMessages(t *testing.T) {
 
 func TestRowsPluginHoldsMarksForTheReplica(t *testing.T) {
 	t.Parallel()
-	s := rowsStartDecoding(t)
+	s := rowsStartDecoding(t, "wal_sender_timeout = 0") // as an agent sets it
 	setReplica := func(name string) {
 		s.run(fmt.Sprintf(`ALTER SYSTEM SET synchronous_standby_names = '%s'`, name))
 		s.run(`SELECT pg_reload_conf()`)
