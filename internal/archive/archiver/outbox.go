@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/archive"
@@ -134,6 +135,12 @@ func (a *Archiver) HasDelivered(ctx context.Context, u fleet.Timestamp) bool {
 	}
 	waiting, err := archive.NewOutbox(a.outboxDir(), a.config).Catalog(ctx, a.server.Node)
 	return err == nil && len(waiting.Segments) == 0
+}
+
+// InOutbox reports whether a segment with this sync point waits there.
+func (a *Archiver) InOutbox(ctx context.Context, number uint64) bool {
+	waiting, err := archive.NewOutbox(a.outboxDir(), a.config).Catalog(ctx, a.server.Node)
+	return err == nil && slices.ContainsFunc(waiting.Runs(), func(run archive.Run) bool { return run.Has(number) })
 }
 
 // EmptyOutbox delivers whatever comes into the outbox, until ctx ends. It needs no server, and goes on if that stops leading.

@@ -29,7 +29,8 @@ func (s *session) salvageArrears(ctx context.Context, surveyed second.Sources) e
 	if err != nil {
 		return err
 	}
-	if end.Number != 0 && !s.role.CatchingUp { // a failover does not wait for this
+	// A failover does not wait for this. A node that has given up its tables in a rejoin has put its arrears into its outbox.
+	if end.Number != 0 && !s.role.CatchingUp && !s.Archive.InOutbox(ctx, end.Number) {
 		if err := s.payArrears(ctx, surveyed, end); err != nil {
 			return err
 		}

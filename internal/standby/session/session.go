@@ -68,6 +68,8 @@ type Archive interface {
 	// Outline gives the schema and the books that such a node has left with its twin, or nil. RestoreOutline takes the node there.
 	Outline(ctx context.Context, role fleet.Role) (*wire.BaseManifest, error)
 	RestoreOutline(ctx context.Context, conn *pgx.Conn, term history.Term, outline *wire.BaseManifest, contents history.Contents, near fleet.Marker) error
+	// InOutbox reports whether a segment with this sync point waits on this machine for the archive.
+	InOutbox(ctx context.Context, number uint64) bool
 	// Flush waits a little for all that is published to be archived.
 	Flush(ctx context.Context)
 	// Preserve sees to it that the published history from u on reaches the archive, now or later, although the node destroys it.
