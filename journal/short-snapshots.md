@@ -28,6 +28,10 @@ and nothing needs to know who changed them: a payment, apply, an undo, a mend or
 - The primary chooses its sync point when it has read the tables, so it decodes only the last moments of its log.
 - The standby's published history is the same under any snapshot. It is read afterwards, a little at a time.
 
+## What it gains
+
+The case of N56 holds. `scripts/scan-cost` measures `pgbench` beside the scans, but has not been run on this design: the machine was too loaded.
+
 ## What is left
 
 - **A restart costs the tables that were being read.** With no snapshot held, the rows that have left are pruned. Only finished tables are kept.
