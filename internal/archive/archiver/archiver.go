@@ -209,7 +209,7 @@ var errNoBase = errors.New("the archive has no base backup of the node yet")
 func (a *Archiver) newestItinerary(ctx context.Context, store *archive.Archive, u fleet.Timestamp, through uint64) (*archive.Itinerary, error) {
 	ctx, cancel := context.WithTimeout(ctx, holdsPatience)
 	defer cancel()
-	catalog, err := store.CatalogFrom(ctx, a.server.Node, archive.Newest)
+	catalog, err := store.CatalogFrom(ctx, a.server.Node, through)
 	if err != nil {
 		return nil, err
 	}
