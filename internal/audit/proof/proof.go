@@ -149,7 +149,7 @@ func OpenAs(bundle []byte, key ed25519.PublicKey, format0 bool) (Statement, erro
 		return s, problem.New(Invalid, "cannot accept the proof as one of format 0").WithHint("Leave --format out.")
 	}
 	return s, problem.New(Invalid, "cannot accept the proof: it has the weaker checksums of format 0").
-		WithHint("If it is known to be from before format 1, pass --format 0. Only the signature then vouches for the names of columns.")
+		WithHint("If it is known to be from before format 1, pass --format 0. Only the signature then vouches for the names of columns and the counts of rows.")
 }
 
 // openSigned checks all but what the statement says.
@@ -216,6 +216,10 @@ func (s Statement) checkNames() error {
 func (s Statement) check() error {
 	if err := s.checkNames(); err != nil {
 		return err
+	}
+	// Format 0 takes a table's digest for its entry. So a signer could give a later sync point's entries as digests, with any counts and columns.
+	if s.format0 && (s.Instant != nil || s.Marker.Commits != fleet.Digest{} || s.Last().Commits != fleet.Digest{}) {
+		return invalid("Its markers are newer than format 0.")
 	}
 	var nodes []checksum.Part
 	empty := new(checksum.Sum).Digest()

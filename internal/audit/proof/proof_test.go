@@ -137,3 +137,23 @@ func FuzzOpen(f *testing.F) {
 		_, _ = Open(wrap(Fingerprint(public), ed25519.Sign(key, statement), statement), public)
 	})
 }
+
+// In format 0 a table's digest is its entry. So true entries, given as digests, add up to a true marker with any counts and columns.
+func TestANewSyncPointCannotBePassedOffAsOneOfFormat0(t *testing.T) {
+	t.Parallel()
+	key, public := testKey(1)
+	s := testStatement()
+	s.Marker.Commits[0], s.Chain = 1, nil
+	for _, shard := range s.Nodes[0].Shards[1:] {
+		for i, table := range shard.Tables {
+			shard.Tables[i].Digest, shard.Tables[i].Rows = s.heading(table).Entry(table.Rows, table.Digest), 1000
+		}
+	}
+	statement, _ := json.Marshal(s)
+	bundle := wrap(Fingerprint(public), ed25519.Sign(key, statement), statement)
+	for _, format0 := range []bool{false, true} {
+		if p := problem.From(second(OpenAs(bundle, public, format0))); p == nil || strings.Contains(p.Hint, "--format") {
+			t.Errorf("with format0 %v it gives %+v", format0, p)
+		}
+	}
+}
