@@ -19,3 +19,17 @@ In `TestARejoinTakesOnlyTheSchemasOfALostMigrationFromTheArchive` two tables are
 
 **Missed:** the goal was to read only the shards that were touched. Only those are written, and nothing crosses the link. But the node is still scanned twice on its own disk: once to show that the report
 of lost writes explains every row, and once to prove the result. A rejoin with no lost migration scans it once.
+
+## An independent review
+
+**Broke, and mended.** The published statements are replayed among the roles and the other schemas of today. In three ways the node rejoined with another schema than its twin's, and said nothing:
+
+- A `REVOKE` by a role that had since left the owner's group only warned, so the privilege came back.
+- A view's call found an overload that another schema had got later.
+- `%TYPE` gave a column's later type, and leaves no dependency.
+
+The twin's dump cannot judge the result, since the lost migration has usually been run there again. So the node is now copied if a role, or a schema that a replayed statement names or searches, has changed since
+that statement (`restore/meaning.go`). The default search path has `public`, so a later change there costs a copy too. `hard-rejoins` now waits for the base snapshot that it had assumed.
+
+**Held:** sequences, materialized views, unlogged and foreign tables, secrets in functions, policies, inheritance, a schema's default privileges, an event trigger that writes, and a cascading foreign key to another schema.
+A kill after the drop led to a copy. A failover back to that node asked for consent, and restored it from the archive. A partition with a key, whose parent is in another schema, costs a copy.

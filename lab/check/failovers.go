@@ -287,6 +287,15 @@ func hardRejoins(ctx context.Context, r *Run) error {
 		lost := r.Primary()
 		server := r.Lab.Leaders(lost)[0]
 		slotLost := round%2 == 1
+		// Without a base snapshot, a lost schema change rightly costs a copy.
+		if !slotLost {
+			point := fmt.Sprint(r.Points.Newest().Number)
+			if err := trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
+				return r.Tidemark(ctx, r.Standby(), new(any), "verify", "--archive", "--point", point)
+			}); err != nil {
+				return err
+			}
+		}
 		r.Fault(map[bool]string{false: "lost-schema-change", true: "lost-slot"}[slotLost], server.Name)
 		if err := errors.Join(r.Lab.Partition(ctx, lost, r.Standby()), trial.Sleep(ctx, time.Second)); err != nil {
 			return err

@@ -89,7 +89,7 @@ func (r *Reload) widen() error {
 	if r.Schemas["public"] {
 		return errors.New(`no dump creates the schema "public"`)
 	}
-	return nil
+	return r.requireSameMeaning()
 }
 
 func (r *Reload) replays(s change.SchemaChange) bool {
