@@ -99,4 +99,9 @@ process stores the newest reign that it has heard of, and reports nothing under 
 ## A failover that was planned just as a refill ended
 
 `dead-machine-failover`, seed 4042525187, was once refused with "n0 has lost its spool". The plan had found the node's tables, so it expected no refill, and then found no spool, so it expected no fetch either. A node with tables and no
-spool now counts as fetching from the ledger's head. That was read from the logs; the window is a fraction of a second, and no test provokes it.
+spool now counts as fetching from the ledger's head. That was read from the logs; the window is a fraction of a second.
+
+## An independent review of those two
+
+A process remembered only the last identity of etcd. After a rebuild, as in a forced failover, a record from the etcd before it passed for a new deployment's, once the process had restarted. The former identities are
+now kept too. A reign never falls under one identity, and `init` and `rebuild` draw new ones, so we found no way in which the memory stops securing wrongly. `TestANodeWithTablesAndNoSpoolYetIsExpectedToFetch` covers the forecast.

@@ -34,10 +34,14 @@ func (c cutOffCoordinator) Describe(context.Context, *wire.StatusRequest) (*wire
 }
 
 func plannerAt(t *testing.T, roundTrip time.Duration, primary string) Planner {
+	return plannerBeside(t, cutOffCoordinator{roundTrip: roundTrip}, primary)
+}
+
+func plannerBeside(t *testing.T, coordinator wire.StatusServer, primary string) Planner {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	pgtest.Must(t, err)
 	server := grpc.NewServer()
-	wire.RegisterStatusServer(server, cutOffCoordinator{roundTrip: roundTrip})
+	wire.RegisterStatusServer(server, coordinator)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
 	cfg := &config.Config{Clusters: []config.Cluster{

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/tidemark-db/tidemark/internal/durable"
@@ -26,6 +27,12 @@ type storedReign struct {
 	Format   int         `json:"format"`
 	Identity string      `json:"identity"` // of the etcd that counted it, since a new deployment counts from 1 again
 	Reign    fleet.Epoch `json:"reign"`
+	// Former are the identities that this one has followed. A rebuild draws a new one, and the etcd from before it may come back.
+	Former []string `json:"former,omitempty"`
+}
+
+func (s storedReign) knows(identity fleet.Identity) bool {
+	return identity.ID == s.Identity || slices.Contains(s.Former, identity.ID)
 }
 
 func recallReign(path string) *reignMemory {
@@ -42,10 +49,14 @@ func recallReign(path string) *reignMemory {
 func (m *reignMemory) note(role fleet.Role) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if role.Reign == 0 || role.Identity.ID == m.newest.Identity && role.Reign <= m.newest.Reign {
+	if role.Reign == 0 || slices.Contains(m.newest.Former, role.Identity.ID) || role.Identity.ID == m.newest.Identity && role.Reign <= m.newest.Reign {
 		return nil
 	}
-	m.newest = storedReign{Format: release.Format, Identity: role.Identity.ID, Reign: role.Reign}
+	former := m.newest.Former
+	if last := m.newest.Identity; last != "" && last != role.Identity.ID {
+		former = append(former, last)
+	}
+	m.newest = storedReign{Format: release.Format, Identity: role.Identity.ID, Reign: role.Reign, Former: former}
 	text, err := json.Marshal(m.newest)
 	if err != nil {
 		return err
@@ -59,7 +70,7 @@ func (m *reignMemory) note(role fleet.Role) error {
 func (m *reignMemory) isOver(role fleet.Role) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return role.Identity.ID == m.newest.Identity && role.Reign < m.newest.Reign
+	return m.newest.knows(role.Identity) && role.Reign < m.newest.Reign
 }
 
 // SawEndOf reports whether this process has heard of a later reign than the record's, so that etcd must have gone back.

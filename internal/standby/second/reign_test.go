@@ -28,4 +28,13 @@ func TestAReignThatHasEndedStaysOverAfterARestart(t *testing.T) {
 	if after.isOver(under("another", 1)) {
 		t.Error("a new deployment's first reign counts as over")
 	}
+
+	for _, role := range []fleet.Role{under("rebuilt", 4), under("one", 2)} { // a forced failover, and then the old etcd is back
+		if err := recallReign(path).note(role); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if after = recallReign(path); !after.isOver(under("one", 2)) || after.isOver(under("rebuilt", 4)) || after.isOver(under("another", 1)) {
+		t.Error("only the reign from before the rebuild should count as over")
+	}
 }
