@@ -52,3 +52,10 @@ The same holds for the schema. It is on the node, and in the outline on its twin
 
 Two edges are narrower than that proof. The outline follows a destructive statement by up to a second, so a disk that is lost within that second is rewound only to the last schema change. And a rewrite of a large
 table counts as destructive, although some, such as `int` to `bigint`, could be reversed.
+
+## An independent review
+
+These held under load, and every noted sync point was restored: changes of several times the spool's size, with a deferrable unique key; a kill of the agent as the rewind began; and a kill during the restore into the outline's schema.
+After a failover in the middle of a rewind, the node stayed closed and refused reads.
+
+From reading alone: a failover that was still catching up would have applied the twin's stream to half-rewound tables, whose books are those of the copy. Two tries did not hit that window. Such a node now refuses to catch up.

@@ -69,6 +69,12 @@ func (s *session) rewindIfPlanned(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// A failover takes the tables as they are, even if a new copy has been asked for. But these would not have the rows that their books say.
+	if halfRewound, err := initcopy.Requested(ctx, s.conn); err != nil {
+		return err
+	} else if halfRewound && found && copied.U == 0 && s.role.CatchingUp {
+		return errors.New("the rewind of this node's copy was interrupted, so it cannot catch up")
+	}
 	if !found || copied.U != 0 || s.role.CatchingUp {
 		return os.Remove(s.rewindFile())
 	}
