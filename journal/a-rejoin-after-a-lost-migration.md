@@ -33,3 +33,6 @@ that statement (`restore/meaning.go`). The default search path has `public`, so 
 
 **Held:** sequences, materialized views, unlogged and foreign tables, secrets in functions, policies, inheritance, a schema's default privileges, an event trigger that writes, and a cascading foreign key to another schema.
 A kill after the drop led to a copy. A failover back to that node asked for consent, and restored it from the archive. A partition with a key, whose parent is in another schema, costs a copy.
+
+`reach.c` raised one error that PostgreSQL does not: it looked up the source of a `LIKE` inside `CREATE SCHEMA ... AUTHORIZATION` with the caller's rights. It no longer looks that up.
+PostgreSQL's `alter_table`, `privileges`, `create_table_like` and `event_trigger` gave no stop and no difference.

@@ -45,3 +45,10 @@ func TestAChangeListsEverySchemaThatItReaches(t *testing.T) {
 		}
 	}
 }
+
+func TestFindingTheReachNeedsNoRightsOfItsOwn(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.admin, `CREATE ROLE keeper; CREATE ROLE deployer NOINHERIT IN ROLE keeper;
+		DO $$BEGIN EXECUTE format('GRANT CREATE ON DATABASE %I TO deployer', current_database()); END$$`)
+	w.exec(w.admin, `SET ROLE deployer; CREATE SCHEMA kept AUTHORIZATION keeper CREATE TABLE a (id int) CREATE TABLE b (LIKE kept.a)`)
+}

@@ -92,6 +92,19 @@ reach_noted(TmChange *change, TmStatement *statement)
 	}
 }
 
+/* It looks no name up, since an element of CREATE SCHEMA ran with the rights of the schema's owner. */
+static bool
+has_like(Node *element)
+{
+	ListCell   *cell;
+
+	if (IsA(element, CreateStmt))
+		foreach(cell, ((CreateStmt *) element)->tableElts)
+			if (IsA(lfirst(cell), TableLikeClause))
+				return true;
+	return false;
+}
+
 /* Gives false if the statement changes roles, which are in no schema. */
 static bool
 reach_statement(TmChange *change, TmStatement *statement)
@@ -114,7 +127,7 @@ reach_statement(TmChange *change, TmStatement *statement)
 			{
 				Node	   *element = list_nth(((CreateSchemaStmt *) statement->tree)->schemaElts, i);
 
-				change->unconfined |= IsA(element, GrantStmt) || tm_like_sources(element, 0) != NIL;
+				change->unconfined |= IsA(element, GrantStmt) || has_like(element);
 			}
 			reach_noted(change, statement);
 			break;
