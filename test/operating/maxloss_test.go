@@ -54,12 +54,16 @@ func TestADatabaseThatMayLoseNothing(t *testing.T) {
 	d.says("would be refused for good", "remove", "--dry-run")
 	d.says("cannot copy a node again", "recopy", "--node", "n0", "--dry-run")
 	d.says(maxloss.MayBeLost, "failover", "--accept-loss", "--dry-run")
+	d.says(maxloss.MayBeLost, "unfence", "--dry-run")
 	d.tidemark("max-loss", "suspend", "--yes", "--for", "1h", "--reason", "a copy")
 	d.says(maxloss.MayBeLost, "recopy", "--node", "n0", "--dry-run")
 	d.tidemark("max-loss", "enforce", "--yes")
 
+	// The pause stops the lab's own init, which a server that is slow to answer would let through.
+	pgtest.Eventually(t, "the standby is paused", func() bool { return d.Tidemark(ctx, "pause", "--yes").Run() == nil })
 	if _, err := d.AddNode(ctx); err == nil {
 		t.Fatal("a node was added")
 	}
-	d.says("cannot add a node", "init")
+	d.tidemark("resume", "--yes")
+	d.says("cannot add a node: that stops the secured watermark", "init", "--dry-run")
 }
