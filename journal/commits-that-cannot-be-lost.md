@@ -77,3 +77,19 @@ The setting is no objection to a failover. It would withhold every automatic one
 - The agent first slept for a second in each call, and so held a snapshot five times as long as any other of ours, on servers that never ask too.
 - The short form of `max-loss` first missed its planted bug, with one failover from a living primary and one kill. Neither loses what has left the primary. It now always begins with a cut.
 - `status` read the watermark after the agents had answered, so a spool could seem to have lost frames.
+
+## An independent review
+
+Three faults were found and mended.
+
+- **With 0 on the database, one commit across nodes in plain SQL stopped all writes for good.** Our logins from other machines are not internal, and their functions are volatile. So the agent's question to the home
+  waited for the watermark, which waited for the part that the agent asked about. A coordinator's calls for a lease waited likewise. The checks had set only 5 s on a database, and at that no commit waits.
+- A retry was answered at once if it found its row on another node than the home. A finding now also waits for the newest prepared part that the server has committed, since no part knows whether its home waits.
+- So was a retry through a function whose `SET` clause alone had the setting. Only a write had noticed that clause.
+
+These held, in one run each:
+
+- `forced-failover`, `interrupted-force`, `lost-etcd`, `paused-standby`, `dead-machine-failover`, `held-apply-leader` and `leader-moves`, with protected transfers added.
+- The recipe for PgBouncer, with 0 on the database. No client got an error. The longest transaction took 4.3 s, at a load near 200.
+- Deferred triggers, `NOTIFY`, a parallel query after the commit, and a concurrent index build. A procedure that raises a notice between its commits waits at each.
+- Kills and losses of power, of the primary's region and of all sites. Protected writes were back within 5 s, with no operator.
