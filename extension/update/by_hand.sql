@@ -6,7 +6,7 @@
 -- @drops
 
 -- By hand: changes to the tables and indexes of 1.0. A new column comes last, here and in sql/.
-ALTER TABLE tidemark.batches ADD link bytea, ADD has_commits boolean NOT NULL DEFAULT false;
+ALTER TABLE tidemark.batches ADD link bytea, ADD has_commits boolean NOT NULL DEFAULT false, ADD link_in_doubt boolean NOT NULL DEFAULT false;
 ALTER TABLE tidemark.markers ADD commits bytea, ADD lost_until bigint;
 ALTER TABLE tidemark.lives ADD ended_at bigint, ADD whole boolean NOT NULL DEFAULT false;
 ALTER TABLE tidemark.pins ADD emptied_in bigint NOT NULL DEFAULT 0, ADD follows_ledger boolean NOT NULL DEFAULT false;

@@ -8,7 +8,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/checksum"
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -20,38 +19,38 @@ func (k *checker) checkCommits(ctx context.Context, c *Catalog, index *Index) er
 	if last.Commits == (fleet.Digest{}) {
 		return nil
 	}
-	link, err := k.followCommits(ctx, index)
-	if err != nil {
+	own, err := k.followCommits(ctx, index)
+	if err != nil || own.LinkInDoubt {
 		return err
 	}
-	if next, goesOn, err := k.linkAt(ctx, c, last, last.Number+1); err != nil || goesOn && next == link {
+	link := fleet.DigestFrom(own.Link)
+	if next, err := k.batchAt(ctx, c, last, last.Number+1); err != nil || next != nil && fleet.DigestFrom(next.Link) == link {
 		return err
 	}
 	links := []checksum.Part{{Name: string(c.Node), Digest: link}}
 	for _, other := range k.Catalogs {
-		if theirs, found, err := k.linkAt(ctx, other, last, last.Number); err != nil {
+		if theirs, err := k.batchAt(ctx, other, last, last.Number); err != nil {
 			return err
-		} else if found && other.Node != c.Node {
-			links = append(links, checksum.Part{Name: string(other.Node), Digest: theirs})
+		} else if theirs != nil && !theirs.LinkInDoubt && other.Node != c.Node {
+			links = append(links, checksum.Part{Name: string(other.Node), Digest: fleet.DigestFrom(theirs.Link)})
 		}
 	}
 	// If a node has not come that far, this check is made at its own end.
-	lost := slices.ContainsFunc(links, func(p checksum.Part) bool { return p.Digest == history.LostLink })
-	if len(links) == last.Nodes && !lost && checksum.RollUp(checksum.Chain, links) != last.Commits {
+	if len(links) == last.Nodes && checksum.RollUp(checksum.Chain, links) != last.Commits {
 		return damaged(index.label(), "Its commits, or those of another node, are not the ones of sync point %d.", last.Number)
 	}
 	return nil
 }
 
-// followCommits gives the segment's last link.
-func (k *checker) followCommits(ctx context.Context, index *Index) (link fleet.Digest, err error) {
+// followCommits gives the segment's last batch.
+func (k *checker) followCommits(ctx context.Context, index *Index) (*wire.ArchivedBatch, error) {
 	batches, err := k.batches(ctx, index.Segment)
 	if err != nil {
-		return link, err
+		return nil, err
 	}
 	p, err := k.readPages(ctx, index.Segment)
 	if err != nil {
-		return link, err
+		return nil, err
 	}
 	defer p.r.Close()
 	end := len(batches) - 1
@@ -69,13 +68,13 @@ func (k *checker) followCommits(ctx context.Context, index *Index) (link fleet.D
 			chain.Add(record)
 			return nil
 		}); err != nil {
-			return link, err
+			return nil, err
 		}
 		if ends := chain.At(through); ends[Continued].Link != want && !(index.beginsEpochAt(above) && ends[Restarted].Link == want) {
-			return link, damaged(index.label(), "Its commits from %v to %v are not those of their chain.", above, through)
+			return nil, damaged(index.label(), "Its commits from %v to %v are not those of their chain.", above, through)
 		}
 	}
-	return fleet.DigestFrom(batches[len(batches)-1].Link), nil
+	return batches[len(batches)-1], nil
 }
 
 func (i *Index) find(u fleet.Timestamp) (int, bool) {
@@ -88,9 +87,9 @@ func (i *Index) beginsEpochAt(u fleet.Timestamp) bool {
 	return found && at+1 < len(i.Markers) && i.Markers[at].Epoch != i.Markers[at+1].Epoch
 }
 
-// linkAt gives a node's link at a marker, according to its segment that leads into some sync point. It is false if there is no such segment,
-// or the chain may break or start again on the way. Damage there is for that segment's own check to report.
-func (k *checker) linkAt(ctx context.Context, c *Catalog, m fleet.Marker, into uint64) (link fleet.Digest, found bool, err error) {
+// batchAt gives a node's batch at a marker, according to its segment that leads into some sync point. It is nil if there is no such segment,
+// or the chain may start again on the way. Damage there is for that segment's own check to report.
+func (k *checker) batchAt(ctx context.Context, c *Catalog, m fleet.Marker, into uint64) (_ *wire.ArchivedBatch, err error) {
 	defer func() {
 		if problem.Has(err, Damaged) {
 			err = nil
@@ -98,21 +97,18 @@ func (k *checker) linkAt(ctx context.Context, c *Catalog, m fleet.Marker, into u
 	}()
 	s, found, err := k.segmentInto(ctx, c, into)
 	if !found {
-		return link, false, err
+		return nil, err
 	}
 	if into > m.Number {
 		if index, err := k.Index(ctx, s); err != nil || index.beginsEpochAt(m.U) {
-			return link, false, err
+			return nil, err
 		}
 	}
 	batches, err := k.batches(ctx, s)
-	if into > m.Number && slices.ContainsFunc(batches, func(b *wire.ArchivedBatch) bool { return b.U > int64(m.U) && !b.HasCommits }) {
-		return link, false, nil
-	}
 	for _, b := range batches {
 		if b.U == int64(m.U) {
-			return fleet.DigestFrom(b.Link), true, nil
+			return b, nil
 		}
 	}
-	return link, false, err
+	return nil, err
 }

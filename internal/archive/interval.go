@@ -22,6 +22,8 @@ type Interval struct {
 	FirstLink, LastLink fleet.Digest     // at the two sync points
 	SchemaChanges       [][]byte         // in the order of the log
 	Contents            history.Contents // at the later sync point
+
+	FirstInDoubt, LastInDoubt bool // of the two links; see history.Batch
 }
 
 // Inexact refuses a time between two sync points.
@@ -31,8 +33,11 @@ func Inexact(before, after fleet.Marker, why string, args ...any) error {
 		before.Number, before.U.Time().Format(time.RFC3339Nano), after.Number, after.U.Time().Format(time.RFC3339Nano))
 }
 
-// GivenUp is a reason for Inexact.
-const GivenUp = "A failover gave up what was committed then."
+// Reasons for Inexact. Unvouched takes the name of a node.
+const (
+	GivenUp   = "A failover gave up what was committed then."
+	Unvouched = "Node %q has applied that time again and did not find its published chain, so nothing vouches for its commits."
+)
 
 // Intervals gives the interval after each of the itineraries that Fleet has given, and proves that they end at the next marker.
 func (v *View) Intervals(ctx context.Context, itineraries []*Itinerary, next fleet.Marker) ([]*Interval, error) {
@@ -70,7 +75,10 @@ func (v *View) Intervals(ctx context.Context, itineraries []*Itinerary, next fle
 		digests = append(digests, checksum.Part{Name: string(in.Node), Digest: in.Contents.Digest()})
 		links = append(links, checksum.Part{Name: string(in.Node), Digest: in.LastLink})
 	}
-	if checksum.RollUp(checksum.Fleet, digests) != next.Checksum || checksum.RollUp(checksum.Chain, links) != next.Commits {
+	rowsFit, linksFit := checksum.RollUp(checksum.Fleet, digests) == next.Checksum, checksum.RollUp(checksum.Chain, links) == next.Commits
+	if i := slices.IndexFunc(intervals, func(in *Interval) bool { return in.LastInDoubt }); rowsFit && !linksFit && i >= 0 {
+		return nil, Inexact(itineraries[0].Marker, next, Unvouched, intervals[i].Node)
+	} else if !rowsFit || !linksFit {
 		return nil, Forged("its nodes do not add up to sync point %d", next.Number)
 	}
 	return intervals, nil
@@ -125,14 +133,12 @@ func (a *Archive) interval(ctx context.Context, c *Catalog, m, next fleet.Marker
 	}
 	for i, b := range batches {
 		switch u := fleet.Timestamp(b.U); {
-		case u >= m.U && fleet.DigestFrom(b.Link) == history.LostLink:
-			return nil, Inexact(m, next, "Node %q lost its disk just after it was copied, and nothing vouches for its commits of that time.", c.Node)
 		case u == m.U:
-			in.FirstLink = fleet.DigestFrom(b.Link)
+			in.FirstLink, in.FirstInDoubt = fleet.DigestFrom(b.Link), b.LinkInDoubt
 		case u > m.U && !b.HasCommits:
 			return nil, Inexact(m, next, "Node %q has not kept its commits of that time: it was repaired, or there was no archive yet.", c.Node)
 		case u == next.U:
-			in.LastLink = fleet.DigestFrom(b.Link)
+			in.LastLink, in.LastInDoubt = fleet.DigestFrom(b.Link), b.LinkInDoubt
 			in.Contents, err = a.addUp(s.label(), batches[:i+1])
 			return in, err
 		}

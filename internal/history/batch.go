@@ -1,7 +1,6 @@
 package history
 
 import (
-	"bytes"
 	"context"
 
 	"github.com/jackc/pgx/v5"
@@ -20,31 +19,27 @@ type Batch struct {
 	// Link ends the chain of the node's commits through U. HasCommits says that tidemark.commits has all that the batch did.
 	Link       fleet.Digest
 	HasCommits bool
+	// A copy starts the node's chain anew, and a salvage that passes that time cannot know it. So a batch that is sealed again has
+	// LinkInDoubt, unless its link has been found in the marker. If such a link does not fit, that is no sign of forgery.
+	LinkInDoubt bool
 }
-
-// LostLink stands for a published link that a node could not work out again. That is so if its salvage passes the time of a copy, where the
-// chain had started anew. The instants next to such a batch are refused, and the chain goes on from this value.
-var LostLink = fleet.Digest(bytes.Repeat([]byte{0xff}, len(fleet.Digest{})))
-
-// LoseLink marks the batch as one whose commits nothing vouches for.
-func (b *Batch) LoseLink() { b.Link, b.HasCommits = LostLink, false }
 
 // Queue adds the statement that stores the batch.
 func (b Batch) Queue(statements *pgx.Batch) {
 	statements.Queue(`
-		INSERT INTO tidemark.batches (u, resume_lsn, mark, mark_lsn, digest, is_full, summary, link, has_commits)
-		VALUES ($1, pg_lsn($2::bigint), $3, pg_lsn($4::bigint), $5, $6, $7, $8, $9)`,
-		int64(b.U), int64(b.Resume), int64(b.Anchor.Resolved), int64(b.Anchor.LSN), b.Digest[:], b.Full, b.Summary, b.Link[:], b.HasCommits)
+		INSERT INTO tidemark.batches (u, resume_lsn, mark, mark_lsn, digest, is_full, summary, link, has_commits, link_in_doubt)
+		VALUES ($1, pg_lsn($2::bigint), $3, pg_lsn($4::bigint), $5, $6, $7, $8, $9, $10)`,
+		int64(b.U), int64(b.Resume), int64(b.Anchor.Resolved), int64(b.Anchor.LSN), b.Digest[:], b.Full, b.Summary, b.Link[:], b.HasCommits, b.LinkInDoubt)
 }
 
 // readBatches gives the batches that a tail of SQL selects.
 func readBatches(ctx context.Context, q database.Querier, tail string, args ...any) ([]Batch, error) {
 	rows, _ := q.Query(ctx, `
-		SELECT u, (resume_lsn - '0/0')::bigint, mark, (mark_lsn - '0/0')::bigint, digest, is_full, summary, link, has_commits
+		SELECT u, (resume_lsn - '0/0')::bigint, mark, (mark_lsn - '0/0')::bigint, digest, is_full, summary, link, has_commits, link_in_doubt
 		FROM tidemark.batches `+tail, args...)
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (b Batch, err error) {
 		var digest, link []byte
-		err = row.Scan(&b.U, &b.Resume, &b.Anchor.Resolved, &b.Anchor.LSN, &digest, &b.Full, &b.Summary, &link, &b.HasCommits)
+		err = row.Scan(&b.U, &b.Resume, &b.Anchor.Resolved, &b.Anchor.LSN, &digest, &b.Full, &b.Summary, &link, &b.HasCommits, &b.LinkInDoubt)
 		b.Digest, b.Link = fleet.DigestFrom(digest), fleet.DigestFrom(link)
 		return b, err
 	})

@@ -141,7 +141,9 @@ type ArchivedBatch struct {
 	// The last link of the chain of the node's commits. It is absent in format 1.
 	Link []byte `protobuf:"bytes,6,opt,name=link,proto3" json:"link,omitempty"`
 	// The segment has the batch's commits, and they are all that it did.
-	HasCommits    bool `protobuf:"varint,7,opt,name=has_commits,json=hasCommits,proto3" json:"has_commits,omitempty"`
+	HasCommits bool `protobuf:"varint,7,opt,name=has_commits,json=hasCommits,proto3" json:"has_commits,omitempty"`
+	// The node has worked the link out again, and does not know that it is the published one.
+	LinkInDoubt   bool `protobuf:"varint,8,opt,name=link_in_doubt,json=linkInDoubt,proto3" json:"link_in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +223,13 @@ func (x *ArchivedBatch) GetLink() []byte {
 func (x *ArchivedBatch) GetHasCommits() bool {
 	if x != nil {
 		return x.HasCommits
+	}
+	return false
+}
+
+func (x *ArchivedBatch) GetLinkInDoubt() bool {
+	if x != nil {
+		return x.LinkInDoubt
 	}
 	return false
 }
@@ -525,7 +534,7 @@ const file_internal_wire_archive_proto_rawDesc = "" +
 	"passedOver\x12B\n" +
 	"\x0eschema_changes\x18\x03 \x03(\v2\x1b.tidemark.v1.ArchivedChangeR\rschemaChanges\"D\n" +
 	"\fSegmentBooks\x124\n" +
-	"\abatches\x18\x01 \x03(\v2\x1a.tidemark.v1.ArchivedBatchR\abatches\"\xb0\x01\n" +
+	"\abatches\x18\x01 \x03(\v2\x1a.tidemark.v1.ArchivedBatchR\abatches\"\xd4\x01\n" +
 	"\rArchivedBatch\x12\f\n" +
 	"\x01u\x18\x01 \x01(\x03R\x01u\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x12\n" +
@@ -534,7 +543,8 @@ const file_internal_wire_archive_proto_rawDesc = "" +
 	"\x06resume\x18\x05 \x01(\x04R\x06resume\x12\x12\n" +
 	"\x04link\x18\x06 \x01(\fR\x04link\x12\x1f\n" +
 	"\vhas_commits\x18\a \x01(\bR\n" +
-	"hasCommits\"H\n" +
+	"hasCommits\x12\"\n" +
+	"\rlink_in_doubt\x18\b \x01(\bR\vlinkInDoubt\"H\n" +
 	"\x0fArchivedChanges\x125\n" +
 	"\achanges\x18\x01 \x03(\v2\x1b.tidemark.v1.ArchivedChangeR\achanges\"v\n" +
 	"\x0eArchivedChange\x12\f\n" +

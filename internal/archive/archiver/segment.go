@@ -46,9 +46,9 @@ func (s *shift) writeSegment(ctx context.Context, from archive.Point) (segment a
 		if err != nil {
 			return err
 		}
-		link := batches[0].Link
+		first := batches[0]
 		batches[0] = archive.NewBatch(from.U, contents)
-		batches[0].Link = link
+		batches[0].Link, batches[0].LinkInDoubt = first.Link, first.LinkInDoubt
 		if index.SchemaChanges, err = schemaChanges(ctx, tx, from.U, segment.To.U); err != nil {
 			return err
 		}
@@ -135,14 +135,14 @@ func unbroken(markers []fleet.Marker, from archive.Point) []fleet.Marker {
 // batchesFrom reads the batch at from and those that history leads to from it. It ends at last, or sooner if they are large.
 func batchesFrom(ctx context.Context, tx pgx.Tx, from, least, last fleet.Timestamp) ([]*wire.ArchivedBatch, error) {
 	rows, _ := tx.Query(ctx, `
-		SELECT u, digest, is_full, summary, (resume_lsn - '0/0')::bigint, link, has_commits FROM (
+		SELECT u, digest, is_full, summary, (resume_lsn - '0/0')::bigint, link, has_commits, link_in_doubt OR opens FROM (
 			SELECT *, sum(octet_length(summary)) OVER below AS bytes, count(*) OVER below AS n,
 			       bool_or(opens AND u > $1) OVER below AS broken
 			FROM tidemark.batches WHERE u BETWEEN $1 AND $3 WINDOW below AS (ORDER BY u)) b
 		WHERE NOT broken AND (bytes <= $4 OR u <= $2 OR n <= 2) ORDER BY u`, int64(from), int64(least), int64(last), maxBooksBytes)
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (*wire.ArchivedBatch, error) {
 		b := &wire.ArchivedBatch{}
-		return b, row.Scan(&b.U, &b.Digest, &b.Full, &b.Summary, &b.Resume, &b.Link, &b.HasCommits)
+		return b, row.Scan(&b.U, &b.Digest, &b.Full, &b.Summary, &b.Resume, &b.Link, &b.HasCommits, &b.LinkInDoubt)
 	})
 }
 

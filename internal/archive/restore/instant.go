@@ -84,6 +84,9 @@ func (in *Instant) link() error {
 		committed = committed || n.Link != fleet.Digest{}
 	}
 	if start == archive.Continued && checksum.RollUp(checksum.Chain, starts) != in.Before.Commits {
+		if i := slices.IndexFunc(in.Nodes, func(n *Advance) bool { return n.Interval.FirstInDoubt }); i >= 0 {
+			return archive.Inexact(in.Before, in.After, archive.Unvouched, in.Nodes[i].Interval.Node)
+		}
 		return archive.Forged("its nodes' commits do not add up to sync point %d", in.Before.Number)
 	}
 	// LostUntil is from the clock of whoever ran the failover, which may have been ahead. A commit of the new reign shows that it was over.

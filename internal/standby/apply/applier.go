@@ -108,7 +108,7 @@ type Sealed struct {
 	Held bool
 }
 
-// Through applies and seals everything up to u. approve is nil unless u has been published already. It may refuse the node's digest, or give up its link.
+// Through applies and seals everything up to u. approve is nil unless u has been published already. It may refuse the node's digest, or doubt its link.
 func (a *Applier) Through(ctx context.Context, source Source, u fleet.Timestamp, approve func(*history.Batch) error) (Sealed, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	b := &batch{

@@ -41,9 +41,6 @@ func (b *batch) seal(ctx context.Context, approve func(*history.Batch) error) (S
 	}
 	row := b.summarise()
 	if approve != nil {
-		if b.state.Link == history.LostLink {
-			row.LoseLink()
-		}
 		if err := approve(&row); err != nil {
 			return Sealed{}, err
 		}

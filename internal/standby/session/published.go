@@ -47,9 +47,7 @@ type otherParts map[fleet.Timestamp]struct{ digests, links []checksum.Part }
 // check fails if a node's digest cannot be the one that went into a marker. It cannot tell if another node no longer has its own.
 func (p otherParts) check(m fleet.Marker, node fleet.NodeName, own *history.Batch) error {
 	links := append(slices.Clone(p[m.U].links), checksum.Part{Name: string(node), Digest: own.Link})
-	if len(links) == m.Nodes && m.Commits != (fleet.Digest{}) && checksum.RollUp(checksum.Chain, links) != m.Commits {
-		own.LoseLink()
-	}
+	own.LinkInDoubt = checksum.RollUp(checksum.Chain, links) != m.Commits
 	parts := append(slices.Clone(p[m.U].digests), checksum.Part{Name: string(node), Digest: own.Digest})
 	if len(parts) != m.Nodes || checksum.RollUp(checksum.Fleet, parts) == m.Checksum {
 		return nil

@@ -127,7 +127,7 @@ func (s *session) rewind(ctx context.Context, copied history.Batch) (err error) 
 			return err
 		}
 		// Only an outline has the node's link in the chain of commits. Without it, the instants between these sync points cannot be proved.
-		if state.Position, state.Link = (fleet.Position{U: missed[0].U}), history.LostLink; outline != nil {
+		if state.Position = (fleet.Position{U: missed[0].U}); outline != nil {
 			state.Position, state.Link = positionOf(outline), fleet.DigestFrom(outline.Batch.Link)
 		}
 		if from, err = s.storeChangesSince(ctx, state, func(change.SchemaChange) bool { return true }); err != nil {
