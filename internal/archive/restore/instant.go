@@ -89,7 +89,7 @@ func (in *Instant) link() error {
 		}
 		return archive.Forged("its nodes' commits do not add up to sync point %d", in.Before.Number)
 	}
-	// LostUntil is from the clock of whoever ran the failover, which may have been ahead. A commit of the new reign shows that it was over.
+	// LostUntil is from clocks that may have been ahead. A commit of the new reign shows that it was over.
 	if in.At <= in.After.LostUntil && !committed {
 		return archive.Inexact(in.Before, in.After, archive.GivenUp)
 	}

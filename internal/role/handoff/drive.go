@@ -47,7 +47,7 @@ func Drive(ctx context.Context, s *store.Store, watchDrains DrainWatcher, m *Mac
 		} else if !draining && drains != nil {
 			stopAsking()
 		}
-		m.confirmSilence(ctx, s, v.Role)
+		m.confirmSilence(ctx, s, v)
 		if v.Role.CatchingUp && v.Secured.Under < v.Role.Revision {
 			if now, err := s.Standing(ctx, m.Epoch); err == nil {
 				v.hear(now)
@@ -112,12 +112,18 @@ func Drive(ctx context.Context, s *store.Store, watchDrains DrainWatcher, m *Mac
 // confirmSilence lets the time in which this process watched for renewals count towards the wait for the last lease. A lease
 // runs from before its renewal, so if none was renewed after some instant, all have ended one lease later. It asks once, when
 // the epoch is revoked and the answer can no longer change. Without an answer the wait starts at the revocation.
-func (m *Machine) confirmSilence(ctx context.Context, s *store.Store, role fleet.Role) {
-	if m.Pulse.QuietSince.IsZero() || role.Epoch != m.Epoch || role.Phase != fleet.Revoked {
+//
+// A failover also needs the last renewal, to tell how long the old primary may have committed. For that it asks until it has an answer.
+func (m *Machine) confirmSilence(ctx context.Context, s *store.Store, v View) {
+	watched := !m.Pulse.QuietSince.IsZero()
+	wanted := watched || m.renewals == nil && v.Handoff.Kind == fleet.Failover
+	if !wanted || v.Role.Epoch != m.Epoch || v.Role.Phase != fleet.Revoked {
 		return
 	}
-	if renewals, err := s.Renewals(ctx, role, true); err == nil && renewals.Newest() == m.Pulse.Last {
-		m.quietSince = m.Pulse.QuietSince
+	if renewals, err := s.Renewals(ctx, v.Role, true); err == nil {
+		if m.renewals = renewals; watched && renewals.Newest() == m.Pulse.Last {
+			m.quietSince = m.Pulse.QuietSince
+		}
 	}
 	m.Pulse.QuietSince = time.Time{}
 }

@@ -49,7 +49,9 @@ func setOrigin(s situation, m *store.Move) {
 	r.Course, h.Point = h.Course, r.Origin()
 	r.LostUntil = 0
 	if r.Diverged && h.Course != fleet.Back {
-		r.LostUntil = max(fleet.TimestampAt(s.now), r.Base.U+1)
+		// This machine's clock may be behind the old primary's, which gave the lost commits their timestamps.
+		lastLeaseEnd := s.renewals.Newest().Time().Time().Add(s.Role.Lease)
+		r.LostUntil = max(fleet.TimestampAt(s.now), fleet.TimestampAt(lastLeaseEnd), s.Role.LostUntil, r.Base.U+1)
 	}
 	// Only the plan of a chosen point or course has shown the operator what these two give up.
 	planned := h.Target.Number != 0 || h.Course != fleet.Across

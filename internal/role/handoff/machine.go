@@ -67,6 +67,8 @@ type Machine struct {
 
 	// quietSince is Pulse.QuietSince, once etcd refuses renewals and has shown that it allowed none after that.
 	quietSince time.Time
+	// renewals are the old primary's last. They are nil until they have been read after the revocation.
+	renewals store.Renewals
 	// When this process first saw that the handoff had begun, and that the leases had been revoked.
 	sawBegun, sawRevoked time.Time
 	// progress is the newer of the revisions of the ledger's head and the role record, and sawProgress is when that last changed.
