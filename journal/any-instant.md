@@ -69,7 +69,32 @@ Only a table that lost a column or changed its binding in between is hashed from
 
 ## What is left
 
-- `lost_until` is from the clock of whoever drives the failover. If that is behind by more than the failover took, the end of the lost time is restored without the lost commits.
 - A node that is copied again has no commits from before its first new sync point. That time is refused.
-- A salvage that passes the time of a copy cannot find the published links again, and `archive check` called that forgery. The node now compares its links with the markers, and marks those
-  that it has lost. If another node is silent just then, it cannot, and the check still reports them.
+- After a failover and the way back, an instant in between has the returning cluster's commits. It is not refused, though the other cluster's commits of that time were given up.
+- `hold --at` looks for the commits only if the time lies over 3 s after a sync point. So it may hold an instant that `restore --at` refuses.
+
+## An independent review
+
+Three faults were mended.
+
+- **The lost time ended by the wrong clock.** With the old primary ten minutes ahead of the failover's driver, `lost_until` was ten minutes short. It is now also a lease beyond the clock in the last renewal.
+  That clock is worked out from the ceiling, and is up to 0.9 s low if the server was late in raising that. The ceiling itself would be a strict bound, but would refuse the first idle second of most new reigns.
+- **A lost link was noticed only if every other node still had its own.** One that had pruned its batches, or lost its disk too, left a wrong link unmarked, and the archive was called forged.
+- **The mark for a lost link was a link,** 32 bytes of 0xFF. A node with no further commit went on publishing it, so every later instant of the whole fleet was refused.
+
+For the last two, a batch that is sealed again keeps the link that it finds, with `link_in_doubt` unless the marker confirms it. The reader, who has every node's links, then decides.
+Marking earlier batches at the first mismatch would have raced with the archiver, and a node has no key for the others' links in the archive.
+Whoever can rewrite a segment can set that flag and so turn a forgery into a refusal, as clearing `has_commits` always could. Neither gives a wrong restore.
+
+These held, each restored with `--shard` and a time in another zone, and proved, after the node had applied them again from an older disk and found the same link:
+rows of 6 MB that were inserted, given another key and updated around schema changes; a column dropped and added again; nested savepoints with a long row and a `TRUNCATE` in a streamed transaction;
+rows that moved between partitions; a renamed enum value; a new primary key; a rewrite. An instant under `hold --at` outlived merging and expiry.
+
+| The agents' peak, MiB | Budget | Before | Now |
+|---|---|---|---|
+| A refill with a row of 150 MB | 512 | | 169 |
+| A rejoin with rows of 100 MB | 512 | | 171 |
+| `huge-transaction`, short | 512 | | 365 |
+| `huge-row`, short | 256 | 216 | 216, 220 |
+
+In `huge-row` the live heap went from 55 to 57 MB. The rest is garbage up to the collector's limit, which is three quarters of the budget, and the program's own pages.
