@@ -97,4 +97,6 @@ rows that moved between partitions; a renamed enum value; a new primary key; a r
 | `huge-transaction`, short | 512 | | 365 |
 | `huge-row`, short | 256 | 216 | 216, 220 |
 
-In `huge-row` the live heap went from 55 to 57 MB. The rest is garbage up to the collector's limit, which is three quarters of the budget, and the program's own pages.
+In `huge-row` the live heap went from 55 to 57 MB. The rest is garbage up to the collector's limit, which was three quarters of the budget, and the program's own pages.
+Those runs had four threads. With 32 on the same busy cores the peak was 250 MiB, since 60 MB were allocated during one collection. That does not shrink with the budget, so one of 256 MiB now
+gives the collector 144. The peak was then 213 MiB, in one run beside a second lab, with three times the collections. The default budget's limit is as before.

@@ -92,10 +92,16 @@ func New(cfg *config.Config, server config.Server, s *store.Store, t *transport.
 	return a
 }
 
+// collectorMiB is the garbage collector's share of a budget. The rest is for the program's own pages, and for what is allocated while a starved
+// collector marks. Neither shrinks with the budget, so a small one gives up more than a quarter, unless the agent would then do little but collect.
+func collectorMiB(budget int) int {
+	const leastRest, leastShare = 112, 144
+	return min(budget*3/4, max(budget-leastRest, leastShare))
+}
+
 // Run returns when ctx ends, if the agent cannot listen, or if its spool or its server has another format. It waits out everything else.
 func (a *Agent) Run(ctx context.Context) error {
-	// The rest of the budget is for what the collector does not count, and for its overshoot.
-	debug.SetMemoryLimit(int64(a.config.Agent.MemoryMiB) << 20 * 3 / 4)
+	debug.SetMemoryLimit(int64(collectorMiB(a.config.Agent.MemoryMiB)) << 20)
 	// The live heap is a few megabytes and every row passes through it, so by default a third of the time goes to collecting.
 	debug.SetGCPercent(200)
 
