@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/lab/rig"
 	"github.com/tidemark-db/tidemark/lab/topology"
+	"github.com/tidemark-db/tidemark/lab/trial"
 )
 
 // An alarm is a fault that is no reason for an automatic failover.
@@ -76,7 +78,32 @@ func costlyLoss(ctx context.Context, r *Run) error {
 	if _, err := r.awaitUnfired(ctx, "a high cost", func(s automaticStatus) bool { return s.PrimaryState == "alive" && s.CostMillis > 4000 }); err != nil {
 		return err
 	}
+	if err := r.awaitRenewalBeyondSecured(ctx, 4*time.Second); err != nil {
+		return err
+	}
 	return errors.Join(r.Lab.Kill(ctx, r.Primary()), r.awaitWithheld(ctx, "max_loss"))
+}
+
+// awaitRenewalBeyondSecured is for a primary that has stopped shipping. While it is alive, status counts the cost up to the present. But on a
+// busy machine the last renewal may be seconds old, and the watermark may still rise, and a failover would then rightly begin.
+func (r *Run) awaitRenewalBeyondSecured(ctx context.Context, by time.Duration) error {
+	stopped := fleet.TimestampAt(time.Now())
+	etcd, disconnect, err := r.openEtcd()
+	if err != nil {
+		return err
+	}
+	defer disconnect()
+	return trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
+		role, err := etcd.Role(ctx)
+		if err != nil {
+			return err
+		}
+		renewals, err := etcd.Renewals(ctx, role, false)
+		if err == nil && renewals.Newest().Time().Sub(stopped) < by {
+			err = errors.New("the coordinators do not renew the primary's leases")
+		}
+		return err
+	})
 }
 
 func falseAlarms(ctx context.Context, r *Run) error {

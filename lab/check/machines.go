@@ -136,22 +136,30 @@ func (d deadMachine) failOver(ctx context.Context, r *Run, victim rig.Server) er
 	return r.CaptureRestored(ctx, last)
 }
 
-// watchSecured gives the highest age of the watermark over a time that begins with a fault. It asks etcd, since status waits for a machine that is silent.
-func (r *Run) watchSecured(ctx context.Context, length time.Duration, strike func() error) (oldest time.Duration, err error) {
+// openEtcd gives an operator's store at the standby's site.
+func (r *Run) openEtcd() (etcd *store.Store, disconnect func(), err error) {
 	cfg, err := config.Load(r.Lab.ConfigPath())
 	if err != nil {
-		return 0, err
+		return nil, nil, err
 	}
 	network, err := transport.New(cfg, "")
 	if err != nil {
-		return 0, err
+		return nil, nil, err
 	}
-	defer network.Close()
-	etcd, err := store.Open(cfg, fleet.ClusterName(r.Standby()), network)
+	if etcd, err = store.Open(cfg, fleet.ClusterName(r.Standby()), network); err != nil {
+		network.Close()
+		return nil, nil, err
+	}
+	return etcd, func() { etcd.Close(); network.Close() }, nil
+}
+
+// watchSecured gives the highest age of the watermark over a time that begins with a fault. It asks etcd, since status waits for a machine that is silent.
+func (r *Run) watchSecured(ctx context.Context, length time.Duration, strike func() error) (oldest time.Duration, err error) {
+	etcd, disconnect, err := r.openEtcd()
 	if err != nil {
 		return 0, err
 	}
-	defer etcd.Close()
+	defer disconnect()
 	if _, err := etcd.Overview(ctx); err != nil { // which connects
 		return 0, err
 	}
