@@ -118,6 +118,15 @@ func (s *Store) Advance(ctx context.Context, m Move) (Standing, error) {
 	return s.standingAfter(ctx, m.Handoff.Epoch, when, writes)
 }
 
+// RehearseFirstFence fails with problem.Forbidden if the member would not let this process begin a failover under role. It changes
+// nothing, since one of its comparisons can never hold.
+func (s *Store) RehearseFirstFence(ctx context.Context, role fleet.Role) error {
+	never := clientv3.Compare(clientv3.Version(s.roleKey()), "<", 0)
+	role.Phase, role.CatchingUp = fleet.Revoked, true
+	_, err := s.txn(ctx, append(s.roleIs(role), never), []clientv3.Op{put(s.roleKey(), role)})
+	return err
+}
+
 func (s *Store) standingAfter(ctx context.Context, epoch fleet.Epoch, when []clientv3.Cmp, writes []clientv3.Op) (now Standing, err error) {
 	reads := []clientv3.Op{clientv3.OpGet(s.roleKey()), clientv3.OpGet(s.handoffKey(epoch)), clientv3.OpGet(s.headKey()), clientv3.OpGet(s.securedKey())}
 	reply, err := s.txn(ctx, when, append(writes, reads...), reads...)

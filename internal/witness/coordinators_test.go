@@ -98,3 +98,21 @@ func TestAnAutomaticFailoverBeginsOnlyInTheStandbyAndOnlyIfNothingWasRenewed(t *
 		}
 	}
 }
+
+func TestARehearsalOfTheFirstFenceGetsItsVerdictAndChangesNothing(t *testing.T) {
+	t.Parallel()
+	for _, automatic := range []bool{false, true} {
+		cfg, _ := withCoordinators(t, automatic)
+		ctx, west := t.Context(), openStore(t, cfg, "west-c")
+		role, err := west.Role(ctx)
+		pgtest.Must(t, err)
+		if err := west.RehearseFirstFence(ctx, role); automatic {
+			pgtest.Must(t, err)
+		} else if !problem.Has(err, problem.Forbidden) {
+			t.Errorf("with the setting off, the rehearsal gave %v", err)
+		}
+		if now, err := west.Role(ctx); err != nil || now.Revision != role.Revision {
+			t.Errorf("the rehearsal left the role record %+v: %v", now, err)
+		}
+	}
+}

@@ -19,6 +19,12 @@ func (d *diagnosis) describeAutomatic() {
 			r.Automatic = *said
 		}
 	}
+	const hint = "Give the same setting failover to every coordinator and every member of etcd."
+	if r.Automatic.Forbidden {
+		d.warn("automatic_off", "etcd", "an automatic failover would be refused, since it is off in the configuration of etcd", hint)
+	} else if d.Config.Failover.Automatic && !r.Automatic.Enabled {
+		d.warn("automatic_off", r.Coordinator, "no automatic failover would begin, since it is off in the coordinator's configuration", hint)
+	}
 	if r.PrimaryState != PrimaryLost || d.Role.Phase == fleet.Revoked {
 		return
 	}

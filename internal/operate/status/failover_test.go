@@ -115,6 +115,19 @@ func TestStatusSaysWhyAnAutomaticFailoverHasNotBegun(t *testing.T) {
 	}
 }
 
+func TestStatusWarnsBeforehandIfTheAutomaticFailoverIsOnlyPartlyOn(t *testing.T) {
+	for said, want := range map[string]int{`{"enabled": true}`: 0, `{"enabled": true, "forbidden": true}`: 1, `{"enabled": false}`: 1} {
+		s := inspected(0)
+		s.Config.Failover.Automatic = true
+		for _, answer := range s.Coordinators {
+			answer.Status.AutomaticFailover = []byte(said)
+		}
+		if got := Diagnose(s).Warnings; len(got) != want || want == 1 && got[0].Code != "automatic_off" {
+			t.Errorf("the coordinator says %s, and the warnings are %v", said, got)
+		}
+	}
+}
+
 func TestOneSchemaOnEveryNodeIsHealthy(t *testing.T) {
 	s := dense(0)
 	for _, answer := range s.Agents {

@@ -32,6 +32,8 @@ const (
 	retryAutomaticAfter = 400 * time.Millisecond
 	// attemptTimeout bounds the age of the facts on which a failover begins, as when the coordinator was paused after it had gathered them.
 	attemptTimeout = 3 * time.Second
+	// rehearseEvery is how soon a coordinator learns that etcd would refuse its failover.
+	rehearseEvery = 5 * time.Second
 	// automaticDeadline goes into the record. It matters only if an operator joins the failover, and accepts a loss.
 	automaticDeadline = time.Minute
 )
@@ -41,6 +43,8 @@ type AutomaticState struct {
 	Enabled       bool  `json:"enabled"`
 	AfterMillis   int64 `json:"after_ms"`
 	MaxLossMillis int64 `json:"max_loss_ms"`
+	// Forbidden says that it is off in the configuration of the coordinator's member of etcd, which would refuse it.
+	Forbidden bool `json:"forbidden,omitempty"`
 	// Withheld says why it has not begun, although no renewal has been seen for the given time.
 	Withheld Objections `json:"withheld,omitempty"`
 }
@@ -60,7 +64,8 @@ type Automatic struct {
 	Name       string
 	Log        *slog.Logger
 
-	state atomic.Pointer[AutomaticState]
+	state     atomic.Pointer[AutomaticState]
+	forbidden atomic.Bool
 }
 
 // State is safe for concurrent use. It is nil before Run.
@@ -71,6 +76,9 @@ func (a *Automatic) Enabled() bool { state := a.State(); return state != nil && 
 
 // Run returns when ctx ends. It follows the configuration's file, so that an operator can turn it off without a restart.
 func (a *Automatic) Run(ctx context.Context) error {
+	var rehearsing sync.WaitGroup
+	defer rehearsing.Wait()
+	rehearsing.Go(func() { _ = supervise.Every(ctx, rehearseEvery, a.rehearse) }) // it ends only with ctx
 	p := a.Planner
 	var loaded time.Time
 	var logged Objections
@@ -83,6 +91,7 @@ func (a *Automatic) Run(ctx context.Context) error {
 		}
 		settings, pause := p.Config.Failover, automaticEvery
 		state := AutomaticSettings(settings)
+		state.Forbidden = settings.Automatic && a.forbidden.Load()
 		if silence := a.Leases.Silence(); settings.Automatic && silence.Quiet >= settings.After {
 			if doubts := doubtsOfLoss(silence, settings.After); len(doubts) == 0 {
 				state.Withheld, pause = a.attempt(ctx, p), retryAutomaticAfter
@@ -99,6 +108,19 @@ func (a *Automatic) Run(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// rehearse lets an operator who has forgotten etcd's configuration learn of that before the region is lost. It never fails.
+func (a *Automatic) rehearse(ctx context.Context) error {
+	if !a.Enabled() || !a.Publishing() {
+		a.forbidden.Store(false)
+		return nil
+	}
+	self, _ := a.Planner.Config.Coordinator(a.Name)
+	if role, err := a.Planner.Store.Role(ctx); err == nil && role.Phase == fleet.Open && role.Standby == self.Cluster {
+		a.forbidden.Store(problem.Has(a.Planner.Store.RehearseFirstFence(ctx, role), problem.Forbidden))
+	}
+	return nil
 }
 
 // attempt begins the failover, or says why not. It has nothing to say if that is another coordinator's business, or has been done.
