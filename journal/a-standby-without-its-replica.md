@@ -65,3 +65,6 @@ unreadable whenever etcd is, and each lost replica or leader would hold the flee
 
 **Digests.** The comparison of a batch that is applied again was left out if another node took over a second. It now waits, which costs nothing: no new sync point can be published without that node either.
 It is still left out if that node answers, and has lost the digest too (N99b). Refusing there would have both nodes copied again after every loss of two leaders. What would mend it is each node's digest in the marker.
+
+**What a review of this rule found.** A restored database, both sides of a forced failover, and a replica were read as before. Two cases were not: a standby that restarts while etcd has no quorum, and one that
+missed `remove --without-standby`, for good. Neither can know that its disk is current, so both still refuse. The error's hint and the runbook now lead to the statement that lifts the rule.

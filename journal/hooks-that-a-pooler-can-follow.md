@@ -28,3 +28,9 @@ A command whose `after_open` fails exits 0. A script that repeats a failed `swit
 - The order of late runs is one number in a file, twice the epoch plus one for `follow`, under a lock.
 
 **Measured** with a round trip of 80 ms, on a machine at a load of 220: no client got an error, and the longest transaction took 1.3 s. Of that, 1.0 s lay between the seal and the last node's opening.
+
+## An independent review
+
+**A hook outlived a driver that was killed,** and nobody kept its time limit then. One that hung would have held the recipe's lock against every later run. The scenario `hooks` showed it by passing
+after 661 s, since it waited for the output of a `sleep 600`. A small shell now leads the hook's process group, and kills the group when its pipe from the driver closes. `Pdeathsig` would have reached only the hook's own shell.
+What a hook has started on another machine, as through `ssh`, is still its own business.

@@ -15,3 +15,8 @@ A pause does not end by itself when a spool or a slot fills. That would apply th
 **What the test of a full spool found.** With the twin's spool full, the primary's agent reads nothing. When the slot passed `max_slot_wal_keep_size`, the checkpointer terminated the WAL sender, which then waited to write its error
 to that agent. The checkpoint had hung for 65 s when we looked, and WAL would have grown without bound. Any stall that fills a spool could do that. A sender with unsent output now leaves without a word (`decode/farewell.c`).
 The agent does not notice the loss either, so `status` reads it from the slot.
+
+## An independent review
+
+During a pause with a schema change waiting, these worked: `proof`, `restore`, `pg_dump` of the leader and of its replica, a leader move on each side, a forced failover after a restart of the standby, and `remove --without-standby`.
+`resume` exits 0 while a node lacks its replica, and sync points then stall until that is back. `status` says so.

@@ -334,7 +334,8 @@ require_caught_up(Snapshot snapshot, List *tables, Flaw is_behind, Oid relid)
 				(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
 				 errmsg("could not read \"%s\", because this server has yet to apply any sync points that it had missed", get_rel_name(relid)),
 				 errdetail("After each start and each promotion, a server of the standby waits for its agent to compare it with the ledger."),
-				 errhint("Try the transaction again. If this lasts, \"tidemark status\" shows what the server's agent waits for.")));
+				 errhint("Try the transaction again. If this lasts, \"tidemark status\" shows what the server's agent waits for. "
+						 "To read it with no agent or no etcd, see follows_ledger in docs/reference/sql.md.")));
 }
 
 /* "tables" are the replicated ones that are about to be read with this snapshot. */
