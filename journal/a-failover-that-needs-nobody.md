@@ -41,5 +41,22 @@ About 7 s of that is the silence.
 At a load of 270, the lab took three seconds to freeze a region. A coordinator renewed one lease meanwhile, the cost came to 1.7 s, and the failover was withheld. That follows the rule, but fails the full scenario.
 A real region that stops shipping more than `max_loss` before its last renewal needs a person too.
 
-**What it cannot tell.** If the link is cut and the witness dies within a second of each other, the primary writes for one more lease and then stays fenced. When the witness alone returns, the standby takes over.
-That is the same history as a region that was cut off, and loses the same.
+## An independent review
+
+**It deposed a sound primary behind a cut link** once etcd had been frozen for about 12 s. The leases had lapsed, and the primary may resume them only on the standby's word, or if a majority of the members shows that it has not restarted.
+It got neither, probably because its own member cannot reach a leader at the standby's site. So it was silent for 7 s of a working etcd. The cost was given as 112 ms, but it had taken writes for a lease after the cut.
+A link and a witness that fail together, of which only the witness returns, did the same. We had thought that this could not be told from a lost region.
+
+| Option | Verdict |
+|---|---|
+| Let a member without a leader vouch for the lapse | It may hold a failover that it has not applied, and this rule keeps two sides from writing. |
+| Withhold while the primary's coordinator has its seat in etcd | A region that has lost all its servers and nothing else would need a person. |
+| **The same, but only if that coordinator does not answer** | Chosen (`link_cut`). Nobody may write until the link is mended or an operator decides. |
+
+With all of the primary's coordinators dead as well, it still fires. The model has neither lapses that last nor this rule.
+
+**Whoever forgot the setting on etcd's members** was told by `status` that the failover would begin, until the region was lost. The elected coordinator now sends the first fence every 5 s with a comparison that cannot hold, and `status` warns if the guard refuses it.
+
+**`false-alarms` took the cost from `status`,** which counts up to the present while the primary lives. After a late renewal the failover could rightly have begun. It now also waits for a renewal 4 s after shipping has stopped.
+
+What held, under load and with `max_loss: 1s`: a region that is killed, frozen or cut off (8.0 to 8.6 s); a coordinator that dies once it has begun (three times); and a paused standby, which took over only after `resume`.

@@ -64,8 +64,9 @@ type Automatic struct {
 	Name       string
 	Log        *slog.Logger
 
-	state     atomic.Pointer[AutomaticState]
-	forbidden atomic.Bool
+	state      atomic.Pointer[AutomaticState]
+	forbidden  atomic.Bool
+	sawCutLink time.Time
 }
 
 // State is safe for concurrent use. It is nil before Run.
@@ -158,11 +159,12 @@ func (a *Automatic) gather(ctx context.Context, p Planner) (c automaticCase, err
 	standby := p.Config.Cluster(role.Standby)
 	var asking sync.WaitGroup
 	asking.Go(func() { c.firstNumber = p.numberAfterRestart(ctx, role, first.Head.Marker, a.now()) })
+	var group errgroup.Group
+	group.Go(func() (err error) { c.behindCutLink, err = p.isBehindCutLink(ctx, role.Primary); return err })
 	c.Agents = p.askAgents(ctx, standby)
 
 	// etcd is read after the agents, so it is behind them only if it has gone back.
 	var notes []fleet.Timestamp
-	var group errgroup.Group
 	c.Records = new(Records)
 	group.Go(func() (err error) { c.Overview, err = p.Store.Overview(ctx); return err })
 	group.Go(func() (err error) { *c.Records, err = ReadRecords(ctx, p.Store, role); return err })
@@ -174,6 +176,11 @@ func (a *Automatic) gather(ctx context.Context, p Planner) (c automaticCase, err
 	if c.Role.Revision != role.Revision || c.Records.Role.Revision != role.Revision {
 		return c, outdated("the role record has changed")
 	}
+	// Once the link is back, the primary needs time to renew, and its coordinator may answer before its servers do.
+	if c.behindCutLink {
+		a.sawCutLink = time.Now()
+	}
+	c.behindCutLink = c.behindCutLink || time.Since(a.sawCutLink) < 2*p.Config.Failover.After
 	c.At, c.silence = a.now(), a.Leases.Silence()
 	c.Unwatched = !lease.Watched(role, notes, c.At)
 	if outvoted, err := judgePins(standby.Servers(), pinsIn(c.Agents), c.Records.Standing, ""); err != nil {
@@ -182,6 +189,16 @@ func (a *Automatic) gather(ctx context.Context, p Planner) (c automaticCase, err
 		c.Contradiction = outvoted.claim.Error()
 	}
 	return c, nil
+}
+
+// isBehindCutLink is false if the cluster's coordinator answers, since the silence of its servers is then their own.
+func (p Planner) isBehindCutLink(ctx context.Context, cluster fleet.ClusterName) (bool, error) {
+	elected, err := p.Store.Coordinator(ctx, cluster)
+	if err != nil || elected.Term == 0 {
+		return false, err
+	}
+	coordinator, unlisted := p.Config.Coordinator(elected.Name)
+	return unlisted != nil || p.askProcess(ctx, coordinator.Address) == nil, nil
 }
 
 func (a *Automatic) now() time.Time {

@@ -20,6 +20,8 @@ type automaticCase struct {
 	silence lease.Silence
 	// upgrading says that "tidemark upgrade" has sealed the primary, and waits for its restart.
 	upgrading bool
+	// behindCutLink says that the primary's coordinator has lately kept its seat in etcd without answering us.
+	behindCutLink bool
 	// firstNumber goes into the Request.
 	firstNumber uint64
 }
@@ -55,6 +57,10 @@ func (c automaticCase) objections() Objections {
 	all := slices.Concat(doubtsOfLoss(c.silence, max(settings.After, c.Role.Lease)), Outlook(c.Hearing).Objections(Wish{}))
 	object := func(code, hint, reason string, args ...any) {
 		all = append(all, Objection{Code: code, Reason: fmt.Sprintf(reason, args...), Hint: hint})
+	}
+	// Leases that have lapsed, as in an outage of etcd, may not resume until the standby answers. The primary is then silent although it is sound.
+	if c.behindCutLink {
+		object("link_cut", "Mend the link between the regions. "+decideYourself, "A coordinator of %s has just been in touch with etcd, so its region may only be cut off from this one.", c.Role.Primary)
 	}
 	if c.Role.Paused() {
 		object("paused", decideYourself, "An operator holds %s at sync point %d, and a failover would end that.", c.Role.Standby, c.Head.Number)

@@ -44,6 +44,8 @@ func TestEachRuleWithholdsAnAutomaticFailoverByItself(t *testing.T) {
 		{"etcd was away", "no_quorum", func(c *automaticCase) { c.silence.Watched = 6 * time.Second }},
 		{"leases are longer than the file says", "no_quorum primary_answers", func(c *automaticCase) { c.Role.Lease = time.Minute }},
 		{"a leader moves", "primary_answers", func(c *automaticCase) { c.silence.Unanswered = time.Second }},
+		{"the leases lapsed behind a cut link", "link_cut", func(c *automaticCase) { c.behindCutLink = true }},
+		{"a pause", "paused", func(c *automaticCase) { c.Role.Pause.At = time.Now() }},
 		{"an upgrade", "upgrading", func(c *automaticCase) { c.upgrading = true }},
 		{"the link was cut first", "max_loss", func(c *automaticCase) { c.silence.Last.Ceiling += aSecond }},
 		{"etcd was rebuilt", "max_loss", func(c *automaticCase) { c.silence.Last.Ceiling = 1 }},
