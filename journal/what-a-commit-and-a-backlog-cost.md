@@ -46,3 +46,25 @@ So once the mean passes about 10 ms the queue grows without end, and p99 says ho
 at 1,500, it was 10 s, and 844 ms alone. That points at the disk and the queue, and the spin above added to both. The two runs differ in rate too, so it is no proof.
 
 A wrong guess: that load makes the gossip see uneven clocks, and hold every reply for 15 ms. On saturated cores it never did. The hold after a grid line was 3 to 5 ms.
+
+## All together, on 32 quiet cores
+
+Three alternating runs each against d7e65c0c. These include the chain of commits and encryption, which cost CPU, so they do not show what each change gains alone.
+
+| `bench --size local --for 30s`, 20,000 a second | d7e65c0c | 506a5442 |
+|---|---|---|
+| p99 age, ms | 423, 225, 214 | 371, 344, 255 |
+| Median age | 194, 136, 127 | 217, 164, 157 |
+| Commit p99, ms | 1,215, 31, 19 | 626, 159, 32 |
+| The agents' CPU, µs a transfer | 87, 94, 93 | 142, 149, 150 |
+| The primary's | 602, 574, 554 | 632, 616, 610 |
+
+The first pair had a contended host. The rate now holds in every run, where it had held in one of three before these changes. **It is still slower than d7e65c0c,** by about 30 ms at the median.
+
+| `--drain --backlog 400000`, transfers a second | | | |
+|---|---|---|---|
+| d7e65c0c | 75,624 | 80,592 | 77,218 |
+| 85a50696 | 86,521 | 93,891 | 98,772 |
+| Physical streaming | 114,485 | 127,301 | 128,404 |
+
+That is 1.14 to 1.28 times d7e65c0c, and 0.74 to 0.77 of physical streaming. **The goal of 1.5 is missed.**
