@@ -49,9 +49,7 @@ func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn 
 	if err != nil {
 		return err
 	}
-	if err := refillMarkers(ctx, a, server.Node, conn, role.Origin(), cfg.Retention.History); err != nil {
-		log.Warn("the node's table of sync points will have a gap", "error", err) // which is no reason to keep it closed
-	}
+	n.refillMarkers(ctx, cfg, role.Origin())
 	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
 		if err := history.Start(ctx, tx, n.term, history.State{Position: fleet.Position{U: role.Origin().U}, Contents: n.Contents, Sums: sums}); err != nil {
 			return err
@@ -80,12 +78,18 @@ func Salvage(ctx context.Context, cfg *config.Config, server config.Server, conn
 	if err != nil {
 		return err
 	}
-	return SalvageBy(ctx, cfg, server, conn, term, a, it, at, log)
+	return salvage(ctx, cfg, server, conn, term, a, it, at, true, log)
 }
 
 // SalvageBy is Salvage for any itinerary. Its marker has no number if it ends at a batch that is no sync point.
 func SalvageBy(ctx context.Context, cfg *config.Config, server config.Server, conn *pgx.Conn, term history.Term, a *archive.Archive, it *archive.Itinerary,
 	at fleet.Position, log *slog.Logger) error {
+	return salvage(ctx, cfg, server, conn, term, a, it, at, false, log)
+}
+
+// salvage takes the earlier markers from a too, if withMarkers says that it has them.
+func salvage(ctx context.Context, cfg *config.Config, server config.Server, conn *pgx.Conn, term history.Term, a *archive.Archive, it *archive.Itinerary,
+	at fleet.Position, withMarkers bool, log *slog.Logger) error {
 	if err := database.RequireLocale(ctx, conn, server.Name, database.Locale(it.Manifest.Locale)); err != nil {
 		return err
 	}
@@ -99,6 +103,9 @@ func SalvageBy(ctx context.Context, cfg *config.Config, server config.Server, co
 	batch, err := a.BatchAt(ctx, n.Itinerary)
 	if err != nil {
 		return err
+	}
+	if withMarkers {
+		n.refillMarkers(ctx, cfg, it.Marker)
 	}
 	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
 		if err := history.Start(ctx, tx, term, history.State{Position: at, Contents: n.Contents, Sums: sums, Link: fleet.DigestFrom(batch.GetLink())}); err != nil {
@@ -174,7 +181,13 @@ func (n *node) replaceTables(ctx context.Context, cfg *config.Config) (sums chec
 func refillMemory(cfg *config.Config) int64 { return int64(cfg.Agent.MemoryMiB) << 20 / 2 }
 
 // refillMarkers gives the node as much of the ledger before the base as the other nodes keep, if that leads to the base.
-func refillMarkers(ctx context.Context, a *archive.Archive, node fleet.NodeName, conn *pgx.Conn, base fleet.Marker, kept time.Duration) error {
+func (n *node) refillMarkers(ctx context.Context, cfg *config.Config, base fleet.Marker) {
+	if err := copyMarkers(ctx, n.archive, n.server.Node, n.conn, base, cfg.Retention.History); err != nil {
+		n.log.Warn("the node's table of sync points will have a gap", "error", err) // which is no reason to keep it closed
+	}
+}
+
+func copyMarkers(ctx context.Context, a *archive.Archive, node fleet.NodeName, conn *pgx.Conn, base fleet.Marker, kept time.Duration) error {
 	view, err := a.ViewFor(ctx, node)
 	if err != nil {
 		return err

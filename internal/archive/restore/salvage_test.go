@@ -65,3 +65,24 @@ func TestSyncPointsThatWereNotArchivedOutliveTheNodesDisk(t *testing.T) {
 		t.Error("the node that was salvaged lacks a password")
 	}
 }
+
+// Only a node that follows fetches markers from the others, and a failover may come first.
+func TestASalvagedNodeHasTheEarlierMarkersBeforeItFollows(t *testing.T) {
+	s := startSite(t, rig.Options{}, createNotes)
+	pgtest.Must(t, s.load.Abort())
+	earlier := s.note("earlier")
+	s.note("later")
+	s.archived()
+	pgtest.Must(t, s.Kill(t.Context(), "coordinator:west"))
+	pgtest.Must(t, s.EmptyDisk(t.Context(), "server:west-n0"))
+	var has bool
+	pgtest.Eventually(t, "the salvage has restored the node", func() bool {
+		var err error
+		has, err = trial.Ask[bool](t.Context(), s.Leaders("west")[0].AdminConninfo,
+			`SELECT EXISTS (SELECT FROM tidemark.markers WHERE u = $1) FROM tidemark.batches LIMIT 1`, int64(earlier.U))
+		return err == nil
+	})
+	if !has {
+		t.Errorf("it lacks sync point %d", earlier.Number)
+	}
+}
