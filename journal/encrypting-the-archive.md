@@ -44,3 +44,11 @@ encrypt, and which `tidemark upgrade` writes so that an older deployment's audit
   recopy and a rejoin, which took a history that could not be encrypted for a damaged one. All now wait.
 - The outbox makes its own `Archive`, and its objects are delivered byte for byte. It would have written plain text.
 - The multipart upload that was not write-once had been mended already, by `completeOnce` in the bucket's client.
+
+## An independent review
+
+These held on labs: plain and encrypted objects in one archive; a salvage without the key, which waited and lost nothing; a failover and a rejoin with no key, which needed no archive; rotations under load, and
+killed ones; a revocation; a change of authority. No name of a column or a shard stood as plain bytes in the archive or the state folders.
+
+- If a tool takes `unencrypted_archive` out of the configuration again, agents encrypt from their next start. Nothing is lost, and `doctor` names each reader that lacks a key. The guide now warns of it.
+- By reading: `certs recover-key` makes the recovered key the one that writes, even if that was rotated away after a theft. The guide now says to rotate afterwards.

@@ -13,3 +13,8 @@ and both restores gave their 12,660 or 12,661 rows and the published checksum. W
 **Found on the way.** `archive check --through` waited its whole minute for a marker that it could not trust. It now reports that at once.
 
 **Not tried.** The image of an `xml` value with a declaration, and of some NaNs, has changed since. A restore that meets one should fail its last check, and not pass with other rows.
+
+## An independent review
+
+A signer could forge a proof of a true, new sync point: give each table's true entry as its digest, with any count and any columns. `proof check` advised `--format 0`, and then accepted it. A proof with a
+marker of version 2 is now never of format 0. A marker of version 1 does not say which format it is of, so for those the flag still takes the signer's word, as the hint says.

@@ -35,3 +35,15 @@ rising order cannot miss a segment. That is why each level has its own folder: o
 - The test that damages each place of an object found that bytes between the last segment and the contents went unnoticed.
 
 **Left.** A store that refuses deletion stays as slow to plan on as it was, and only the agent's log says so. Nobody merges a node that was retired under format 1. A restore of an old sync point lists from there to the end, which is one page for each 59 days.
+
+## An independent review
+
+Two readers that were built at the same time did not allow for merging or for the short listing. Both are mended.
+
+- `verify_instant.py` looked for merged objects in folders that do not exist, and so failed every sound instant that had been merged.
+- The salvage of a promoted node's arrears listed only from the newest base snapshot. Once the twin had taken one beyond the gap, it found no start, and gave those sync points up in silence.
+
+A build that merges three segments at a time, after a second, held under load through eight kills, a revoked signer and a change of authority. `archive check` found a merged object
+that was cut short, and one that was removed. Seven of nine lab tests of forks, copies, retirement, expiry and lost disks passed with it. The test of expiry assumes that a hold keeps only its own segment, and not
+the merged object around it. The test of a node's credentials met a race that has nothing to do with merging: a salvage came before the failover's refill, and took no earlier markers. It now does, which adds
+the reading of `retention.history` of markers to each salvage. That cost was not measured. Two archivers at once, and a restore that reads while its objects move, were only read.
