@@ -87,9 +87,12 @@ Three faults were found and mended.
 - A retry was answered at once if it found its row on another node than the home. A finding now also waits for the newest prepared part that the server has committed, since no part knows whether its home waits.
 - So was a retry through a function whose `SET` clause alone had the setting. Only a write had noticed that clause.
 
+A restored database keeps its default of the setting, and so refuses those writes until it is enrolled or that is reset. We left that, and the hint now names the way out. To drop the default would
+acknowledge unprotected commits unasked, also after the next `init`.
+
 These held, in one run each:
 
-- `forced-failover`, `interrupted-force`, `lost-etcd`, `paused-standby`, `dead-machine-failover`, `held-apply-leader` and `leader-moves`, with protected transfers added.
+- `forced-failover`, `interrupted-force`, `lost-etcd`, `lost-slot`, `paused-standby`, `dead-machine-failover`, `held-apply-leader` and `leader-moves`, with protected transfers added.
 - The recipe for PgBouncer, with 0 on the database. No client got an error. The longest transaction took 4.3 s, at a load near 200.
 - Deferred triggers, `NOTIFY`, a parallel query after the commit, and a concurrent index build. A procedure that raises a notice between its commits waits at each.
 - Kills and losses of power, of the primary's region and of all sites. Protected writes were back within 5 s, with no operator.

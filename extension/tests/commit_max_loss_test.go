@@ -308,3 +308,17 @@ func TestADatabasesBoundHoldsUpNoOtherMachine(t *testing.T) {
 	s.tell(0)
 	first.expect(t, "")
 }
+
+// A restored database is such a one.
+func TestAServerThatIsNotEnrolledSaysHowToLiftItsDefault(t *testing.T) {
+	t.Parallel()
+	s := pgtest.Start(t)
+	s.Exec(`CREATE EXTENSION IF NOT EXISTS tidemark; CREATE TABLE t (a int); ALTER DATABASE postgres SET tidemark.max_loss = '5s'`)
+	conn := s.Connect("postgres")
+	_, err := conn.Exec(t.Context(), payment)
+	if e := database.ServerError(err); e.Code != "TM001" || !strings.Contains(e.Hint, "RESET tidemark.max_loss") {
+		t.Errorf("got %v", err)
+	}
+	commitExpect(t, conn, `SET tidemark.max_loss = off`, "", `ALTER DATABASE postgres RESET tidemark.max_loss`, "")
+	commitExpect(t, s.Connect("postgres"), payment, "")
+}

@@ -126,7 +126,8 @@ refuse(int64 ts)
 	if (tm_mode() == TM_UNENROLLED)
 	{
 		cause = "This server is not enrolled, so it has no standby.";
-		remedy = "Run \"tidemark init\", or set tidemark.max_loss to off.";
+		remedy = "Run \"tidemark init\", or SET tidemark.max_loss = off. "
+			"That session can then remove a default, by ALTER DATABASE or ALTER ROLE with RESET tidemark.max_loss.";
 	}
 	else if (!agent_is_telling())
 		cause = "This server's agent does not say what is secured. It is down, or cannot reach etcd.";
