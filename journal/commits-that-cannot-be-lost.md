@@ -96,3 +96,5 @@ These held, in one run each:
 - The recipe for PgBouncer, with 0 on the database. No client got an error. The longest transaction took 4.3 s, at a load near 200.
 - Deferred triggers, `NOTIFY`, a parallel query after the commit, and a concurrent index build. A procedure that raises a notice between its commits waits at each.
 - Kills and losses of power, of the primary's region and of all sites. Protected writes were back within 5 s, with no operator.
+
+Eight runs of `max-loss` with fresh seeds had 64 failovers, 16 for each kind of loss, and no violation. Of 23,171 protected transfers, 2,453 lay within half a second of a failover.
