@@ -125,16 +125,27 @@ claim_question(XLogRecPtr record)
 	return -1;
 }
 
+/* Other commits would wait for the answer to a question that has never left. */
+static bool
+fail_to_ask(void)
+{
+	tm_shared->hearing.line_is_up = false;
+	return false;
+}
+
 /*
  * Has the partner told of our commit, and says whether a datagram has left.  If the
  * commit has no flushed record of its own, only a new question will do for it.
+ *
+ * We may be held up while renewals replace the partner.  They record only the commits
+ * before them, so the position is chosen before the partner is.
  */
 bool
 tm_line_ask(XLogRecPtr record)
 {
 	const TmListeners *listeners = &tm_shared->hearing.listeners;
+	int64		through = claim_question(record);
 	int64		reign = tm_get(&tm_shared->reign);
-	int64		through;
 	int64		lease_end;
 	int64		signature;
 	uint8		mac[TM_MAC_SIZE];
@@ -148,13 +159,12 @@ tm_line_ask(XLogRecPtr record)
 	LWLockRelease(tm_shared->lock);
 	if (line.address.salen == 0)
 		return false;
-	through = claim_question(record);
 	is_shared = through < 0;
 	position = is_shared ? record : through;
 	if (is_shared)
 		return true;
 	if (!open_socket(line.address.addr.ss_family) || !tm_sign_note(reign, tm_shared->incarnation, through, line.lives, &signature))
-		return false;
+		return fail_to_ask();
 
 	question.format = pg_hton64(LINE_FORMAT);
 	memcpy(question.line, line.key, sizeof(question.line));
@@ -165,11 +175,13 @@ tm_line_ask(XLogRecPtr record)
 	question.through = pg_hton64(through);
 	question.signature = pg_hton64(signature);
 	if (!tm_mac(line.key, sizeof(line.key), &question, offsetof(Question, mac), mac))
-		return false;
+		return fail_to_ask();
 	memcpy(question.mac, mac, HALF_MAC);
 	memcpy(awaited, mac + HALF_MAC, HALF_MAC);
 	asked_at = tm_raw_clock();
-	return sendto(sock, &question, sizeof(question), 0, (struct sockaddr *) &line.address.addr, line.address.salen) == sizeof(question);
+	if (sendto(sock, &question, sizeof(question), 0, (struct sockaddr *) &line.address.addr, line.address.salen) != sizeof(question))
+		return fail_to_ask();
+	return true;
 }
 
 static bool
