@@ -40,3 +40,12 @@ The case of N56 holds. `scripts/scan-cost` measures `pgbench` beside the scans, 
 - One table of a base snapshot is now read by one worker, where `agent.copy_workers` shared it.
 - `verify` without `--deep` reads a table of over 16 MiB as its rows less their history, and no longer through the code of `tidemark.at`.
 - The copy of a node still holds one snapshot.
+
+## An independent review
+
+Nothing broke.
+
+- On one server, 132 scans each counted just what their last snapshot saw. Beside them ran prepared transactions, overflowing subtransactions, shared row locks, `COPY`, `MERGE`, `ON CONFLICT`, `VACUUM FREEZE` and switches of the WAL.
+  One more was interrupted by a rewrite, as it should be.
+- In a lab, `verify` ran with and without `--deep` for 150 s, through updates, `TRUNCATE`, `VACUUM FULL`, columns added and dropped, a new key, a renamed enum label and restarts. It reported no mismatch, and no table was in quarantine at the end.
+  Two runs ended with `unreachable`, when the standby's agent or server was killed.

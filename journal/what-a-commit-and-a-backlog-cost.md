@@ -68,3 +68,14 @@ The first pair had a contended host. The rate now holds in every run, where it h
 | Physical streaming | 114,485 | 127,301 | 128,404 |
 
 That is 1.14 to 1.28 times d7e65c0c, and 0.74 to 0.77 of physical streaming. **The goal of 1.5 is missed.**
+
+## An independent review
+
+**Broke: a shared question could go to a former partner.** A backend read the partner's address first, and then how far the log was flushed. We stopped one in between with a debugger, and let two renewals replace the partner.
+It then asked the old one about a later commit, which was acknowledged although etcd named neither that position nor that partner. The old partner answers for 2 s after it was last asked to attend. The position is now chosen first,
+and in the same experiment the commit waits. No test in the suite can stop a backend there.
+
+Found by reading: if a datagram could not be sent at all, the line still counted as up, and the rest of each group waited 10 ms for it. It now counts as down.
+
+**Held: the samples of sequences.** Five sessions ran 82,000 transactions on 600 sequences, with rollbacks, savepoints, prepared transactions, caches, `setval`, `RESTART`, full fast-path slots and terminated backends.
+None of 163,000 samples was behind a value drawn before it began. Leader moves and subscriptions were not tried. The pipeline's test passed 20 times with the race detector. The prefetch was only read.
