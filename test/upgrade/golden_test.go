@@ -76,6 +76,10 @@ func TestTheFilesOfEveryFormatAreRead(t *testing.T) {
 			point, want, _ := strings.Cut(strings.TrimSpace(line), " ")
 			target := pgtest.Start(t).Conninfo(pgserver.Superuser)
 			pgtest.Must(t, os.WriteFile(file("target.yaml"), fmt.Appendf(nil, `clusters: [{nodes: [{name: n0, servers: [{conninfo: %q}]}]}]`, target), 0o600))
+			if filepath.Base(golden) == "format-1" { // it has no commits, so an instant is refused with the way out
+				s.refuses(s.command(s.present, "tidemark", "-c", file("tidemark.yaml"), "restore", "--at", fmt.Sprint(int64(last.U-1)), "--into", file("target.yaml")),
+					fmt.Sprint("--point ", last.Number))
+			}
 			tidemark("restore", "--point", point, "--into", file("target.yaml"))
 			got, err := trial.Ask[string](t.Context(), target, `SELECT string_agg(p::text, ' ' ORDER BY id) FROM shard_a.payments p`)
 			if err != nil || got != want {
