@@ -90,6 +90,9 @@ These held, each restored with `--shard` and a time in another zone, and proved,
 rows of 6 MB that were inserted, given another key and updated around schema changes; a column dropped and added again; nested savepoints with a long row and a `TRUNCATE` in a streamed transaction;
 rows that moved between partitions; a renamed enum value; a new primary key; a rewrite. An instant under `hold --at` outlived merging and expiry.
 
+The full form of `instants` failed after its restores and its `archive check`. It read the standby at a sync point from before the last lost disk, which only the archive has.
+It now loses that disk as the other scenarios do, which also checks that no other node is copied.
+
 | The agents' peak, MiB | Budget | Before | Now |
 |---|---|---|---|
 | A refill with a row of 150 MB | 512 | | 169 |

@@ -91,10 +91,9 @@ func stallSyncPoints(ctx context.Context, r *Run) error {
 }
 
 func loseStandbyDisk(ctx context.Context, r *Run) error {
-	victim := r.Lab.Leaders(r.Standby())[r.Random.IntN(r.Layout.Nodes)].Name
-	r.Fault("empty-disk", victim)
-	defer r.HoldReads()()
-	return errors.Join(r.Lab.EmptyDisk(ctx, "server:"+victim), r.Recover(ctx))
+	victim := r.Lab.Leaders(r.Standby())[r.Random.IntN(r.Layout.Nodes)]
+	r.Fault("empty-disk", victim.Name)
+	return copying(placeOf(victim), func(ctx context.Context, r *Run) error { return r.Lab.EmptyDisk(ctx, "server:"+victim.Name) })(ctx, r)
 }
 
 // timeRegionLoss gives the time that the failover may have given up.
