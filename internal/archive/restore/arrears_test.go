@@ -28,6 +28,13 @@ func (s *site) awaitNoSecondSpool(cluster, node string) {
 	})
 }
 
+// switchToWest is for a standby that may lag. The command waits a sixth of its deadline for that to pass, and then refuses.
+func (s *site) switchToWest() {
+	s.Helper()
+	s.run(nil, "switchover --yes --deadline", 6*pgtest.Patience)
+	s.primary = "west"
+}
+
 func TestWhatAPromotedNodeOwesTheArchiveNeedsNeitherItsDiskNorItsTwin(t *testing.T) {
 	bucket := objectstore.Start(t)
 	s := startSite(t, rig.Options{Tune: func(c *config.Config) { c.Archive.URL = bucket.URL }}, createNotes)
@@ -38,7 +45,7 @@ func TestWhatAPromotedNodeOwesTheArchiveNeedsNeitherItsDiskNorItsTwin(t *testing
 	first := s.note("before a schema change")
 	s.write(`ALTER TABLE shard_0000.notes ADD amount int DEFAULT 7`)
 	second := s.note("after it")
-	s.handOver("switchover")
+	s.switchToWest()
 	later := s.note("in the next reign")
 
 	pgtest.Must(t, s.Kill(ctx, "agent:west-n0"))
@@ -53,7 +60,7 @@ func TestWhatAPromotedNodeOwesTheArchiveNeedsNeitherItsDiskNorItsTwin(t *testing
 	s.run(nil, "verify --deep")
 
 	s.archived()
-	s.handOver("switchover")
+	s.switchToWest()
 	s.awaitNoSecondSpool("west", "n0")
 }
 

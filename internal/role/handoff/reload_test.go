@@ -76,7 +76,7 @@ func TestARejoinTakesOnlyTheSchemasOfALostMigrationFromTheArchive(t *testing.T) 
 	}
 
 	t.Log("a schema that another depends on cannot be restored alone")
-	o.run("west", 0, `CREATE VIEW spared.across AS TABLE "Hit".v`)
+	o.awaitWrite("west", 0, `CREATE OR REPLACE VIEW spared.across AS TABLE "Hit".v`)
 	o.awaitPoint("west")
 	pgtest.Must(t, o.Kill(t.Context(), "agent:west"))
 	o.awaitWrite("west", 0, `CREATE INDEX IF NOT EXISTS lost ON "Hit".t (legacy)`)
