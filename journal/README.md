@@ -398,6 +398,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [U5b: a long row took an agent past its memory in a refill](U5b-a-long-row-in-a-refill.md)
 - [K5: a disk went back to just before a commit that only its client knew of](K5-a-commit-that-only-its-client-knew.md)
 - [K5b: a disk goes back to just before a commit, and its machine restarts too](K5b-the-machine-restarts-too.md)
+- [K5d: an empty disk opens beside a restored etcd](K5d-an-empty-disk-and-a-restored-etcd.md)
 - [K5c: an old disk passed although its machine remembered a later commit](K5c-a-witness-that-was-not-asked.md)
 - [D3c: A schema change that was made while the library was not loaded never reached the standby](D3c-changes-without-the-library.md)
 - [D3d: A role that was changed while the library was not loaded stayed as it was on the standby](D3d-role-changes-without-the-library.md)

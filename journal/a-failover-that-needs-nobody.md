@@ -53,7 +53,7 @@ A link and a witness that fail together, of which only the witness returns, did 
 | Withhold while the primary's coordinator has its seat in etcd | A region that has lost all its servers and nothing else would need a person. |
 | **The same, but only if that coordinator does not answer** | Chosen (`link_cut`). Nobody may write until the link is mended or an operator decides. |
 
-With all of the primary's coordinators dead as well, it still fires. The model has neither lapses that last nor this rule.
+With all of the primary's coordinators dead as well, it still fires (N110). The model has neither lapses that last nor this rule.
 
 **Whoever forgot the setting on etcd's members** was told by `status` that the failover would begin, until the region was lost. The elected coordinator now sends the first fence every 5 s with a comparison that cannot hold, and `status` warns if the guard refuses it.
 

@@ -22,4 +22,4 @@ Keys go through `sort`, which spills to files. Asking the server for `count(DIST
 No marker has the checksum of an instant. The first idea was to add the commits to each table's lanes at the earlier sync point, but the archive's books have only the hash of those lanes.
 So the verifier goes the other way. It has the restored rows' lanes, takes the earlier commits out, and must get the earlier digest. It adds the later ones, and must get the later digest. Either would do, which
 matters when a statement discards values with no record: a `TRUNCATE` after the instant would make an emptied table pass, so that side does not count. With such statements on both sides within one interval,
-nothing ties the rows but the rows of the earlier sync point, which the script does not have. It says so, and fails.
+nothing ties the rows but the rows of the earlier sync point, which the script does not have. It says so, and fails (Y5d).

@@ -69,8 +69,8 @@ Only a table that lost a column or changed its binding in between is hashed from
 
 ## What is left
 
-- A node that is copied again has no commits from before its first new sync point. That time is refused.
-- After a failover and the way back, an instant in between has the returning cluster's commits. It is not refused, though the other cluster's commits of that time were given up.
+- A node that is copied again has no commits from before its first new sync point. That time is refused (Y5b).
+- After a failover and the way back, an instant in between has the returning cluster's commits. It is not refused, though the other cluster's commits of that time were given up (Y5c).
 - `hold --at` looks for the commits only if the time lies over 3 s after a sync point. So it may hold an instant that `restore --at` refuses.
 
 ## An independent review
