@@ -22,7 +22,8 @@ func TestCommitsStayInOrderAfterAStartWithAWrongClockWhileAnAgentIsDown(t *testi
 	}{
 		"ahead": {2, 80 * time.Millisecond, false, false}, "behind": {2, -80 * time.Millisecond, false, false},
 		"ahead and followed": {3, 80 * time.Millisecond, false, false}, "excused": {2, 80 * time.Millisecond, true, false},
-		"ahead and stood in for": {2, 80 * time.Millisecond, false, true},
+		"ahead and stood in for": {2, 80 * time.Millisecond, false, true}, "behind and stood in for": {2, -80 * time.Millisecond, false, true},
+		"followed and stood in for": {3, 80 * time.Millisecond, false, true}, "excused and stood in for": {2, 80 * time.Millisecond, true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			lab, ctx := labtest.Start(t, rig.Options{Nodes: c.nodes, Shards: c.nodes, FakeClocks: true}), t.Context()
