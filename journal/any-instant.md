@@ -67,11 +67,24 @@ Only a table that lost a column or changed its binding in between is hashed from
 - The later sync point's sequences looked good enough. But a `RESTART` late in a stall makes it forget how high they were. The samples are kept with the commits.
 - The time after a failover's last sync point looked like any other. Restoring it would have said OK without the commits that were lost. Markers now say how long that lasted.
 
+## The way back
+
+After a failover and the way back, an instant in between was restored without the other cluster's commits (Y5c). That course set no `lost_until`, and nor did a rebuild that keeps the earlier of two primaries.
+Setting it is not enough. A commit in the new reign's chain ends the lost time, and here the chain begins with the returning cluster's old commits.
+
+| Option | Against |
+|---|---|
+| Let no commit end the lost time | After any failover from a clock that was ahead, good instants are refused. |
+| Clear `has_commits` in those batches | No marker vouches for it, and a node that applies them again in a later reign would not know. |
+| A further field in the marker | It is plainer, but changes the hash, the wire, a table and every checker for one bit. |
+| Negate `lost_until` (chosen) | The sign needs explaining. |
+
+The returning cluster's last instants before the failover are refused too, since nothing records when the other cluster first committed.
+A failover to an earlier point and a forced one already set `lost_until`. `hold --at` looked at the commits only over 3 s after a sync point. It now always does, by the code of `restore --at`.
+
 ## What is left
 
 - A node that is copied again has no commits from before its first new sync point. That time is refused (Y5b).
-- After a failover and the way back, an instant in between has the returning cluster's commits. It is not refused, though the other cluster's commits of that time were given up (Y5c).
-- `hold --at` looks for the commits only if the time lies over 3 s after a sync point. So it may hold an instant that `restore --at` refuses.
 
 ## An independent review
 

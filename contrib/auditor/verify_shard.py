@@ -222,7 +222,8 @@ def check_instant(statement: dict) -> None:
             or rolled_up("chain", "after", "link") != after["commits"]
             or not starts_again and rolled_up("chain", "before", "link") != before.get("commits")):
         sys.exit("the bundle's nodes do not add up to the sync points on either side of its instant")
-    if at <= int(after.get("lost_until", 0)) and all(node["link"] == zero for node in nodes):
+    lost_until = int(after.get("lost_until", 0))
+    if at <= abs(lost_until) and (lost_until < 0 or all(node["link"] == zero for node in nodes)):
         sys.exit("a failover has given up the time of the bundle's instant")
 
 

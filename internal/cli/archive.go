@@ -171,10 +171,10 @@ up to that time too. "tidemark archive list" shows holds.`,
 	return cmd
 }
 
-// placeHold succeeds only if the sync point can be restored once it is held. A hold that is there already gets the lapse that is asked for now.
+// placeHold succeeds only if the sync point or instant can be restored once it is held. A hold that is there already gets the lapse that is asked for now.
 func placeHold(ctx context.Context, choice restore.Choice, h *archive.Hold) error {
 	placed := false
-	_, _, err := choice.Find(ctx, func(m fleet.Marker) error {
+	_, itineraries, err := choice.Find(ctx, func(m fleet.Marker) error {
 		h.Point, h.Onward = archive.PointOf(m), choice.At.After(m.U.Time())
 		holds, err := choice.Archive.Holds(ctx)
 		if i := slices.IndexFunc(holds, h.Same); i >= 0 {
@@ -187,6 +187,9 @@ func placeHold(ctx context.Context, choice restore.Choice, h *archive.Hold) erro
 		}
 		return err
 	})
+	if err == nil {
+		_, err = choice.Instant(ctx, itineraries)
+	}
 	if err != nil && placed {
 		_ = choice.Archive.Release(ctx, *h)
 	}

@@ -53,6 +53,7 @@ type Marker struct {
 	// Commits rolls up the nodes' chains of commits. It is zero in a marker of version 1: one of format 1, or the record of a fork.
 	Commits Digest `json:"commits,omitzero"`
 	// LostUntil is set if a failover may have given up commits above the marker before. None of those is later than this.
+	// It is negated if the reign took the course Back. See GivesUp.
 	LostUntil Timestamp `json:"lost_until,omitzero"`
 	// BackTo is set in the record of a fork. The rows are again those of the sync point with this number.
 	BackTo uint64 `json:"back_to,omitempty"`
@@ -97,8 +98,23 @@ func (r Role) MarkerAfter(previous Marker, u Timestamp, nodes int, checksum, com
 	m.Commits = commits
 	if r.LostUntil > previous.U {
 		m.LostUntil = r.LostUntil
+		if r.Course == Back {
+			m.LostUntil = -r.LostUntil
+		}
 	}
 	return m
+}
+
+// GivesUp reports whether a failover may have given up commits that a time above the marker before should have. committed says that the
+// reign's chain has a commit up to that time.
+//
+// LostUntil is from clocks that may have been ahead, and a commit of the new reign normally shows that the lost time was over. After
+// the way back it shows nothing, because the chain begins with what that cluster had committed before the other took over.
+func (m Marker) GivesUp(at Timestamp, committed bool) bool {
+	if m.LostUntil < 0 {
+		return at <= -m.LostUntil
+	}
+	return at <= m.LostUntil && !committed
 }
 
 // Follows reports whether m continues the ledger directly after previous.

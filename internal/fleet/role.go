@@ -61,7 +61,7 @@ type Role struct {
 	AcceptUnarchived bool `json:"accept_unarchived,omitempty"`
 	// Diverged says that the reign began with a failover, so Standby may hold commits beyond Base.
 	Diverged bool `json:"diverged,omitempty"`
-	// LostUntil is when that failover ended the reign before, if it gave up the commits beyond Base.
+	// LostUntil is when that failover ended the reign before, whose commits beyond Base it gave up.
 	LostUntil Timestamp `json:"lost_until,omitempty"`
 	// EarlierLoss is the last failover before this reign. See LastLoss.
 	EarlierLoss Loss `json:"earlier_loss,omitzero"`

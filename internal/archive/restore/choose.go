@@ -42,14 +42,10 @@ type Ledger interface {
 
 // Find gives the sync point and each node's way to it. hold is called in between, so that those ways stay open.
 //
-// For a time, it is the newest sync point up to then. One that lies long before lacks commits that whoever named the time expects, so
-// it is refused unless the archive has those.
+// For a time, it is the newest sync point up to then. Only Instant tells whether the archive has the commits since.
 func (choice Choice) Find(ctx context.Context, hold func(fleet.Marker) error) (fleet.Marker, []*archive.Itinerary, error) {
 	m, itineraries, confirmed, err := choice.propose(ctx, hold)
-	if err = cmp.Or(confirmed(), err); err == nil && choice.Point == 0 && fleet.TimestampAt(choice.At).Sub(m.U) > fleet.FurthestPoint {
-		_, err = choice.Instant(ctx, itineraries)
-	}
-	return m, itineraries, err
+	return m, itineraries, cmp.Or(confirmed(), err)
 }
 
 // propose is Find without the wait for etcd, which may be a region away. confirmed waits for it, and its error comes first.

@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -53,7 +54,10 @@ func TestATimeIsAnsweredOnlyByASyncPointNearIt(t *testing.T) {
 	s.run(&record, "points --from", fork.Fork)
 	pgtest.Must(t, s.Start(ctx, "server:east"))
 	s.run(nil, "rejoin --yes --discard-unreported")
-	s.run(&held, "hold before-the-fork --wait", pgtest.Patience, at(record.U.Time()))
+	given := fmt.Sprintf("between sync points %d and %d", record.Predecessor(), record.Number)
+	s.fails(refused, given, "hold before-the-fork --wait", pgtest.Patience, at(record.U.Time()))
+	s.run(&last, "points --from", record.Predecessor())
+	s.run(&held, "hold before-the-fork --wait", pgtest.Patience, at(last.U.Time()))
 	if held.Point.Number != record.Predecessor() {
 		t.Errorf("it holds sync point %d, and the fork's record is %d", held.Point.Number, record.Number)
 	}

@@ -23,7 +23,7 @@ type Instant struct {
 // Instant reads the commits that lead on from what Find has given to the chosen time. It gives nil if the choice is the sync point itself.
 func (choice Choice) Instant(ctx context.Context, itineraries []*archive.Itinerary) (*Instant, error) {
 	in := &Instant{At: fleet.TimestampAt(choice.At), Before: itineraries[0].Marker, Nodes: make([]*Advance, len(itineraries))}
-	if choice.Point != 0 || in.At == in.Before.U {
+	if choice.Point != 0 || in.At == in.Before.U && !in.Before.GivesUp(in.At, true) {
 		return nil, nil
 	}
 	after, intervals, err := choice.intervals(ctx, itineraries)
@@ -89,8 +89,7 @@ func (in *Instant) link() error {
 		}
 		return archive.Forged("its nodes' commits do not add up to sync point %d", in.Before.Number)
 	}
-	// LostUntil is from clocks that may have been ahead. A commit of the new reign shows that it was over.
-	if in.At <= in.After.LostUntil && !committed {
+	if in.Before.GivesUp(in.At, true) || in.After.GivesUp(in.At, committed) {
 		return archive.Inexact(in.Before, in.After, archive.GivenUp)
 	}
 	return nil

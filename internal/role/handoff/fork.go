@@ -48,7 +48,7 @@ func setOrigin(s situation, m *store.Move) {
 	}
 	r.Course, h.Point = h.Course, r.Origin()
 	r.LostUntil = 0
-	if r.Diverged && h.Course != fleet.Back {
+	if r.Diverged {
 		// This machine's clock may be behind the old primary's, which gave the lost commits their timestamps.
 		lastLeaseEnd := s.renewals.Newest().Time().Time().Add(s.Role.Lease)
 		r.LostUntil = max(fleet.TimestampAt(s.now), fleet.TimestampAt(lastLeaseEnd), s.Role.LostUntil, r.Base.U+1)

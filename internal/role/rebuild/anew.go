@@ -43,6 +43,16 @@ func beginAnew(role *fleet.Role, head fleet.Marker) {
 	role.Base = head
 }
 
+// raiseLostUntil notes that the new reign gives up what the other cluster has committed so far. That one's clocks may be ahead of this machine's.
+func (e evidence) raiseLostUntil(role *fleet.Role) {
+	role.LostUntil = max(role.LostUntil, fleet.TimestampAt(e.now))
+	for _, r := range e.servers {
+		if r.Cluster == role.Standby {
+			role.LostUntil = max(role.LostUntil, r.state.Clock)
+		}
+	}
+}
+
 // raiseBase takes a later sync point as the base of a reign that has none of its own yet. A rebuild may have begun that reign without
 // the cluster that holds the ledger. A failover through an etcd that had gone back names too old a base too, and the nodes have
 // refused to open there. Nodes that went on with their own commits do not depend on the base.

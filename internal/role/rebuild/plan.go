@@ -107,6 +107,7 @@ func (e evidence) plan(without []string) (Plan, error) {
 	role.AddedAfter = nil // these were revisions of the lost etcd
 	if e.needsNewReign(newest, p.Head) {
 		beginAnew(role, p.Head)
+		e.raiseLostUntil(role)
 	}
 	e.raiseBase(role, p.Head)
 	return p, nil
@@ -449,6 +450,9 @@ func (e evidence) contents(role fleet.Role) store.Contents {
 	c.Role.FirstNumber = max(role.FirstNumber, head.Number+spareNumbers)
 	if role.Course == fleet.Back {
 		e.raiseBase(&c.Role, head) // the archive is read only after the plan
+	}
+	if role.Course == fleet.Back && role.Reign == role.Epoch {
+		e.raiseLostUntil(&c.Role) // the other cluster may have committed until it was fenced
 	}
 	if u, nodes := e.furthestCommon(role, head); u != 0 {
 		var parts, links []checksum.Part

@@ -526,6 +526,11 @@ func TestAnOperatorDecidesBetweenRecordsThatHaveParted(t *testing.T) {
 		if role := mustPlan(t, e).Role; role.Primary != "east" || role.Reign <= since+1 || role.Course != fleet.Back {
 			t.Errorf("%s, and to go on with the earlier reign the rebuild planned %+v", name, role)
 		}
+		ahead := fleet.TimestampAt(e.now.Add(time.Minute))
+		e.servers[2].state.Clock = ahead
+		if until := mustPlan(t, e).Role.LostUntil; until < ahead {
+			t.Errorf("%s, and west's commits are given up until %v, though its clock had come to %v", name, until, ahead)
+		}
 	}
 }
 
