@@ -62,3 +62,5 @@ That write cannot begin before f: if it could, the power might fail when it is d
 on two machines. A synchronous replica is just that, and also keeps the commit. The 250 ms only say how much of the partner's disk a plain loss of power takes back.
 
 Before a node's first lease no agent or coordinator need have started, so there may be no other disk at all. The only way out is that `init` stops a running database's writes until they have.
+
+The proof does not cover an empty disk beside a restored etcd, which passed while its partner was only down. It now waits. See [K5d](K5d-an-empty-disk-and-a-restored-etcd.md), also for what is left of that.

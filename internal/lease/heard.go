@@ -230,13 +230,50 @@ func requireAllHeard(ctx context.Context, env Env, q database.Querier, role flee
 
 // RequireUnheard refuses to fill an empty server anew if a partner has heard from its node in this reign. etcd would know of that
 // too, unless it was restored. An empty disk cannot check a note's signature, so any note counts.
+//
+// If etcd may have been restored, every candidate in the region has to answer. The other region's are asked too, but not waited
+// for, since a failover has usually lost them.
 func RequireUnheard(ctx context.Context, env Env, role fleet.Role) error {
-	for _, said := range recall(ctx, env, role, store.Heard{}) {
+	inDoubt := !etcdSawWholeReign(ctx, env, role)
+	var far []string
+	for _, c := range partner.Candidates(env.Config, role, env.Server) {
+		if inDoubt && c.Far {
+			far = append(far, c.Name)
+		}
+	}
+	var wait error
+	for _, said := range recall(ctx, env, role, store.Heard{Partners: far}) {
 		if len(said.Notes) > 0 {
 			return problem.New(OldDisk, "cannot open server %q: it is empty, and %q has heard of commits of its node that etcd does not know of", env.Server.Name, said.By).
 				WithDetail("etcd has probably been restored from a snapshot.").
 				WithHint(`Bring back the node's own disk, and run "tidemark rebuild". If that disk is lost, see docs/runbooks/fenced-primary.md.`)
 		}
+		if inDoubt && said.Silent && wait == nil && !slices.Contains(far, said.By) {
+			wait = problem.New(Unconfirmed, "cannot open server %q yet: it is empty, and %s", env.Server.Name, silence(said.By)).
+				WithDetail("etcd may have been restored since the handoff, so only a partner would know whether the node has taken writes.").
+				WithHint("Start that process. If its disk is lost for good, start it on an empty one, which gives up any commits that only it had heard of.")
+		}
 	}
-	return nil
+	return wait
+}
+
+// etcdSawWholeReign reports whether etcd is known to have run since the reign's base was published, and since its handoff began.
+// No restore can then have taken a lease of this reign from it.
+func etcdSawWholeReign(ctx context.Context, env Env, role fleet.Role) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*askTimeout) // for two questions
+	defer cancel()
+	standing, err := env.Store.Standing(ctx, role.Reign-1)
+	if err != nil {
+		return false
+	}
+	// A failover that is finished again in a restored etcd may publish its base after the restore.
+	since := role.Base
+	if steps := standing.Handoff.Timeline; len(steps) > 0 && steps[0].At.Before(since.Time) {
+		since.Time = steps[0].At
+	}
+	now, agreed := env.Time.Now()
+	if !agreed {
+		now = time.Now()
+	}
+	return env.Store.HasRunSince(ctx, role, since, now)
 }

@@ -150,7 +150,7 @@ func TestAPartnerTellsOnlyThoseWhoRenewANodesLeaseWhatItHasHeard(t *testing.T) {
 	pgtest.Must(t, err)
 
 	// An empty server of this node must not be filled at the reign's base, whatever etcd says. In a later reign it may be.
-	env := lease.Env{Config: cfg, Server: server, Transport: as(primary)}
+	env := lease.Env{Config: cfg, Server: server, Store: n.etcd, Transport: as(primary)}
 	pgtest.Eventually(t, "a partner has heard from the node", func() bool { return problem.Has(lease.RequireUnheard(ctx, env, role), lease.OldDisk) })
 	pgtest.Eventually(t, "each candidate knows since when it has had its folder", func() bool {
 		asked := fleet.TimestampAt(time.Now())
