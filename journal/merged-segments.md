@@ -46,4 +46,4 @@ Two readers that were built at the same time did not allow for merging or for th
 A build that merges three segments at a time, after a second, held under load through eight kills, a revoked signer and a change of authority. `archive check` found a merged object
 that was cut short, and one that was removed. Seven of nine lab tests of forks, copies, retirement, expiry and lost disks passed with it. The test of expiry assumes that a hold keeps only its own segment, and not
 the merged object around it. The test of a node's credentials met a race that has nothing to do with merging: a salvage came before the failover's refill, and took no earlier markers. It now does, which adds
-the reading of `retention.history` of markers to each salvage. That cost was not measured. Two archivers at once, and a restore that reads while its objects move, were only read.
+the reading of `retention.history` of markers to each salvage. That cost was not measured. The salvage then forgot to record where those markers begin, so an audit would have missed the removal of the oldest; an older test caught that. Two archivers at once, and a restore that reads while its objects move, were only read.

@@ -44,7 +44,8 @@ func QueueSalvaging(statements *pgx.Batch, u fleet.Timestamp, hasSecrets bool) {
 	statements.Queue(`DELETE FROM tidemark.copy_snapshots`)
 	statements.Queue(`DELETE FROM tidemark.copy`)
 	statements.Queue(`
-		INSERT INTO tidemark.copy (stage, ready_at, salvaged_in, reign) SELECT $1, $2, reign, CASE WHEN $3 THEN reign ELSE 0 END FROM tidemark.node`,
+		INSERT INTO tidemark.copy (stage, ready_at, salvaged_in, reign, first_point)
+		SELECT $1, $2, reign, CASE WHEN $3 THEN reign ELSE 0 END, (SELECT min(number) FROM tidemark.markers) FROM tidemark.node`,
 		stageDone, int64(u), hasSecrets)
 }
 

@@ -53,7 +53,20 @@ func (d *deployment) awaitListing(node rig.Server, condition string) {
 }
 
 func TestANodeThatLostItsDiskGetsTheMarkersThatEtcdHasTrimmed(t *testing.T) {
-	d, ctx := start(t), t.Context()
+	start(t).loseDiskAndAwaitMarkers()
+}
+
+func TestWithNoArchiveTheTrimmedMarkersComeFromTheOtherNodes(t *testing.T) {
+	emptied := startTuned(t, func(c *config.Config) { c.Archive.URL = "" }).loseDiskAndAwaitMarkers()
+	late, err := trial.Ask[bool](t.Context(), emptied.AdminConninfo, `
+		SELECT EXISTS (SELECT FROM tidemark.markers WHERE age(xmin) > (SELECT age(xmin) FROM tidemark.markers WHERE number = 1))`)
+	if must(t, err); !late {
+		t.Error("the first marker was stored first, so it came from etcd")
+	}
+}
+
+func (d *deployment) loseDiskAndAwaitMarkers() rig.Server {
+	t, ctx := d.t, d.t.Context()
 	kept := d.trimAfter(1050) // more than a page
 	intact, emptied := d.Leaders("west")[0], d.Leaders("west")[1]
 	must(t, d.EmptyDisk(ctx, "server:"+emptied.Name))
@@ -67,13 +80,9 @@ func TestANodeThatLostItsDiskGetsTheMarkersThatEtcdHasTrimmed(t *testing.T) {
 		got, _ := trial.Ask[string](ctx, emptied.AdminConninfo, markers+` AND (SELECT first_point FROM tidemark.copy) = 1`)
 		return got == want
 	})
-	late, err := trial.Ask[bool](ctx, emptied.AdminConninfo, `
-		SELECT EXISTS (SELECT FROM tidemark.markers WHERE age(xmin) > (SELECT age(xmin) FROM tidemark.markers WHERE number = 1))`)
-	if must(t, err); !late {
-		t.Error("the first marker was stored first, so it came from etcd")
-	}
 	d.awaitPoint()
 	d.tidemark("verify")
+	return emptied
 }
 
 func TestAFormerPrimaryListsNoGapThoughItLeadsAgainBeforeItHasFilledIt(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/operate/status"
 	"github.com/tidemark-db/tidemark/lab/labtest"
 	"github.com/tidemark-db/tidemark/lab/payments"
@@ -30,10 +31,12 @@ type deployment struct {
 	layout payments.Layout
 }
 
-func start(t *testing.T) *deployment {
+func start(t *testing.T) *deployment { return startTuned(t, nil) }
+
+func startTuned(t *testing.T, tune func(*config.Config)) *deployment {
 	t.Parallel()
 	layout := payments.Layout{Nodes: 2, Shards: 8, Accounts: 200, Seed: 1}
-	lab := labtest.Start(t, rig.Options{Nodes: layout.Nodes, Shards: layout.Shards, RTT: 20 * time.Millisecond, Populate: trial.Populate(layout)})
+	lab := labtest.Start(t, rig.Options{Nodes: layout.Nodes, Shards: layout.Shards, RTT: 20 * time.Millisecond, Populate: trial.Populate(layout), Tune: tune})
 	return &deployment{lab, t, layout}
 }
 
