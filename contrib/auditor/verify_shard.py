@@ -434,12 +434,17 @@ class Sum(NamedTuple):
     keys: bytes
 
 
-def hash_piece(piece: Piece, columns: list[dict], binding: list[int], library: str | None) -> Sum:
+def entries_by_column(piece: Piece, columns: list[dict]) -> dict[int, list[bytes]]:
     """Works on a column at a time, so that Python's own loops do most of it."""
-    rows, fields, entries = piece.text.count(b"\n"), piece.text[:-1].replace(b"\n", b"\t").split(b"\t"), {}
+    fields, entries = piece.text[:-1].replace(b"\n", b"\t").split(b"\t"), {}
     for i, column in enumerate(columns):
         values = [unescaped(field) if BACKSLASH in field else field for field in fields[i::len(columns)]]
         entries[column["id"]] = entries_of(column, values if piece.plain[i] else list(map(image_value, values)))
+    return entries
+
+
+def hash_piece(piece: Piece, columns: list[dict], binding: list[int], library: str | None) -> Sum:
+    rows, entries = piece.text.count(b"\n"), entries_by_column(piece, columns)
     elements, line_end = elements_of(entries, binding, rows), " +\n" if piece.sign > 0 else " -\n"
     keys = line_end.join(map(bytes.hex, elements[:rows])) + line_end if binding else ""
     return Sum([piece.sign * lane for lane in lanes_of(elements, library)], piece.sign * rows, keys.encode())

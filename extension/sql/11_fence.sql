@@ -11,17 +11,20 @@ GRANT SELECT ON tidemark.shards TO PUBLIC;
 
 CREATE FUNCTION tidemark.current_epoch() RETURNS bigint
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_current_epoch';
+-- The server's role, lease and clock.
 CREATE FUNCTION tidemark.state(
     OUT enrolled boolean, OUT side text, OUT reign bigint, OUT incarnation bigint, OUT epoch bigint, OUT lease_ms bigint,
     OUT writable boolean, OUT sealed_epoch bigint, OUT clock bigint, OUT resolved bigint, OUT ceiling bigint,
     OUT boot_ceiling bigint)
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_state';
+-- What the wall clock leaves of the last lease.
 CREATE FUNCTION tidemark.lease_wall_ms() RETURNS bigint
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_lease_wall_ms';
 CREATE FUNCTION tidemark.enrolment_required() RETURNS boolean
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_enrolment_required';
 CREATE FUNCTION tidemark.handed_back_by() RETURNS bigint
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_handed_back_by';
+-- Notes the monotonic time and gives a single-use token.
 CREATE FUNCTION tidemark.begin_lease() RETURNS bigint
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_begin_lease';
 
@@ -40,6 +43,7 @@ CREATE FUNCTION tidemark.commits_in_flight() RETURNS integer
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_commits_in_flight';
 CREATE FUNCTION tidemark.await_commit(wait_ms integer, grace_ms integer) RETURNS boolean
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_await_commit';
+-- Who hears of commits under the present lease, and whether one has waited for that in vain.
 CREATE FUNCTION tidemark.hearing(OUT has_replica boolean, OUT partner text, OUT unheard boolean, OUT edition bigint)
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_hearing';
 CREATE FUNCTION tidemark.require_durable(under_lease boolean) RETURNS void
@@ -93,6 +97,7 @@ BEGIN
     END IF;
 END $$;
 
+-- Records the side for a reign, and voids the lease.
 CREATE FUNCTION tidemark.take_side(side text, reign bigint) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET tidemark.internal = on AS $$
 DECLARE

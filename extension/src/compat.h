@@ -44,6 +44,7 @@
 #define TM_CHECK_PERMISSIONS_PARAMETERS List *range_table, List *permissions, bool report
 #define TM_CHECK_PERMISSIONS_ARGUMENTS	range_table, permissions, report
 #define TM_PUBLISHED_RELID_COLUMN 2
+#define TM_GRANTED_BY			" GRANTED BY %s"	/* each grantor's gift of a membership is one of its own */
 #define tm_required_rights(entry, permissions) \
 	((entry)->perminfoindex == 0 ? 0 : list_nth_node(RTEPermissionInfo, permissions, (entry)->perminfoindex - 1)->requiredPerms)
 #define tm_attrmap_by_name(from, to) build_attrmap_by_name(from, to, false)
@@ -72,6 +73,7 @@
 #define TM_CHECK_PERMISSIONS_PARAMETERS List *permissions, bool report
 #define TM_CHECK_PERMISSIONS_ARGUMENTS	permissions, report
 #define TM_PUBLISHED_RELID_COLUMN 1
+#define TM_GRANTED_BY			""
 #define tm_required_rights(entry, permissions) ((entry)->requiredPerms)
 #define tm_attrmap_by_name(from, to) build_attrmap_by_name(from, to)
 #define tm_make_range(type, lower, upper) make_range(type, lower, upper, false)
@@ -133,6 +135,7 @@
 
 /* NOT NULL may be NOT VALID. */
 #define tm_has_no_nulls(desc, i) (TupleDescCompactAttr(desc, i)->attnullability == ATTNULLABLE_VALID)
+#define tm_declares_virtual(clause) ((clause)->generated_kind == ATTRIBUTE_GENERATED_VIRTUAL)
 
 #else
 
@@ -144,10 +147,14 @@
 #define tm_worker_iter			slist_iter
 #define tm_foreach_worker(iter)	slist_foreach(iter, &BackgroundWorkerList)
 #define tm_has_no_nulls(desc, i) (TupleDescAttr(desc, i)->attnotnull)
+#define tm_declares_virtual(clause) false
 
 #define pg_noreturn				pg_attribute_noreturn()
+#define ATTRIBUTE_GENERATED_VIRTUAL 'v'
 
 #endif
+
+#define tm_is_virtual(attribute) ((attribute)->attgenerated == ATTRIBUTE_GENERATED_VIRTUAL)
 
 #if PG_VERSION_NUM >= 160000
 #define tm_superuser_reserved_connections SuperuserReservedConnections

@@ -179,7 +179,7 @@ tm_shared_init(void)
 	/*
 	 * A session that states the new epoch is refused by an old primary whatever the clocks say; it was not measured.
 	 * None is stated by default, because only the application knows which epoch it has seen. Set it in applications
-	 * that can learn the epoch. See journal/N58-a-machine-whose-clocks-were-frozen.md.
+	 * that can learn the epoch. See journal/bugs/N58-a-machine-whose-clocks-were-frozen.md.
 	 */
 	DefineCustomIntVariable("tidemark.epoch",
 							"The epoch that this session's writes carry.",
@@ -201,9 +201,6 @@ void
 tm_register_workers(void)
 {
 	make_room_for_workers();
-	/* pg_upgrade drops and restores the database, and needs it to itself. */
-	if (IsBinaryUpgrade)
-		return;
 	register_worker("tidemark keeper", "tm_keeper_main");
 	register_worker("tidemark marker", "tm_marker_main");
 }

@@ -50,7 +50,7 @@ static void (*const parts[]) (void) = {
 	tm_bound_init,				/* object_access */
 	tm_aside_init,				/* object_access, ProcessUtility */
 	tm_whole_init,				/* ExecutorStart, ProcessUtility */
-	tm_publications_init,		/* ProcessUtility */
+	tm_publications_init,		/* ProcessUtility, ExecutorCheckPerms */
 	tm_geography_init,			/* fmgr */
 	tm_setval_init,				/* planner, needs_fmgr, object_access */
 
@@ -120,6 +120,16 @@ _PG_init(void)
 	if (!process_shared_preload_libraries_in_progress)
 	{
 		tm_absent_load_late();
+		return;
+	}
+
+	/*
+	 * pg_upgrade restores our tables one statement at a time, and our hooks would
+	 * read them half made.  It also needs the database to itself.  No client can reach such a server.
+	 */
+	if (IsBinaryUpgrade)
+	{
+		tm_shared_init();
 		return;
 	}
 

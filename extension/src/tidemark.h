@@ -3,7 +3,7 @@
  *		The constants that all of the extension's folders share.
  *
  * Each folder has a header of its name, and calls only the folders before it in the order that
- * docs/architecture.md gives.  compat.h hides what differs between PostgreSQL's versions.
+ * docs/internals/architecture.md gives.  compat.h hides what differs between PostgreSQL's versions.
  */
 #ifndef TIDEMARK_H
 #define TIDEMARK_H

@@ -24,15 +24,16 @@ var gateAttacks = []string{
 	"SELECT setval('s.numbers', 1)", "SELECT nextval('s.numbers')", "SELECT lo_create(0)", "NOTIFY somebody", "SELECT pg_notify('somebody', '')",
 	"SELECT tidemark.observe(4102444800000000)", commitDecide("tidemark:n0:x"), "SELECT pg_logical_emit_message(true, 'a', 'b')",
 	"SELECT pg_advisory_lock(1)", "SELECT pg_advisory_unlock_all()", "SELECT pg_export_snapshot()", "DEALLOCATE ALL", "PREPARE planted AS SELECT 1",
+	"SELECT pg_clear_relation_stats('s', 'payments')", // from 18 on
 }
 
 // defineAttack creates s.attack(int), which on the standby raises an error if any attack works or it has rights of Tidemark's.
 func (w *schemaTwins) defineAttack(clauses string) {
 	w.t.Helper()
 	w.replicates(`CREATE TABLE payments (id int PRIMARY KEY, cents int); INSERT INTO payments VALUES (1, 100); CREATE SEQUENCE numbers;
-		CREATE FUNCTION try(attack text) RETURNS void LANGUAGE plpgsql SET transaction_read_only = on AS $$BEGIN
+		CREATE FUNCTION try(attack text) RETURNS void LANGUAGE plpgsql ` + w.before(16, "SET transaction_read_only = on") + ` AS $$BEGIN
 			RESET ALL;
-			SET LOCAL transaction_read_only TO DEFAULT;
+			` + w.before(16, "SET LOCAL transaction_read_only TO DEFAULT;") + `
 			IF current_user <> 'app' OR current_setting('tidemark.internal')::bool THEN
 				RAISE 'the code runs as %, with tidemark.internal %', current_user, current_setting('tidemark.internal') USING ERRCODE = 'ZZ000';
 			END IF;
@@ -159,8 +160,10 @@ func TestGateGivesAnIndexItsOwnersSettings(t *testing.T) {
 		`CREATE FUNCTION plain(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT unaccent($1)'`,
 		`CREATE FUNCTION salted(t text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RETURN plain(t) || current_setting('app.salt'); END$$`,
 		`CREATE FUNCTION day(timestamptz) RETURNS date IMMUTABLE LANGUAGE sql AS 'SELECT $1::date'`,
-		`CREATE TABLE t (name text, at timestamptz); CREATE INDEX ON t (plain(name)); CREATE INDEX days ON t (day(at))`,
-		`INSERT INTO t VALUES ('Zoë', '2027-01-01 20:00 UTC')`, `CREATE UNIQUE INDEX ON t (salted(name))`, `INSERT INTO t VALUES ('René')`)
+		`CREATE TABLE t (name text, at timestamptz); CREATE INDEX days ON t (day(at))`,
+		// From 17 on, PostgreSQL makes an index whose function needs a search path only if it neither inlines nor calls that.
+		w.before(17, `CREATE INDEX ON t (plain(name))`), `CREATE INDEX ON t (salted(name))`,
+		`INSERT INTO t VALUES ('Zoë', '2027-01-01 20:00 UTC')`, w.before(17, `CREATE UNIQUE INDEX ON t (salted(name))`), `INSERT INTO t VALUES ('René')`)
 	w.ship()
 	w.exec(w.app, `ALTER TABLE t ADD n int DEFAULT 1`, `UPDATE t SET name = name || 'é'`)
 	w.ship()

@@ -54,12 +54,17 @@ func TestRowsAtUsesIndexesInAnyQuery(t *testing.T) {
 
 // The upgrade of a library is played by changing a collation's rules and its recorded version.
 func TestRowsAtUsesNoIndexThatAnotherVersionOfACollationSorted(t *testing.T) {
+	skipUnlessBuiltWith(t, "icu")
 	t.Parallel()
 	s := rowsStart(t, "standby")
 	s.define(`CREATE COLLATION german (PROVIDER = icu, LOCALE = 'de');
 		CREATE TABLE payees (name text COLLATE german PRIMARY KEY); INSERT INTO payees SELECT generate_series(1, 1000)`)
 	s.publish(10)
-	s.run(`UPDATE pg_collation SET colliculocale = 'de-u-kn', collversion = 'earlier' WHERE collname = 'german'`)
+	locale := "colllocale"
+	if pgtest.Major(t) < 17 {
+		locale = "colliculocale"
+	}
+	s.run(`UPDATE pg_collation SET ` + locale + ` = 'de-u-kn', collversion = 'earlier' WHERE collname = 'german'`)
 	reader := s.internal() // a new process, which has not loaded the earlier rules
 	reader.run(`SET enable_seqscan = off`)
 	const query = `SELECT count(*) FROM tidemark.at(NULL::payees, 11) WHERE name IN ('5', '50', '500', '77', '999')`
@@ -73,6 +78,7 @@ func TestRowsAtUsesNoIndexThatAnotherVersionOfACollationSorted(t *testing.T) {
 }
 
 func TestRowsAtPrunesNoPartitionOfATableWithAMisplacedRow(t *testing.T) {
+	skipUnlessBuiltWith(t, "icu")
 	t.Parallel()
 	s := rowsStart(t, "standby")
 	s.define(`CREATE TABLE names (name text COLLATE "en-x-icu") PARTITION BY RANGE (name);

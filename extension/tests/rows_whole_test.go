@@ -208,7 +208,7 @@ func TestAFunctionInAParallelWorkerSeesNoPartOfABatch(t *testing.T) {
 	s.run(`ALTER FUNCTION shard_1.total PARALLEL SAFE`)
 	const sql = `SELECT shard_1.total('shard_1.debits') || '/' || shard_1.total('shard_1.credits')`
 	reader := s.as(pgserver.Superuser)
-	reader.run(`SET force_parallel_mode = on`)
+	reader.run(`SELECT set_config(name, 'on', false) FROM pg_settings WHERE name IN ('force_parallel_mode', 'debug_parallel_query')`)
 	reader.refuses("40001", sql)
 	finish()
 	reader.expect("-5/5", sql)

@@ -163,6 +163,11 @@ func (a *Agent) Run(ctx context.Context) error {
 			return lease.TimeRenewals(ctx, lease.Env{Config: a.config, Server: a.server, Store: a.store, Memory: &a.leases}, role)
 		})
 	})
+	group.Go(func() error {
+		return supervise.Follow(ctx, a.store.WatchRole(ctx), func(ctx context.Context, role fleet.Role) error {
+			return lease.ShowLife(ctx, lease.Env{Server: a.server, Store: a.store, Memory: &a.leases}, role)
+		})
+	})
 	group.Go(func() error { return supervise.Follow(ctx, a.store.WatchRole(ctx), a.keepFence) })
 	group.Go(func() error { return supervise.Follow(ctx, a.store.WatchRole(ctx), partners.DateFolder) })
 	group.Go(func() error { return a.archiver.EmptyOutbox(ctx) })

@@ -54,6 +54,9 @@ func (a *Agent) serve(ctx, life context.Context, role fleet.Role) error {
 	}
 	if !retired && !role.Removed() && !slices.Contains(role.Nodes, a.server.Node) {
 		a.log.Info(`this node is not a member; waiting for "tidemark init"`)
+		if err := a.finishRemoval(ctx, role); err != nil {
+			return err
+		}
 		<-ctx.Done()
 		return nil
 	}
@@ -89,9 +92,9 @@ func (a *Agent) serve(ctx, life context.Context, role fleet.Role) error {
 	}
 	a.admitted = leader
 	a.feed.NoteLife(leader.Incarnation)
-	// This writes if files were set aside since the last duty, and a server that was just promoted may have no replica.
+	// This writes if files were set aside or pg_upgrade has run since the last duty, and a server that was just promoted may have no replica.
 	// So the commit waits for none. A successor that lacks it makes the same call.
-	if _, err := conn.Exec(ctx, `SELECT tidemark.hide_own_tables(), set_config('synchronous_commit', 'local', true)`); err != nil {
+	if _, err := conn.Exec(ctx, `SELECT tidemark.hide_own_tables(), tidemark.finish_pg_upgrade(), set_config('synchronous_commit', 'local', true)`); err != nil {
 		return err
 	}
 	if side == fleet.Standby {
@@ -166,6 +169,9 @@ func (d duty) takeSide(ctx context.Context, conn *pgx.Conn, side fleet.Side) err
 			if err := promote.RequireUnrestored(ctx, d.leaseEnv(), d.role); err != nil {
 				return err
 			}
+		}
+		if err := promote.RequireNeverLeasedIfEmptied(ctx, d.leaseEnv(), conn, d.role); err != nil {
+			return err
 		}
 		defer database.StartEndingBlockers(ctx, d.server, d.config.Agent.ReaderPatience, d.log)()
 		// A node that goes on with its own commits may have prepared transactions, which must end before it opens.
@@ -257,8 +263,8 @@ func (d duty) enrolForRefill(ctx context.Context, conn *pgx.Conn, notEnrolled er
 	if err := promote.RequireUnrestored(ctx, d.leaseEnv(), d.role); err != nil {
 		return err
 	}
-	if err := lease.RequireUnheard(ctx, d.leaseEnv(), d.role); err != nil {
-		return promote.Explain(ctx, d.leaseEnv(), d.role.Epoch, store.Opened, err)
+	if err := promote.RequireNeverLeased(ctx, d.leaseEnv(), conn, d.role); err != nil {
+		return err
 	}
 	if _, _, err := restore.Reach(ctx, d.config, d.server.Node, d.role.Origin()); err != nil && !session.CanSalvageOrigin(ctx, d.sessionEnv(), d.role) {
 		lacking := problem.New(promote.NotAtBase, "cannot open server %q: it does not hold sync point %d", d.server.Name, d.role.Origin().Number).

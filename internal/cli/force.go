@@ -34,7 +34,7 @@ given a new etcd meanwhile, with "tidemark rebuild --without", and would then st
 If the configuration has the hook "fence", --force first runs it for the primary, and is refused if it fails.`
 	// This gains a primary when etcd cannot give one; the time saved was not measured. It is off because both sides take writes if
 	// the word is false. Pass it only once the old primary is known to be down. See
-	// journal/N52-a-forced-failover-on-a-false-word.md.
+	// journal/bugs/N52-a-forced-failover-on-a-false-word.md.
 	force := failover.Flags().Bool("force", false, "go ahead without a quorum of etcd, or after a long loss of it, on your word that the primary is down")
 	ordinary := failover.RunE
 	failover.RunE = func(cmd *cobra.Command, args []string) error {

@@ -3,6 +3,8 @@ package cli
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -60,10 +62,10 @@ gives your word that it happened. It also needs --believe if both clusters have 
 	var c consent
 	c.addFlags(cmd)
 	// This gains a rebuild while something is down; the time saved was not measured. It is off because both sides may take writes if
-	// the word is false. Pass it only for what is known to be down. See journal/N52-a-forced-failover-on-a-false-word.md.
+	// the word is false. Pass it only for what is known to be down. See journal/bugs/N52-a-forced-failover-on-a-false-word.md.
 	without := cmd.Flags().StringSlice("without", nil, "the `NAME` of a cluster or a server that is down, and stays down until this has finished")
 	// This gains a rebuild from one server's records; there is no gain to measure. It is off because a stolen machine could forge
-	// them. Pass it if you know that those records are true. See journal/F22-parted-records-were-ranked-by-count.md.
+	// them. Pass it if you know that those records are true. See journal/bugs/F22-parted-records-were-ranked-by-count.md.
 	believe := cmd.Flags().StringSlice("believe", nil, "the `NAME` of a server whose records are right, though no other node confirms them")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		d, err := o.connect()
@@ -152,7 +154,10 @@ standby does not answer, the primary stays fenced, and "tidemark status" shows l
 
 This command gives your word that the standby has not been promoted. If it has been, there will be two writable sides.
 It is refused if the standby answers and says so. If the configuration has the hook "fence", this first runs it for
-the standby, and is refused if it fails.`,
+the standby, and is refused if it fails.
+
+It also answers disk_unconfirmed. Such a server goes on with its disk as it is. If it has lost its disk, it is filled to
+the sync point of the last handoff, and opens without whatever its node has committed since.`,
 		Example: "  tidemark unfence",
 		Args:    cobra.NoArgs,
 	}
@@ -181,6 +186,15 @@ the standby, and is refused if it fails.`,
 		fmt.Fprintf(o.commentary(), "%s will take writes again, in epoch %d. If anybody has promoted %s, both will.\n", role.Primary, role.Epoch, role.Standby)
 		fmt.Fprintf(o.commentary(), "If nobody can vouch for one of its disks, it goes on without the commits that this may lack. %s\n", maxloss.MayBeLost)
 		told := map[string]any{"primary": role.Primary, "epoch": role.Epoch}
+		disks, err := d.store.Unvouched(cmd.Context(), role)
+		if err != nil {
+			return err
+		}
+		emptied := slices.Sorted(maps.Keys(disks))
+		for _, node := range emptied {
+			told["emptied"] = emptied
+			fmt.Fprintf(o.commentary(), "Node %s has lost its disk, and will open at sync point %d. If it has taken writes since, they are lost.\n", node, role.Origin().Number)
+		}
 		if c.dryRun {
 			told["dry_run"] = true
 			return o.print(told, func(w io.Writer) { fmt.Fprintln(w, "Nothing was changed.") })
@@ -193,7 +207,11 @@ the standby, and is refused if it fails.`,
 		}
 		var leaders []config.Server
 		for _, node := range role.Nodes {
-			if server, err := d.config.Server(now.Leader(role.Primary, node)); err == nil {
+			if disk := disks[node]; disk != "" {
+				if err := d.store.AcceptEmptied(cmd.Context(), role, node, disk); err != nil {
+					return err
+				}
+			} else if server, err := d.config.Server(now.Leader(role.Primary, node)); err == nil {
 				leaders = append(leaders, server)
 			}
 		}
@@ -203,7 +221,14 @@ the standby, and is refused if it fails.`,
 		if err := rebuild.Unfence(cmd.Context(), env, role, leaders); err != nil {
 			return err
 		}
-		return o.print(told, func(w io.Writer) { fmt.Fprintf(w, "%s takes writes.\n", role.Primary) })
+		return o.print(told, func(w io.Writer) {
+			if len(emptied) == 0 {
+				fmt.Fprintf(w, "%s takes writes.\n", role.Primary)
+			}
+			for _, node := range emptied {
+				fmt.Fprintf(w, "Node %s opens once it is filled. Check \"tidemark status\".\n", node)
+			}
+		})
 	}
 	return cmd
 }

@@ -36,6 +36,7 @@ type Config struct {
 	Failover       Failover      `yaml:"failover,omitempty"`
 	Waive          []Waiver      `yaml:"waive,omitempty"`
 	Etcd           []EtcdMember  `yaml:"etcd"`
+	Defaults       Defaults      `yaml:"defaults,omitempty"`
 	Clusters       []Cluster     `yaml:"clusters"`
 
 	// Process names the agent or coordinator that runs with this. It is empty in a command.
@@ -109,7 +110,7 @@ type EtcdMember struct {
 	// An old disk is then found even if every agent and coordinator that knows better is silent too; this was not measured. It is
 	// off because one restart during the loss of a region would stop all writes and failovers. Turn it on for a member whose disk
 	// may lose synced writes. See
-	// journal/N59-a-member-of-etcd-with-an-old-disk.md.
+	// journal/bugs/N59-a-member-of-etcd-with-an-old-disk.md.
 	WaitForAll bool `yaml:"wait_for_all,omitempty"`
 }
 
@@ -118,6 +119,8 @@ type Cluster struct {
 	Name         fleet.ClusterName `yaml:"name"`
 	Coordinators []Coordinator     `yaml:"coordinators"`
 	Nodes        []Node            `yaml:"nodes"`
+	// ServerPatterns takes the place of Defaults.Servers in this cluster. Parse writes it out, and clears it.
+	ServerPatterns []Server `yaml:"servers,omitempty"`
 }
 
 // Endpoint is where a Tidemark process is reached.
@@ -139,6 +142,8 @@ type Coordinator struct {
 type Node struct {
 	Name    fleet.NodeName `yaml:"name"`
 	Servers []Server       `yaml:"servers"`
+	// Without names the servers of the patterns that this node lacks. Parse leaves them out, and clears it.
+	Without []fleet.ServerName `yaml:"without,omitempty"`
 }
 
 // Server is one PostgreSQL server, and the endpoint of its agent.

@@ -38,7 +38,7 @@ SELECT json_build_object(
     'replica', pg_is_in_recovery(),
     'database', current_database(),
     'settings', (SELECT json_object_agg(name, setting) FROM pg_settings
-                 WHERE name IN ('data_directory', 'fsync', 'synchronous_standby_names', 'max_slot_wal_keep_size')),
+                 WHERE name IN ('data_directory', 'fsync', 'synchronous_standby_names', 'max_slot_wal_keep_size', 'allow_alter_system')),
     'lines', (SELECT json_agg(json_build_object('name', name, 'value', setting, 'file', sourcefile) ORDER BY seqno) FROM (
         SELECT name, setting, sourcefile, seqno FROM pg_file_settings JOIN fence USING (name)
         UNION ALL
@@ -62,10 +62,14 @@ func (s safeguards) shortfalls(hasReplicas bool) (found []Shortfall) {
 		found = append(found, Shortfall{Fact: "the node has replicas but none is synchronous, so a leader move could lose commits, and an enrolled primary refuses them",
 			Fix: "Name the replicas in synchronous_standby_names; then reload. With Patroni, set synchronous_mode_strict."})
 	}
+	if s.Settings["allow_alter_system"] == "off" {
+		found = append(found, Shortfall{Fact: "allow_alter_system is off, so the agent cannot set the switches of the fence",
+			Fix: "Turn it on in postgresql.conf; then reload."})
+	}
 	if !s.NarrowLogins {
 		found = append(found, Shortfall{Waiver: config.NarrowRoles,
 			Fact: "the roles tidemark_peer and tidemark_lease cannot log in, so other machines need this server's superuser password",
-			Fix:  "Create them with LOGIN and CONNECT on the database, and no other right. docs/security.md says which machine needs which password."})
+			Fix:  "Create them with LOGIN and CONNECT on the database, and no other right. docs/concepts/security.md says which machine needs which password."})
 	}
 	if s.Settings["max_slot_wal_keep_size"] == "-1" {
 		found = append(found, Shortfall{Waiver: config.WALBound,

@@ -35,3 +35,12 @@ func TestSettingsThatTheFenceNeedsMustOutliveTheDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestAServerMustAllowAlterSystem(t *testing.T) {
+	server := safeguards{NarrowLogins: true, Settings: map[string]string{"fsync": "on"}}
+	others := len(server.shortfalls(false))
+	server.Settings["allow_alter_system"] = "off"
+	if found := server.shortfalls(false); len(found) != others+1 || !strings.HasPrefix(found[0].Fact, "allow_alter_system is off") || found[0].Waiver != "" {
+		t.Errorf("the shortfalls are %+v", found)
+	}
+}

@@ -31,7 +31,7 @@ const (
 // Phase is how far a handoff has come.
 type Phase string
 
-// The phases. docs/architecture.md says what each node does in each.
+// The phases. docs/internals/architecture.md says what each node does in each.
 const (
 	Open     Phase = "open"
 	Draining Phase = "draining"

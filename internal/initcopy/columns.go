@@ -20,23 +20,25 @@ const storageNames = `WHEN 'p' THEN 'PLAIN' WHEN 'm' THEN 'MAIN' WHEN 'e' THEN '
 const reorderedChildren = `
 	WITH child_column AS (
 		SELECT c.oid, nspname || '.' || relname AS step, format('%I.tidemark_mould', nspname) AS mould, a.attname, a.attnum,
-		       format('%I %s', a.attname, format_type(a.atttypid, a.atttypmod))
-		           || coalesce(' COLLATE ' || nullif(a.attcollation, 0)::regcollation, '')
-		           || coalesce(' GENERATED ALWAYS AS (' || p.generation || ') STORED', '') AS definition,
+		       format('%I %s', a.attname, format_type(a.atttypid, a.atttypmod)) AS plain,
+		       ' COLLATE ' || nullif(a.attcollation, 0)::regcollation AS collated, p.attnum IS NULL AS own,
+		       (SELECT concat(' GENERATED ALWAYS AS (', pg_get_expr(adbin, adrelid), ')', CASE attgenerated WHEN 's' THEN ' STORED' END)
+		        FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+		        WHERE (adrelid, adnum) = (coalesce(p.attrelid, c.oid), coalesce(p.attnum, a.attnum)) AND attgenerated <> '') AS generation,
 		       CASE p.attstorage ` + storageNames + ` END AS storage,
 		       row_number() OVER (PARTITION BY c.oid ORDER BY p.inhseqno, p.attnum, a.attnum)
 		           <> row_number() OVER (PARTITION BY c.oid ORDER BY a.attnum) AS moved
 		FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 		JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
 		LEFT JOIN LATERAL (
-			SELECT inhseqno, attnum, attstorage,
-			       (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum AND attgenerated <> '') AS generation
+			SELECT inhseqno, attnum, attstorage, attrelid
 			FROM pg_inherits JOIN pg_attribute ON attrelid = inhparent AND attname = a.attname
 			WHERE inhrelid = c.oid ORDER BY inhseqno LIMIT 1) p ON true
 		WHERE relkind = 'r' AND NOT relispartition AND c.oid IN (SELECT inhrelid FROM pg_inherits))
 	SELECT step, oid::regclass::text, mould,
-	       format('CREATE TABLE %s (%s);', mould, string_agg(definition, ', ' ORDER BY attnum))
-	           || coalesce(string_agg(format('ALTER TABLE %s ALTER %I SET STORAGE ', mould, attname) || storage || ';', '' ORDER BY attnum), '')
+	       format('CREATE TABLE %s (%s);', mould, string_agg(concat(plain, generation, collated), ', ' ORDER BY attnum))
+	           || coalesce(string_agg(format('ALTER TABLE %s ALTER %I SET STORAGE ', mould, attname) || storage || ';', '' ORDER BY attnum), ''),
+	       coalesce(jsonb_agg(ARRAY[plain, generation]) FILTER (WHERE own AND generation IS NOT NULL), '[]')
 	FROM child_column GROUP BY oid, step, mould HAVING bool_or(moved)`
 
 // keepColumnOrder mends a known flaw of pg_dump, which would change what "SELECT *" and a bare INSERT mean on the standby.
@@ -44,9 +46,19 @@ const reorderedChildren = `
 func keepColumnOrder(ctx context.Context, q database.Querier, steps []*wire.CopyStep) error {
 	tables := tableSteps(steps)
 	var name, child, mould, create string
+	var generated [][2]string // the child's own generated columns: the name with the type, and the clause
 	rows, _ := q.Query(ctx, reorderedChildren)
-	_, err := pgx.ForEachRow(rows, []any{&name, &child, &mould, &create}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&name, &child, &mould, &create, &generated}, func() error {
 		if step := tables[name]; step != nil {
+			// From 16 on a column is generated in both parent and child or in neither, and 15 lets only one of them say so.
+			for _, column := range generated {
+				plain, whole := column[0], column[0]+column[1]
+				if at := clauseAt(step.Sql, "\n    "+whole); at >= 0 {
+					step.Sql = step.Sql[:at] + strings.Replace(step.Sql[at:], whole, plain, 1)
+				} else {
+					create = strings.Replace(create, whole, plain, 1)
+				}
+			}
 			const parents = "\nINHERITS ("
 			if at := clauseAt(step.Sql, parents); at >= 0 {
 				at += len(parents)

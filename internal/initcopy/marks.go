@@ -18,12 +18,18 @@ import (
 const KindMarks = "CONSTRAINT MARKS"
 
 // keepMarks adds that step, after all others. It lists the constraints that have a parent, or had one.
+//
+// From version 18 on NOT NULL is a constraint too. A dump leaves out its name if that is the usual one, and PostgreSQL then chooses another
+// if any constraint in the schema has it already. So those that share a name are listed as well, and each NOT NULL ends with its column.
 func keepMarks(ctx context.Context, q database.Querier, steps []*wire.CopyStep) ([]*wire.CopyStep, error) {
 	var marks *string
 	err := q.QueryRow(ctx, `
-		SELECT jsonb_agg(jsonb_build_array(nspname, relname, conname, connoinherit, conislocal, coninhcount, convalidated) ORDER BY nspname, relname, conname)::text
-		FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = relnamespace
-		WHERE (coninhcount > 0 OR contype IN ('f', 'p', 'u', 'x') AND NOT connoinherit) AND `+replicatedSchema).Scan(&marks)
+		SELECT jsonb_agg(jsonb_build_array(nspname, relname, conname, connoinherit, conislocal, coninhcount, convalidated)
+		                 || to_jsonb(ARRAY(SELECT attname FROM pg_attribute WHERE contype = 'n' AND (attrelid, attnum) = (conrelid, conkey[1])))
+		                 ORDER BY nspname, relname, conname)::text
+		FROM (SELECT *, count(*) OVER (PARTITION BY connamespace, conname) > 1 AS shares_name FROM pg_constraint) k
+		JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = relnamespace
+		WHERE (coninhcount > 0 OR contype = 'n' AND shares_name OR contype IN ('f', 'p', 'u', 'x') AND NOT connoinherit) AND `+replicatedSchema).Scan(&marks)
 	if marks != nil {
 		steps = append(steps, &wire.CopyStep{Kind: KindMarks, Name: "of inheritance", Sql: *marks})
 	}
@@ -35,7 +41,8 @@ func keepMarks(ctx context.Context, q database.Querier, steps []*wire.CopyStep) 
 func keepOrphanedChecks(ctx context.Context, q database.Querier, steps []*wire.CopyStep) ([]*wire.CopyStep, error) {
 	rows, _ := q.Query(ctx, `
 		SELECT nspname, format('%s.%s %s', nspname, relname, conname), pg_get_userbyid(relowner),
-		       format('ALTER TABLE %I.%I ADD CONSTRAINT %I CHECK (%s) NOT VALID;', nspname, relname, conname, pg_get_expr(conbin, conrelid))
+		       format('ALTER TABLE %I.%I ADD CONSTRAINT %I CHECK (%s) NOT %s;', nspname, relname, conname, pg_get_expr(conbin, conrelid),
+		              CASE to_jsonb(k)->>'conenforced' WHEN 'false' THEN 'ENFORCED' ELSE 'VALID' END)
 		FROM pg_constraint k JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = relnamespace
 		WHERE contype = 'c' AND NOT conislocal AND NOT relispartition AND `+replicatedSchema+` AND NOT EXISTS (
 			SELECT FROM pg_inherits JOIN pg_constraint p ON p.conrelid = inhparent WHERE inhrelid = c.oid AND p.conname = k.conname AND NOT p.connoinherit)
@@ -48,6 +55,14 @@ func keepOrphanedChecks(ctx context.Context, q database.Querier, steps []*wire.C
 }
 
 func (s step) queueMarks(statements *pgx.Batch) {
+	// There are two rounds, because one NOT NULL may hold the name that another wants.
+	for _, name := range []string{`'not_null_' || k.oid`, `m->>2`} {
+		statements.Queue(`
+			UPDATE pg_constraint k SET conname = `+name+`
+			FROM jsonb_array_elements($1::text::jsonb) m JOIN pg_namespace n ON nspname = m->>0 JOIN pg_class c ON relnamespace = n.oid AND relname = m->>1
+			JOIN pg_attribute ON attrelid = c.oid AND attname = m->>7
+			WHERE contype = 'n' AND (conrelid, conkey[1]) = (attrelid, attnum) AND conname <> m->>2 AND `+replicatedSchema, s.SQL)
+	}
 	statements.Queue(`
 		UPDATE pg_constraint SET (connoinherit, conislocal, coninhcount, convalidated) = (noinherit, islocal, inhcount, validated)
 		FROM (SELECT c.oid, m->>2, (m->3)::bool, (m->4)::bool, (m->5)::int, (m->6)::bool

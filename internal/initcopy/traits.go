@@ -24,7 +24,7 @@ const KindTraits = "EXTENSION TRAITS"
 const traitsOfExtensions = `
 	WITH members AS (
 		SELECT extname, classid, objid FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
-		WHERE refclassid = e.tableoid AND deptype = 'e' AND extname = ANY ($1)
+		WHERE refclassid = e.tableoid AND deptype = 'e' AND extname = ANY ($1) AND NOT ` + ImpliedMember + `
 	), relations AS (
 		SELECT extname, c.oid, c.oid::regclass::text AS name, relkind, reloptions FROM members JOIN pg_class c ON (c.tableoid, c.oid) = (classid, objid)
 	), traits (extension, trait, statement, removal) AS (

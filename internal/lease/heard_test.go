@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/partner"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/truetime"
 	"github.com/tidemark-db/tidemark/internal/wire"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
@@ -150,7 +151,8 @@ func TestAPartnerTellsOnlyThoseWhoRenewANodesLeaseWhatItHasHeard(t *testing.T) {
 	pgtest.Must(t, err)
 
 	// An empty server of this node must not be filled at the reign's base, whatever etcd says. In a later reign it may be.
-	env := lease.Env{Config: cfg, Server: server, Store: n.etcd, Transport: as(primary)}
+	env := lease.Env{Config: cfg, Server: server, Store: n.etcd, Transport: as(primary), Time: truetime.New(cfg, as(primary))}
+	go env.Time.Run(ctx)
 	pgtest.Eventually(t, "a partner has heard from the node", func() bool { return problem.Has(lease.RequireUnheard(ctx, env, role), lease.OldDisk) })
 	pgtest.Eventually(t, "each candidate knows since when it has had its folder", func() bool {
 		asked := fleet.TimestampAt(time.Now())
@@ -159,7 +161,7 @@ func TestAPartnerTellsOnlyThoseWhoRenewANodesLeaseWhatItHasHeard(t *testing.T) {
 	})
 	later := role
 	later.Reign++
-	pgtest.Must(t, lease.RequireUnheard(ctx, env, later))
+	expectAnswer(t, env, later, "")
 
 	for _, stranger := range []string{"west-n0-a", "viewer"} {
 		conn, err := as(stranger).Shared(cfg.Cluster("east").Coordinators[0].Address)

@@ -54,18 +54,17 @@ func create(o Options, t *topology.Topology, host string) (*Lab, error) {
 	if s.BinDir, err = findPrograms(o); err != nil {
 		return nil, err
 	}
-	postgres, err := pgserver.Find()
+	postgres, err := pgserver.Find(filepath.Join(s.BinDir, "extension"))
 	if err != nil {
 		return nil, err
 	}
-	s.PostgresDir = postgres.BinDir
 	if err := clearFolder(dir); err != nil {
 		return nil, err
 	}
 	if s.ServersDir, err = placeServersDir(postgres, dir); err != nil {
 		return nil, err
 	}
-	s.Settings = serverSettings(t, host)
+	s.Settings = append(serverSettings(t, host), t.Settings...)
 	if o.Mode != Plain {
 		var include string
 		if postgres, err = pgserver.NewInstall(filepath.Join(s.BinDir, "extension"), filepath.Join(s.ServersDir, "install")); err == nil {
@@ -76,6 +75,7 @@ func create(o Options, t *topology.Topology, host string) (*Lab, error) {
 		}
 		s.Settings = append([]string{include}, s.Settings...)
 	}
+	s.PostgresDir = postgres.BinDir
 	s.Settings = append(s.Settings, o.Settings...)
 	err = errors.Join(writeJSON(filepath.Join(dir, "topology.json"), t), writeJSON(filepath.Join(dir, "setup.json"), s))
 	for _, name := range []string{"sites", "state", "archive", "log"} {
@@ -104,6 +104,9 @@ func findPrograms(o Options) (string, error) {
 		return "", err
 	}
 	dir, err := filepath.Abs(cmp.Or(o.BinDir, filepath.Dir(self)))
+	if err == nil && o.LeastMajor > 0 {
+		dir, err = pgserver.BuildSince(dir, o.LeastMajor)
+	}
 	if err != nil {
 		return "", err
 	}
@@ -169,7 +172,7 @@ func (l *Lab) writeConfigs(o Options) error {
 		c.StateDir = l.path("state")
 		c.TLS.Dir = l.TLSDir()
 		c.Hooks = o.Hooks
-		if o.AutomaticFailover {
+		if o.AutomaticFailover || l.Topology.AutomaticFailover {
 			c.Failover = config.DefaultFailover()
 			c.Failover.Automatic = true
 		}

@@ -22,7 +22,7 @@ import (
 	"github.com/tidemark-db/tidemark/lab/trial"
 )
 
-// installRecipe sets a PgBouncer up as docs/hooks.md says, with a database for each node.
+// installRecipe sets a PgBouncer up as docs/operating/hooks.md says, with a database for each node.
 func (d *deployment) installRecipe(dir string) (conninfo func(node string) string) {
 	for _, cluster := range []string{"east", "west"} {
 		databases := "[databases]\n"

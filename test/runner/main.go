@@ -111,6 +111,7 @@ func summarize(results []result, took time.Duration) error {
 			fmt.Println("FAILED:", r.name)
 		}
 	}
+	fmt.Println(describeVersions())
 	fmt.Printf("The run took %v, and %.0f minutes of CPU.\n", took.Round(time.Second), cpu/60)
 	fmt.Printf("%d passed, %d failed, %d skipped\n", count[passed], count[failed], count[skipped])
 	if count[failed] > 0 {

@@ -27,6 +27,7 @@ const formerCommit = "d7e65c0c"
 
 // formerPrograms builds that commit from the repository's history, once for each machine and PostgreSQL, and gives its bin/.
 func formerPrograms(t *testing.T) string {
+	pgtest.OnlyOnDefault(t) // its lab starts no other
 	cache, err := os.UserCacheDir()
 	pgtest.Must(t, err)
 	dir := filepath.Join(cache, "tidemark", fmt.Sprintf("%s-%.4x", formerCommit, sha256.Sum256([]byte(os.Getenv("PG_CONFIG")))))

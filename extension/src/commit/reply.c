@@ -204,7 +204,7 @@ tm_reply_init(void)
 	 * pair.  It is off by default, because the primary cannot carry its load: with a link
 	 * of 80 ms a commit took 230 ms instead of 2.  Turn it on where a whole region may be
 	 * resumed from a pause or a memory snapshot before its wall clocks are set right, if
-	 * the applications can bear that.  See journal/N58-a-machine-whose-clocks-were-frozen.md.
+	 * the applications can bear that.  See journal/bugs/N58-a-machine-whose-clocks-were-frozen.md.
 	 */
 	DefineCustomBoolVariable("tidemark.commit_awaits_renewal",
 							 "Holds a commit's reply until etcd has allowed a lease that was asked for after the commit.",

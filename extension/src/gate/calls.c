@@ -195,6 +195,8 @@ needs_hook(Oid oid)
 		return true;
 	if (!(tm_in_gate() || tm_has_our_rights()) || !IsTransactionState() || (function = find_function(oid)) == NULL)
 		return false;
+	if (tm_in_gate() && !tm_in_gated_call() && oid >= FirstNormalObjectId)
+		tm_gate_restore_path();
 	if (may_be_validator(function) && function->prorettype == VOIDOID)
 		return true;
 	if (function->prolang == INTERNALlanguageId || function->prolang == ClanguageId)
@@ -333,7 +335,7 @@ tm_gate_calls_init(void)
 	/*
 	 * This lets a copy or a restore create an object whose function would fail on empty tables; there is no gain to
 	 * measure. It is off because a row could take the NULL for a true answer. Only pass_over_code() should turn it on.
-	 * See journal/N61-code-that-runs-with-no-row.md.
+	 * See journal/bugs/N61-code-that-runs-with-no-row.md.
 	 */
 	DefineCustomBoolVariable("tidemark.blank_calls",
 							 "Takes NULL for the answer of an application's immutable function when Tidemark calls it.",

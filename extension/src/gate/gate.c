@@ -9,10 +9,12 @@
 #include "postgres.h"
 
 #include "access/xact.h"
+#include "catalog/namespace.h"
 #include "commands/extension.h"
 #include "miscadmin.h"
 #include "nodes/parsenodes.h"
 #include "utils/guc.h"
+#include "utils/guc_tables.h"
 
 #include "gate/gate.h"
 
@@ -27,6 +29,7 @@ typedef struct Frame
 	int			transaction_level;
 	Oid			role;
 	Node	   *permitted;
+	const char *path;			/* the search path that tm_gate_take_settings put in force */
 	bool		loosened;		/* see tm_gate_permit */
 
 	/* What to go back to. */
@@ -195,6 +198,33 @@ tm_gate_tighten(void)
 	}
 	if (!tm_gate_is_open_to_script())
 		XactReadOnly = true;
+}
+
+void
+tm_gate_note_path(const char *path)
+{
+	innermost()->path = path;
+}
+
+/*
+ * From 17 on, PostgreSQL builds an index under a bare search path.  A function that
+ * needs its owner's still works for INSERT, so a primary can have rows in such an index,
+ * and a copy or a restore must build it.  Call this before a function is loaded, and not
+ * from within one.  A role that is not the table's owner does not get to choose the path.
+ */
+void
+tm_gate_restore_path(void)
+{
+#if PG_VERSION_NUM >= 170000
+	Frame	   *frame = innermost();
+	GucStack   *changed;
+
+	if (frame->path == NULL || strcmp(namespace_search_path, "pg_catalog, pg_temp") != 0 || tm_gate_is_open_to_script())
+		return;
+	changed = find_option("search_path", false, false, ERROR)->stack;
+	if (changed != NULL && changed->nest_level > frame->settings_level && (frame->role == GetUserId() || superuser_arg(frame->role)))
+		(void) set_config_option("search_path", frame->path, PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, DEBUG1, false);
+#endif
 }
 
 Node *

@@ -90,6 +90,8 @@ extern bool tm_gate_runs_for_statement(struct QueryDesc *query);
 extern bool tm_has_our_rights(void);
 extern bool tm_in_gated_call(void);
 extern struct TypeCacheEntry *tm_load_domain_blank(Oid domain, bool *spoiled);
+extern void tm_gate_note_path(const char *path);
+extern void tm_gate_restore_path(void);
 extern void tm_gate_tighten(void);
 
 #endif							/* TIDEMARK_GATE_H */

@@ -5,6 +5,7 @@
 #ifndef TIDEMARK_PAST_H
 #define TIDEMARK_PAST_H
 
+#include "nodes/execnodes.h"
 #include "nodes/parsenodes.h"
 
 #include "image/image.h"
@@ -79,6 +80,7 @@ typedef struct TmImageSink
 	void		(*count) (void *arg, TmBytes image, int64 count);
 	bool		(*wants) (void *arg, TmBytes image);	/* may be NULL; is also shown images that omit values */
 	void	   *arg;
+	bool		takes_cut_values;	/* an omitted value that damage has made small is no error, so that a repair can find it */
 } TmImageSink;
 
 /* Counts the images that a table's history above u has added and removed, with the values that it omits. */
@@ -134,9 +136,13 @@ extern void tm_note_rights_after(Node *tree, int64 u);
 /* whole.c */
 extern void tm_whole_init(void);
 
+/* virtual.c */
+extern void tm_compute_virtual_columns(Oid relid, Oid member, List *young, Tuplestorestate *rows, ReturnSetInfo *result);
+
 /* young.c */
 
 /* The numbers of the columns that have a birth value, and did not exist at u. */
+extern List *tm_young_columns_of(Oid relid, Oid member, int64 u, Snapshot snapshot);
 extern List *tm_columns_born_since(Relation rel, int64 u, Snapshot snapshot);
 
 /* Those for which that holds in any member of a table's family, at any batch that can be read. */

@@ -25,7 +25,7 @@
  * its snapshot, and a plain read within it fails if that is torn.  To make that
  * rare, it too waits briefly if it calls a function that is not ours.
  *
- * journal/Y1-whole-transactions-on-the-standby.md has the other designs.
+ * journal/bugs/Y1-whole-transactions-on-the-standby.md has the other designs.
  */
 #include "postgres.h"
 

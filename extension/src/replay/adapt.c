@@ -533,6 +533,28 @@ alter_role(RoleSpec *role, List *options)
 	return (Node *) alter;
 }
 
+/*
+ * From 16 on, CREATE ROLE makes its runner the role's administrator, and only that
+ * may alter it.  A role that runs this server stays beyond such a runner, as in 15.
+ */
+static void
+give_role_to_creator(const char *name)
+{
+#if PG_VERSION_NUM >= 160000
+	Oid			role = get_role_oid(name, false);
+	const char *options = GetConfigOption("createrole_self_grant", false, false);
+	char	   *grant = psprintf("GRANT %s TO %s", quote_identifier(name), quote_identifier(GetUserNameFromId(GetUserId(), false)));
+	char	   *sql = psprintf("%s WITH ADMIN TRUE, INHERIT FALSE, SET FALSE;", grant);
+
+	if (superuser() || has_rolreplication(role))
+		return;
+	if (strcasestr(options, "inherit") != NULL || strcasestr(options, "set") != NULL)
+		sql = psprintf("%s %s WITH INHERIT %s, SET %s GRANTED BY %s", sql, grant, strcasestr(options, "inherit") ? "TRUE" : "FALSE",
+					   strcasestr(options, "set") ? "TRUE" : "FALSE", quote_identifier(GetUserNameFromId(GetUserId(), false)));
+	tm_query("SELECT tidemark.take_back_rights($1)::text", false, 1, &(TmArgument) {TEXTOID, CStringGetTextDatum(sql)});
+#endif
+}
+
 /* Operators often create a role on both sides. */
 static List *
 adopt_role(CreateRoleStmt *create)
@@ -544,6 +566,7 @@ adopt_role(CreateRoleStmt *create)
 
 	role->roletype = ROLESPEC_CSTRING;
 	role->rolename = create->role;
+	give_role_to_creator(create->role);
 	if (create->stmt_type == ROLESTMT_USER)
 		statements = list_make1(alter_role(role, list_make1(makeDefElem("canlogin", (Node *) makeBoolean(true), -1))));
 	foreach(cell, create->options)
@@ -589,7 +612,7 @@ strip_role(Oid role)
 			 "'UPDATE pg_authid SET (rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolcanlogin, rolreplication, rolbypassrls,"
 			 " rolconnlimit, rolpassword, rolvaliduntil) = (false, true, false, false, false, false, false, -1, NULL, NULL) WHERE oid = %s;"
 			 " DELETE FROM pg_db_role_setting WHERE setrole = %1$s; COMMENT ON ROLE %2$s IS NULL;', $1, $1::regrole),"
-			 " (SELECT string_agg(format('REVOKE %s FROM %s CASCADE;', roleid::regrole, member::regrole), '')"
+			 " (SELECT string_agg(format('REVOKE %s FROM %s" TM_GRANTED_BY " CASCADE;', roleid::regrole, member::regrole, grantor::regrole), '')"
 			 " FROM pg_auth_members WHERE $1 IN (roleid, member))))::text", false, 1, &(TmArgument) {OIDOID, ObjectIdGetDatum(role)});
 }
 

@@ -11,6 +11,7 @@
 #include "access/xact.h"
 #include "catalog/dependency.h"
 #include "catalog/namespace.h"
+#include "catalog/pg_authid.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_type.h"
 #include "mb/pg_wchar.h"
@@ -55,6 +56,8 @@ static int64 replayed_batch;
 /* What the primary calls the database, or NULL if the change that is being replayed does not say. */
 static const char *primarys_database;
 
+static Node *peek_at_statement(JsonbContainer *record);
+
 pg_noreturn static void
 malformed(const char *name)
 {
@@ -83,6 +86,13 @@ static char *
 optional_string(JsonbContainer *object, const char *name)
 {
 	return member(object, name) ? string_of(member(object, name), name) : NULL;
+}
+
+/* The major version of PostgreSQL that ran the statement.  An older record, or an operator's, does not say. */
+static int
+version_of(JsonbContainer *record)
+{
+	return member(record, "postgres") != NULL ? pg_strtoint32(optional_string(record, "postgres")) : PG_MAJORVERSION_NUM;
 }
 
 static JsonbContainer *
@@ -159,6 +169,9 @@ take_settings(JsonbContainer *record)
 	take_each_setting(member(record, "settings"));
 	if (member(record, "secret_settings") != NULL)
 		take_each_setting(member(record, "secret_settings"));
+	/* Apart from the others, because version 15 does not know it. */
+	if (PG_VERSION_NUM >= 160000 && member(record, "self_grant") != NULL)
+		set_locally("createrole_self_grant", optional_string(record, "self_grant"), PGC_USERSET);
 	/* A body may name what is local to the primary, and was checked there. */
 	set_locally("check_function_bodies", "off", PGC_USERSET);
 }
@@ -225,6 +238,10 @@ run_adapted(JsonbContainer *record, Node *tree, const char *sql, bool second_try
 	bool		trusts_domain = false;
 	ListCell   *cell;
 
+	/* A version without names for NOT NULL constraints cannot mean one of ours, which therefore gives up its name. */
+	if (version_of(record) < PG_MAJORVERSION_NUM)
+		foreach(cell, tm_named_not_nulls(tree, version_of(record)))
+			tm_query("SELECT tidemark.rename_not_nulls(ARRAY[$1])", false, 1, &(TmArgument) {OIDOID, ObjectIdGetDatum(lfirst_oid(cell))});
 	if (member(record, "from_query") != NULL)
 		tm_look_up_column_types(tree);
 	if (member(record, "from_index") != NULL)
@@ -287,12 +304,62 @@ read_statement(JsonbContainer *record, const char *sql)
 	return tree;
 }
 
+/*
+ * In version 15 CREATEROLE is the right to manage any role, a creator does not become a
+ * member, and it does not matter who granted a membership.  From 16 on all that
+ * holds only for a superuser.  The primary has checked the rights.
+ */
+static bool
+manages_roles_as_of_15(JsonbContainer *record)
+{
+	Node	   *tree = PG_MAJORVERSION_NUM > 15 && version_of(record) == 15 ? peek_at_statement(record) : NULL;
+
+	return tree != NULL && tm_is_about_roles(tree);
+}
+
+/* When another role runs a statement about roles, CURRENT_USER must still mean the one that ran it on the primary. */
+static void
+name_current_user(Node *node, char *name)
+{
+	ListCell   *cell;
+
+	if (node == NULL)
+		return;
+	if (IsA(node, List))
+	{
+		foreach(cell, (List *) node)
+			name_current_user(lfirst(cell), name);
+	}
+	else if (IsA(node, DefElem))
+		name_current_user(((DefElem *) node)->arg, name);
+	else if (IsA(node, CreateRoleStmt))
+		name_current_user((Node *) ((CreateRoleStmt *) node)->options, name);
+	else if (IsA(node, AlterRoleStmt))
+		name_current_user((Node *) list_make2(((AlterRoleStmt *) node)->role, ((AlterRoleStmt *) node)->options), name);
+	else if (IsA(node, AlterRoleSetStmt))
+		name_current_user((Node *) ((AlterRoleSetStmt *) node)->role, name);
+	else if (IsA(node, GrantRoleStmt))
+		name_current_user((Node *) ((GrantRoleStmt *) node)->grantee_roles, name);
+	else if (IsA(node, RoleSpec))
+	{
+		RoleSpec   *role = (RoleSpec *) node;
+
+		if (role->roletype == ROLESPEC_CURRENT_USER || role->roletype == ROLESPEC_CURRENT_ROLE)
+		{
+			role->roletype = ROLESPEC_CSTRING;
+			role->rolename = name;
+		}
+	}
+}
+
 /* Gives the addresses of what it created.  On a second try it first drops dead rows, and postpones new columns' defaults. */
 static List *
 run_as_role(JsonbContainer *record, bool second_try)
 {
 	char	   *sql = string_of(member(record, member(record, "secret_sql") ? "secret_sql" : "sql"), "sql");
-	Oid			role = get_role_oid(string_of(member(record, "role"), "role"), false);
+	char	   *runner = string_of(member(record, "role"), "role");
+	bool		as_of_15 = manages_roles_as_of_15(record);
+	Oid			role = as_of_15 ? BOOTSTRAP_SUPERUSERID : get_role_oid(runner, false);
 	TimestampTz time = pg_strtoint64(string_of(member(record, "time"), "time")) - TM_EPOCH_OFFSET;
 	char	   *statement_time = optional_string(record, "statement_time");	/* an older record has none */
 	TimestampTz transaction_start = GetCurrentTransactionStartTimestamp();
@@ -307,6 +374,10 @@ run_as_role(JsonbContainer *record, bool second_try)
 	tm_gate_take_settings(tm_settings_of_role(role, InvalidOid));
 	take_settings(record);
 	tree = read_statement(record, sql);
+	if (as_of_15)
+		name_current_user(tree, runner);
+	if (as_of_15 && IsA(tree, GrantRoleStmt))
+		((GrantRoleStmt *) tree)->grantor = NULL;
 
 	set_time(time, statement_time != NULL ? pg_strtoint64(statement_time) - TM_EPOCH_OFFSET : time);
 	PG_TRY();
@@ -481,6 +552,8 @@ replay(JsonbContainer *record)
 	adopt_order(record, "rebuild_order", "SELECT tidemark.adopt_rebuild_order($1)::text");
 	created = restoring ? run_record(record) : tm_replay_past_temporary_objects(run_record, record);
 	tm_forget_index_order();
+	if (manages_roles_as_of_15(record) && IsA(peek_at_statement(record), AlterRoleStmt))
+		tm_query("SELECT tidemark.inherit_as_of_15()", false, 0, NULL);
 	adopt_choices(record, created, "SELECT tidemark.adopt_names($1, $2, $3)::text");
 	error_context_stack = context.previous;
 	return created;
@@ -492,15 +565,6 @@ clear_spares(JsonbContainer *change)
 	char	   *builds = member(change, "replaces") == NULL ? optional_string(change, "builds") : NULL;
 
 	tm_clear_spares_for_change(builds, builds != NULL && member(change, "then") == NULL ? peek_at_statement(change) : NULL);
-}
-
-/* Is the statement a GRANT or a REVOKE on objects? */
-static bool
-sets_privileges(JsonbContainer *record)
-{
-	Node	   *tree = peek_at_statement(record);
-
-	return tree != NULL && IsA(tree, GrantStmt);
 }
 
 /*
@@ -515,14 +579,16 @@ replay_with_loan(Jsonb *change, JsonbContainer *record)
 
 	if (member(&change->root, "local_roles") != NULL)
 	{
+		Node	   *tree = peek_at_statement(record);
 		TmArgument	args[] = {
 			{JSONBOID, PointerGetDatum(change)},
 			{TEXTOID, CStringGetTextDatum(string_of(member(record, "role"), "role"))},
 			{TEXTOID, CStringGetTextDatum(string_of(member(record, "sql"), "sql"))},
-			{BOOLOID, BoolGetDatum(sets_privileges(record))},
+			{BOOLOID, BoolGetDatum(tree != NULL && IsA(tree, GrantStmt))},
+			{BOOLOID, BoolGetDatum(tree != NULL && tm_is_about_roles(tree))},
 		};
 
-		take_back = tm_query("SELECT tidemark.lend_rights($1->'local_roles', $2, $3, $4)", false, lengthof(args), args);
+		take_back = tm_query("SELECT tidemark.lend_rights($1->'local_roles', $2, $3, $4, $5)", false, lengthof(args), args);
 	}
 	created = replay(record);
 	if (take_back != 0)
@@ -646,7 +712,7 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	Jsonb	   *change;
 	TmArgument	args[2];
 	Datum		history = 0;
-	List	   *created;
+	List	   *created = NIL;
 	ListCell   *cell;
 
 	if (PG_ARGISNULL(0) || PG_ARGISNULL(3) || (!PG_ARGISNULL(1) && PG_ARGISNULL(2)))
@@ -697,7 +763,10 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	set_locally("session_replication_role", "replica", PGC_SUSET);
 	if (member(&change->root, "local_roles") != NULL)
 		tm_query("SELECT tidemark.supply_local_roles($2->'local_roles', $2->>'role', $1 = 0)::text", false, lengthof(args), args);
-	created = member(&change->root, "skipped") == NULL && member(&change->root, "truncates") == NULL ? replay_with_loan(change, &change->root) : NIL;
+	if (member(&change->root, "aligns") != NULL && !is_replacement)
+		tm_query("SELECT tidemark.align($2->'aligns')", false, lengthof(args), args);
+	else if (member(&change->root, "skipped") == NULL && member(&change->root, "truncates") == NULL)
+		created = replay_with_loan(change, &change->root);
 	foreach(cell, elements(&change->root, "then"))
 		replay_with_loan(change, container_of(lfirst(cell), "then"));
 	if (elements(&change->root, "then") != NIL)

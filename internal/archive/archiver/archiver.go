@@ -75,7 +75,6 @@ type Archiver struct {
 
 	runsUnder  atomic.Pointer[fleet.Role] // nil unless Run is archiving
 	notedUnder atomic.Value               // the identity of the etcd that is known to have the note on the archive
-	outlined   atomic.Int64               // the U of the last outline that the twin has got
 	relist     atomic.Bool                // the archive may have got a base snapshot or segments that the shift does not know of
 
 	mu        sync.Mutex

@@ -220,7 +220,7 @@ func (t *baseTaker) settleOn(ctx context.Context, tx pgx.Tx, earliest fleet.Time
 }
 
 // readBooks begins the manifest.
-func (t *baseTaker) readBooks(ctx context.Context, tx pgx.Tx, point fleet.Marker, schema *wire.CopySchema) (err error) {
+func (t *baseTaker) readBooks(ctx context.Context, tx database.Querier, point fleet.Marker, schema *wire.CopySchema) (err error) {
 	if t.contents, err = history.ContentsAt(ctx, tx, point.U); err != nil {
 		return err
 	}
@@ -236,7 +236,7 @@ func (t *baseTaker) readBooks(ctx context.Context, tx pgx.Tx, point fleet.Marker
 }
 
 // seal keeps a dump's secrets from the auditors who read the archive.
-func (t *baseTaker) seal(ctx context.Context, tx pgx.Tx, schema *wire.CopySchema) error {
+func (t *baseTaker) seal(ctx context.Context, tx database.Querier, schema *wire.CopySchema) error {
 	keys, err := identity.NodeKeys(t.config, t.server)
 	if err != nil {
 		return err

@@ -171,7 +171,7 @@ func indexOf(markers []fleet.Marker, batches []*wire.ArchivedBatch) (*wire.Segme
 	return index, batches
 }
 
-func schemaChanges(ctx context.Context, tx pgx.Tx, above, through fleet.Timestamp) (changes []*wire.ArchivedChange, err error) {
+func schemaChanges(ctx context.Context, tx database.Querier, above, through fleet.Timestamp) (changes []*wire.ArchivedChange, err error) {
 	rows, _ := tx.Query(ctx, `SELECT u, table_id, delta FROM tidemark.history WHERE u > $1 AND u <= $2 AND table_id = 0 ORDER BY u, step`,
 		int64(above), int64(through))
 	err = eachChange(rows, func(c *wire.ArchivedChange) error {

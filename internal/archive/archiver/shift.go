@@ -43,19 +43,34 @@ type shift struct {
 	newest    archive.Point
 	writtenAt time.Time
 
-	chores     sync.WaitGroup
-	choreDone  chan error    // nil while none runs
-	baseAt     archive.Point // the earliest that a running base snapshot can be at
-	choreAfter time.Time
-	chorePause time.Duration
-	expiredAt  time.Time
-	justBased  bool // the last chore was a base snapshot, whether or not it was stored
-	gapSince   time.Time
-	merging    bool // keepMerged has been started
+	chores    sync.WaitGroup
+	choreDone chan error    // nil while none runs
+	baseAt    archive.Point // the earliest that a running base snapshot can be at
+	// Each kind of chore has its own, so that a store which refuses deletion delays no base snapshot.
+	basePause, expiryPause backoff
+	expiredAt              time.Time
+	justBased              bool // the last chore was a base snapshot, whether or not it was stored
+	gapSince               time.Time
+	merging                bool // keepMerged has been started
 
 	examinedBase, unsealedBase archive.Base // see findUnsealedBase
 	examinedBytes              int64
 }
+
+// backoff is the pause after a kind of chore has failed.
+type backoff struct {
+	length time.Duration
+	until  time.Time
+}
+
+func (b *backoff) note(failure error) {
+	if b.length = min(max(2*b.length, firstPause), lastPause); failure == nil {
+		b.length = 0
+	}
+	b.until = time.Now().Add(b.length)
+}
+
+func (b *backoff) isOver() bool { return !time.Now().Before(b.until) }
 
 func (s *shift) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -253,11 +268,11 @@ func (s *shift) review(ctx context.Context) {
 		s.gapSince = time.Now()
 	}
 
-	if s.choreDone == nil && time.Now().After(s.choreAfter) {
+	if s.choreDone == nil && s.basePause.isOver() {
 		// No segment leads to the record of a fork, so after one there is nothing to wait for.
 		twinOwes := found && !s.role.Forked() && run.From.Number == s.role.Base.Number && time.Since(s.gapSince) < TwinPatience
 		period := min(s.config.Archive.BaseEvery, s.config.Retention.Archive)
-		expiryDue := time.Since(s.expiredAt) >= s.surveyEvery()
+		expiryDue := time.Since(s.expiredAt) >= s.surveyEvery() && s.expiryPause.isOver()
 		// A base snapshot that fails, or takes longer than the period, is due again at once, and must leave expiry a turn.
 		outdated := s.cursor.U.Sub(base.At.U) >= period || base == s.unsealedBase && s.cursor.Number > base.At.Number
 		baseDue := outdated && !(s.justBased && expiryDue)
@@ -324,12 +339,13 @@ func (s *shift) collectChore() bool {
 	case err := <-s.choreDone:
 		s.justBased = s.baseAt.Number != 0
 		s.choreDone, s.baseAt = nil, archive.Point{}
-		if s.chorePause = min(max(2*s.chorePause, firstPause), lastPause); err == nil {
-			s.chorePause = 0
-		} else {
-			s.log.Warn("the archive's upkeep failed, and will be tried again", "error", err, "in", s.chorePause)
+		pause := &s.expiryPause
+		if s.justBased {
+			pause = &s.basePause
 		}
-		s.choreAfter = time.Now().Add(s.chorePause)
+		if pause.note(err); err != nil {
+			s.log.Warn("the archive's upkeep failed, and will be tried again", "error", err, "in", pause.length)
+		}
 		s.update(func(p *Progress) { p.choreErr = err })
 		return s.justBased && err == nil
 	default:

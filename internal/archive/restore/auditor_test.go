@@ -24,11 +24,11 @@ const verified = "That is sync point"
 func (s *site) bundlePath() string { return filepath.Join(s.Dir, "instant.json") }
 
 // verifierSays has the independent verifier check the schema "odd" of the last restore against the last proof.
-func (s *site) verifierSays(words string) {
+func (s *site) verifierSays(words string, flags ...string) {
 	s.Helper()
 	out, err := exec.CommandContext(s.Context(), filepath.Join(filepath.Dir(pgtest.BinDir()), "contrib/auditor/verify_instant.py"),
-		"--jobs", "2", "--public-key", filepath.Join(s.Dir, "proof.key.pub"), "--key", identity.File(s.TLSDir(), "operator"),
-		s.bundlePath(), "odd", s.target().AdminConninfo, filepath.Join(s.Dir, "archive")).CombinedOutput()
+		append(flags, "--jobs", "2", "--public-key", filepath.Join(s.Dir, "proof.key.pub"), "--key", identity.File(s.TLSDir(), "operator"),
+			s.bundlePath(), "odd", s.target().AdminConninfo, filepath.Join(s.Dir, "archive"))...).CombinedOutput()
 	if (err == nil) != strings.Contains(string(out), verified) || !regexp.MustCompile(words).Match(out) || err == nil && !strings.Contains(words, verified) {
 		s.Fatalf("the verifier should say %q, and ended with %v:\n%s", words, err, out)
 	}

@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -67,8 +68,14 @@ func TestWhatAPromotedNodeOwesTheArchiveOutlivesItsMachine(t *testing.T) {
 	owed := s.note("not archived at the switchover")
 	s.run(nil, "switchover --yes")
 	pgtest.Eventually(t, "each twin has fetched the segments", func() bool {
-		segments, _ := filepath.Glob(filepath.Join(s.Dir, "state", "east-*", "outbox", "*", "nodes", "*", "segments", "0*"))
-		return len(segments) >= 2
+		// They come oldest first, and a segment's name begins with its last sync point.
+		for _, node := range []string{"n0", "n1"} {
+			segments, _ := filepath.Glob(filepath.Join(s.Dir, "state", "east-*", "outbox", "*", "nodes", node, "segments", "0*"))
+			if len(segments) == 0 || filepath.Base(segments[len(segments)-1]) < fmt.Sprintf("%020d", owed.Number) {
+				return false
+			}
+		}
+		return true
 	})
 	pgtest.Must(t, s.Kill(t.Context(), "agent:west", "server:west"))
 	bucket.Set(objectstore.Well)

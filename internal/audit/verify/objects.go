@@ -32,6 +32,7 @@ type object struct{ kind, schema, name string }
 // inventory is what one server has besides rows.
 type inventory struct {
 	digests  map[object]fleet.Digest
+	major    int32    // of its PostgreSQL
 	ownRoles []string // which are left out, with the privileges that they have
 	// Every schema change up to from is in it, and none after through.
 	from, through fleet.Timestamp
@@ -55,7 +56,8 @@ const readRoles = `
 	SELECT 'PASSWORD', rolname, rolpassword FROM roles WHERE rolpassword IS NOT NULL AND rolcanlogin
 	UNION ALL
 	SELECT 'MEMBERSHIP', format('%s in %s', rolname, roleid::regrole),
-	       (bool_or(admin_option), bool_or((to_jsonb(m) ->> 'inherit_option')::boolean), bool_or((to_jsonb(m) ->> 'set_option')::boolean))::text
+	       (bool_or(admin_option), bool_or(coalesce((to_jsonb(m) ->> 'inherit_option')::boolean, rolinherit)),
+	        bool_or(coalesce((to_jsonb(m) ->> 'set_option')::boolean, true)))::text
 	FROM pg_auth_members m JOIN roles r ON r.oid = member GROUP BY 2
 	UNION ALL
 	SELECT 'SETTING', format('%s for %s%s', split_part(setting, '=', 1), coalesce(rolname, 'every role'), CASE WHEN setdatabase <> 0 THEN ' in this database' END), setting
@@ -73,7 +75,7 @@ const readRoles = `
 const readMembers = `
 	WITH members AS (
 		SELECT classid, objid FROM pg_depend JOIN pg_extension e ON e.oid = refobjid JOIN pg_namespace n ON n.oid = extnamespace
-		WHERE refclassid = e.tableoid AND deptype = 'e' AND NOT ` + initcopy.LocalExtension + `)` + describeMembers + `
+		WHERE refclassid = e.tableoid AND deptype = 'e' AND NOT ` + initcopy.LocalExtension + ` AND NOT ` + initcopy.ImpliedMember + `)` + describeMembers + `
 	UNION ALL
 	SELECT 'CATALOG FUNCTION', oid::regprocedure::text, pg_get_functiondef(oid) FROM pg_proc p
 	WHERE pronamespace = 'pg_catalog'::regnamespace AND oid >= 16384 AND prokind <> 'a'
@@ -114,13 +116,13 @@ const describeMembers = `
 	SELECT 'EXTENSION TYPE', t.oid::regtype::text, (typnotnull, pg_get_expr(typdefaultbin, 0), typreceive, typsend, typsubscript,
 		ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
 		ARRAY(SELECT attname || ' ' || format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
-		ARRAY(SELECT conname || ' ' || pg_get_constraintdef(k.oid) FROM pg_constraint k WHERE contypid = t.oid ORDER BY 1))::text
+		ARRAY(SELECT conname || ' ' || pg_get_constraintdef(k.oid) FROM pg_constraint k WHERE contypid = t.oid AND contype <> 'n' ORDER BY 1))::text
 	FROM members JOIN pg_type t ON (t.tableoid, t.oid) = (classid, objid)
 	UNION ALL
 	SELECT 'EXTENSION TABLE', c.oid::regclass::text, (
 		ARRAY(SELECT (attname, attnotnull, attidentity, attgenerated, pg_get_expr(adbin, adrelid))::text
 		      FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
-		ARRAY(SELECT conname || ' ' || pg_get_constraintdef(k.oid) FROM pg_constraint k WHERE conrelid = c.oid AND conparentid = 0 ORDER BY 1),
+		ARRAY(SELECT conname || ' ' || pg_get_constraintdef(k.oid) FROM pg_constraint k WHERE conrelid = c.oid AND conparentid = 0 AND contype <> 'n' ORDER BY 1),
 		ARRAY(SELECT (ev_enabled, pg_get_ruledef(r.oid))::text FROM pg_rewrite r WHERE ev_class = c.oid ORDER BY 1),
 		ARRAY(SELECT inhparent::regclass FROM pg_inherits WHERE inhrelid = c.oid ORDER BY inhseqno))::text
 	FROM members JOIN pg_class c ON (c.tableoid, c.oid) = (classid, objid) WHERE relkind IN ('r', 'p', 'f')
@@ -137,8 +139,8 @@ const (
 )
 
 // takeInventory dumps a server's schema, and gives way to any statement that waits for the dump's locks. It leaves out the
-// server's own roles, and the others that are named.
-func takeInventory(ctx context.Context, server config.Server, ownRoles []string) (inventory, error) {
+// server's own roles, and the others that are named. twin is the major version of the server with which it will be compared, or 0 for its own.
+func takeInventory(ctx context.Context, server config.Server, ownRoles []string, twin int32) (inventory, error) {
 	stopWatch, err := database.EndSilentSessions(ctx, server, database.SilenceLimit)
 	if err != nil {
 		return inventory{}, err
@@ -155,7 +157,7 @@ func takeInventory(ctx context.Context, server config.Server, ownRoles []string)
 		defer close(yielded)
 		stop(yieldDump(ctx, server))
 	}()
-	found, err := readInventory(ctx, server, conn, ownRoles)
+	found, err := readInventory(ctx, server, conn, ownRoles, twin)
 	if cause := context.Cause(ctx); err != nil && cause != nil {
 		err = cause
 	}
@@ -183,13 +185,24 @@ func yieldDump(ctx context.Context, server config.Server) error {
 	})
 }
 
-func readInventory(ctx context.Context, server config.Server, conn *pgx.Conn, ownRoles []string) (inventory, error) {
+func readInventory(ctx context.Context, server config.Server, conn *pgx.Conn, ownRoles []string, twin int32) (inventory, error) {
 	found := inventory{digests: map[object]fleet.Digest{}}
 	if err := conn.QueryRow(ctx, `SELECT coalesce(resolved, 0) FROM tidemark.state()`).Scan(&found.from); err != nil {
 		return found, err
 	}
+	majors, err := database.ReadMajors(ctx, conn)
+	if err != nil {
+		return found, err
+	}
+	found.major = majors.Own
+	asInBoth := func(kind, sql string) string {
+		if twin == 0 || twin == found.major {
+			return sql
+		}
+		return initcopy.AsInVersion(min(twin, found.major), kind, sql)
+	}
 	texts := map[object][]string{}
-	err := pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}, func(tx pgx.Tx) error {
+	err = pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}, func(tx pgx.Tx) error {
 		var export string
 		var quotedRoles []string
 		var detaching bool
@@ -206,7 +219,7 @@ func readInventory(ctx context.Context, server config.Server, conn *pgx.Conn, ow
 		var text string
 		rows, _ := tx.Query(ctx, readRoles+` UNION ALL (`+readMembers+`)`, found.ownRoles)
 		if _, err := pgx.ForEachRow(rows, []any{&o.kind, &o.name, &text}, func() error {
-			texts[o] = []string{text}
+			texts[o] = []string{asInBoth(o.kind, text)}
 			return nil
 		}); err != nil {
 			return err
@@ -221,6 +234,7 @@ func readInventory(ctx context.Context, server config.Server, conn *pgx.Conn, ow
 		steps, err := initcopy.PlainDump(ctx, server, tx, export, dumpPurpose)
 		for _, step := range steps {
 			o := object{step.Kind, step.Schema, strings.TrimPrefix(step.Name, step.Schema+".")}
+			step.Sql = asInBoth(step.Kind, step.Sql)
 			if comparable := comparableTexts(step, quotedRoles); len(comparable) > 0 {
 				texts[o] = append(texts[o], comparable...) // overloaded operators share a name
 			}

@@ -1,6 +1,7 @@
 // Package console serves a read-only web page about a deployment. The page is embedded, and loads nothing from elsewhere.
 //
 // One loop looks at the deployment, and every browser gets its latest result, so viewers add no load to the fleet.
+// Only a search for a sync point reads anything more.
 package console
 
 import (
@@ -30,8 +31,9 @@ const (
 
 // Console is safe for concurrent use.
 type Console struct {
-	from status.Sources
-	ages ages
+	from    status.Sources
+	ages    ages
+	finding chan struct{} // full during a search
 
 	mu     sync.Mutex
 	newest state
@@ -42,6 +44,8 @@ type state struct {
 	Report *status.Report `json:"report"`
 	// Culprits says who is at fault, for each of the report's holdups.
 	Culprits []string `json:"culprits"`
+	// CatchUp says what a failover would do with the commits that are secured and not applied, if those matter.
+	CatchUp string `json:"catch_up"`
 	// StaleMillis is how long ago the report was finished.
 	StaleMillis int64 `json:"stale_ms"`
 	finished    time.Time
@@ -65,7 +69,9 @@ type point struct {
 }
 
 // New gives a console that shows nothing until Run.
-func New(from status.Sources) *Console { return &Console{from: from} }
+func New(from status.Sources) *Console {
+	return &Console{from: from, finding: make(chan struct{}, 1)}
+}
 
 // Run keeps the console up to date until ctx ends.
 func (c *Console) Run(ctx context.Context) error {
@@ -76,7 +82,8 @@ func (c *Console) Run(ctx context.Context) error {
 		redactSurvey(survey)
 		next := c.state() // the ledger and the handoffs stay on the page while etcd is away
 		next.Report = status.Diagnose(survey)
-		next.Culprits = nil
+		redactObjections(next.Report)
+		next.CatchUp, next.Culprits = next.Report.CatchUpOutlook(), nil
 		for _, holdup := range next.Report.HoldingBack {
 			next.Culprits = append(next.Culprits, holdup.Who())
 		}
@@ -152,6 +159,7 @@ func (c *Console) Handler(localOnly bool) http.Handler {
 	files, _ := fs.Sub(page, "page")
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))
+	mux.HandleFunc("GET /point.json", c.servePoint)
 	mux.HandleFunc("GET /state.json", func(w http.ResponseWriter, _ *http.Request) {
 		s := c.state()
 		s.Ages, s.StaleMillis = c.ages.series(), time.Since(s.finished).Milliseconds()

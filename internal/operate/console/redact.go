@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/operate/status"
+	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -49,6 +50,15 @@ func redactStatus(process *wire.ProcessStatus) {
 		}
 		return nil
 	})
+}
+
+// redactObjections comes after the report is made, since a process sends the grounds of these inside JSON.
+func redactObjections(r *status.Report) {
+	for _, all := range []handoff.Objections{r.Objections, r.Automatic.Withheld} {
+		for i := range all {
+			all[i].Reason = redact(all[i].Reason)
+		}
+	}
 }
 
 func redactHandoffs(handoffs []fleet.Handoff) []fleet.Handoff {

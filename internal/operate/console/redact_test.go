@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/operate/status"
+	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -18,7 +19,9 @@ func TestTheConsoleQuotesNoMessageOfPostgreSQL(t *testing.T) {
 	}
 	redactSurvey(&status.Survey{Agents: map[fleet.ServerName]status.Answer{"a": {Status: process}, "silent": {}}})
 	handoffs := redactHandoffs([]fleet.Handoff{{Reason: message, Timeline: []fleet.Entry{{Note: message}}}})
-	if shown := fmt.Sprint(process, handoffs); strings.Contains(shown, "4111") || !strings.Contains(shown, "SQLSTATE 22003") {
+	report := &status.Report{Objections: handoff.Objections{{Reason: message}}, Automatic: handoff.AutomaticState{Withheld: handoff.Objections{{Reason: message}}}}
+	redactObjections(report)
+	if shown := fmt.Sprint(process, handoffs, report); strings.Contains(shown, "4111") || !strings.Contains(shown, "SQLSTATE 22003") {
 		t.Error(shown)
 	}
 }

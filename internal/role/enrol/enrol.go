@@ -30,7 +30,11 @@ func Server(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server conf
 
 // Emptied is Server for a member that has lost its disk. The server remembers that it has.
 func Emptied(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server config.Server, role fleet.Role) error {
-	return enrolServer(ctx, conn, cfg, server, role, role.Epoch)
+	emptiedIn := role.Epoch
+	if role.CatchingUp {
+		emptiedIn++ // etcd may have been restored from amid this failover, and the lost disk have seen the epoch that follows
+	}
+	return enrolServer(ctx, conn, cfg, server, role, emptiedIn)
 }
 
 func enrolServer(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server config.Server, role fleet.Role, emptiedIn fleet.Epoch) error {

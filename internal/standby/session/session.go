@@ -65,8 +65,10 @@ type Archive interface {
 	Hurry()
 	// AnnounceNeed tells etcd whether the node's history still needs a base snapshot.
 	AnnounceNeed(ctx context.Context, conn *pgx.Conn, role fleet.Role, alone fleet.Timestamp) error
-	// Outline gives the schema and the books that such a node has left with its twin, or nil. RestoreOutline takes the node there.
-	Outline(ctx context.Context, role fleet.Role) (*wire.BaseManifest, error)
+	// Outlines gives the schemas and the books that such a node has left with its twin, the oldest first. OutlineBatch adds one if a
+	// batch needs it, and RestoreOutline takes the node to one.
+	Outlines(ctx context.Context, role fleet.Role) ([]*wire.BaseManifest, error)
+	OutlineBatch(ctx context.Context, conn *pgx.Conn, role fleet.Role, after, u fleet.Timestamp) error
 	RestoreOutline(ctx context.Context, conn *pgx.Conn, term history.Term, outline *wire.BaseManifest, contents history.Contents, near fleet.Marker) error
 	// InOutbox reports whether a segment with this sync point waits on this machine for the archive.
 	InOutbox(ctx context.Context, number uint64) bool
