@@ -93,57 +93,37 @@ etcd:
   - {name: etcd-west, site: west, client: "etcd.west.example:2379", peer: "etcd.west.example:2380"}
   - {name: etcd-witness, site: north, client: "etcd.north.example:2379", peer: "etcd.north.example:2380"}
 
-# Optional. What both clusters have, said once. Without it, each cluster lists all its coordinators, nodes and servers in full.
-# In a pattern, <cluster> and <node> stand for their names, and <number> for the last digits in the node's name.
-defaults:
-  nodes: [n0..n3] # names and ranges; n00..n59 keeps its zeros. To add a node, raise the end or add its name
-  without: [n2]   # optional; those that "tidemark retire" has taken out. By default none
-  # One is elected while its cluster is the standby. List two, so that one may fail.
-  coordinators:
-    - name: <cluster>-c0
-      address: control0.<cluster>.example:7400 # where others reach it
-      listen: 0.0.0.0:7400                     # optional; by default, address
-      http: 0.0.0.0:9400                       # optional; serves /metrics and /healthz in plain text
-    - {name: <cluster>-c1, address: "control1.<cluster>.example:7400"}
-  # Each node's leader and its replicas, in any order. Each has an agent beside it.
-  servers:
-    - name: <cluster>-<node>-a
-      # A superuser's connection to the replicated database. Keep its password in ~/.pgpass, or name a passfile.
-      # Other nodes' agents and the coordinators connect with the same text, but as tidemark_peer or tidemark_lease.
-      conninfo: host=db<number>a.<cluster>.example dbname=payments user=tidemark sslmode=verify-full
-      address: db<number>a.<cluster>.example:7401 # where others reach the agent
-      listen: 0.0.0.0:7401                        # optional; by default, address
-      http: 0.0.0.0:9401                          # optional
-    - name: <cluster>-<node>-b
-      conninfo: host=db<number>b.<cluster>.example dbname=payments user=tidemark sslmode=verify-full
-      address: db<number>b.<cluster>.example:7401
-
 # Exactly two clusters, with the same node names. Which is primary is recorded in etcd by "tidemark init".
-# If nothing differs from the defaults, this is enough: clusters: [{name: east}, {name: west}]
 clusters:
   - name: east
-    # The nodes that differ from the defaults. These are no patterns: each value is taken as it stands.
-    nodes:
-      - name: n1
-        servers:
-          - name: east-n1-b # a name that a pattern gives, so only these keys change
-            listen: 10.0.1.2:7401
-            http: 10.0.1.2:9401
-      - name: n3
-        without: [east-n3-b] # the servers of the patterns that this node lacks
-        servers:
-          - name: east-n3-spare # any other name is a further server
-            conninfo: host=spare.east.example dbname=payments user=tidemark sslmode=verify-full
-            address: spare.east.example:7401
-  - name: west
-    # In place of defaults.coordinators. These are taken as they stand too.
+    # One is elected while this cluster is the standby. List two, so that one may fail.
     coordinators:
-      - {name: west-c0, address: "alder.west.example:7400", listen: "0.0.0.0:7400", http: "0.0.0.0:9400"}
-      - {name: west-c1, address: "birch.west.example:7400"}
-    # Patterns in place of defaults.servers. Here the nodes of west have no replica.
-    servers:
-      - name: west-<node>-a
-        conninfo: host=db<number>a.west.example dbname=payments user=tidemark sslmode=verify-full
-        address: db<number>a.west.example:7401
-        listen: 0.0.0.0:7401
-        http: 0.0.0.0:9401
+      - name: east-c0
+        address: control0.east.example:7400 # where others reach it
+        listen: 0.0.0.0:7400                # optional; by default, address
+        http: 0.0.0.0:9400                  # optional; serves /metrics and /healthz in plain text
+      - {name: east-c1, address: "control1.east.example:7400"}
+    nodes:
+      - name: n0
+        # The node's leader and its replicas, in any order. Each has an agent beside it.
+        servers:
+          - name: east-n0-a
+            # A superuser's connection to the replicated database. Keep its password in ~/.pgpass, or name a passfile.
+            # Other nodes' agents and the coordinators connect with the same text, but as tidemark_peer or tidemark_lease.
+            conninfo: host=db0a.east.example dbname=payments user=tidemark sslmode=verify-full
+            address: db0a.east.example:7401 # where others reach the agent
+            listen: 0.0.0.0:7401            # optional; by default, address
+            http: 0.0.0.0:9401              # optional
+          - name: east-n0-b
+            conninfo: host=db0b.east.example dbname=payments user=tidemark sslmode=verify-full
+            address: db0b.east.example:7401
+  - name: west
+    coordinators:
+      - {name: west-c0, address: "control0.west.example:7400"}
+      - {name: west-c1, address: "control1.west.example:7400"}
+    nodes:
+      - name: n0
+        servers:
+          - name: west-n0-a
+            conninfo: host=db0a.west.example dbname=payments user=tidemark sslmode=verify-full
+            address: db0a.west.example:7401

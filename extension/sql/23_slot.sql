@@ -8,11 +8,6 @@ CREATE TABLE tidemark.slot_gap (
 );
 INSERT INTO tidemark.slot_gap (through) VALUES (0);
 
--- See src/workers/slot.c.
-CREATE FUNCTION tidemark.tend_slot() RETURNS void
-    LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_tend_slot';
-REVOKE ALL ON FUNCTION tidemark.tend_slot FROM PUBLIC;
-
 -- See src/decode/continuity.c.
 CREATE FUNCTION tidemark.keep_slot_snapshot(lsn pg_lsn, content bytea) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_keep_slot_snapshot';

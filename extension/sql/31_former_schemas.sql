@@ -81,8 +81,7 @@ BEGIN
             WHERE name = (present->>'schema') || '.' || (present->>'name') AND table_id <> ALL (ids)
             UNION ALL
             SELECT u FROM tidemark.former_definitions,
-                jsonb_array_elements((definition->'columns') || coalesce(definition->'virtual_columns', '[]')) was,
-                jsonb_array_elements((present->'columns') || coalesce(present->'virtual_columns', '[]')) now
+                jsonb_array_elements(definition->'columns') was, jsonb_array_elements(present->'columns') now
             WHERE table_id = ANY (ids) AND was->'name' = now->'name' AND was->'id' <> now->'id') reused;
         CONTINUE WHEN until IS NULL;
         INSERT INTO tidemark.regroupings AS r

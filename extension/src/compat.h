@@ -135,7 +135,6 @@
 
 /* NOT NULL may be NOT VALID. */
 #define tm_has_no_nulls(desc, i) (TupleDescCompactAttr(desc, i)->attnullability == ATTNULLABLE_VALID)
-#define tm_declares_virtual(clause) ((clause)->generated_kind == ATTRIBUTE_GENERATED_VIRTUAL)
 
 #else
 
@@ -147,14 +146,10 @@
 #define tm_worker_iter			slist_iter
 #define tm_foreach_worker(iter)	slist_foreach(iter, &BackgroundWorkerList)
 #define tm_has_no_nulls(desc, i) (TupleDescAttr(desc, i)->attnotnull)
-#define tm_declares_virtual(clause) false
 
 #define pg_noreturn				pg_attribute_noreturn()
-#define ATTRIBUTE_GENERATED_VIRTUAL 'v'
 
 #endif
-
-#define tm_is_virtual(attribute) ((attribute)->attgenerated == ATTRIBUTE_GENERATED_VIRTUAL)
 
 #if PG_VERSION_NUM >= 160000
 #define tm_superuser_reserved_connections SuperuserReservedConnections

@@ -123,16 +123,6 @@ _PG_init(void)
 		return;
 	}
 
-	/*
-	 * pg_upgrade restores our tables one statement at a time, and our hooks would
-	 * read them half made.  It also needs the database to itself.  No client can reach such a server.
-	 */
-	if (IsBinaryUpgrade)
-	{
-		tm_shared_init();
-		return;
-	}
-
 	for (int i = 0; i < lengthof(parts); i++)
 		parts[i] ();
 	tm_register_workers();

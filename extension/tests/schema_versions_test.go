@@ -43,6 +43,7 @@ func TestSchemaStatementsOfNewerVersions(t *testing.T) {
 		w.expect(w.reader, fmt.Sprintf("SELECT sum(g) FROM tidemark.at(NULL::s.t, %d)", d), "6")
 	}
 	if w.major() >= 18 {
+		w.refuses(w.app, "ALTER TABLE t ADD virtual int GENERATED ALWAYS AS (id + 1)")
 		w.replicates("ALTER TABLE t ADD NOT NULL v NOT VALID")
 		w.replicates("ALTER TABLE t ADD d int DEFAULT 1") // sends the row with the null again
 	}
@@ -98,31 +99,6 @@ func TestSchemaStatementsOf18(t *testing.T) {
 	w.replicates("INSERT INTO t (v) VALUES (2)", "ALTER TABLE t ADD CONSTRAINT known NOT NULL owner NOT VALID")
 	w.replicates("DELETE FROM t WHERE owner IS NULL", "ALTER TABLE t VALIDATE CONSTRAINT known")
 	w.replicates("ALTER TABLE t DROP CONSTRAINT known, DROP owner")
-}
-
-func TestARowIsFoundByItsTemporalKey(t *testing.T) {
-	pgtest.Since(t, 18)
-	w := startSchemaTwins(t)
-	w.replicates(`CREATE EXTENSION btree_gist;
-		CREATE TABLE rates (currency varchar, during int4range, rate int, terms text STORAGE EXTERNAL, PRIMARY KEY (currency, during WITHOUT OVERLAPS));
-		CREATE TABLE deals (currency varchar, during int4range, FOREIGN KEY (currency, PERIOD during) REFERENCES rates);
-		INSERT INTO rates SELECT 'EUR', int4range(10 * i, 10 * i + 10), i, repeat('x', CASE WHEN i < 3 THEN 50000 ELSE 1 END) FROM generate_series(0, 99) i;
-		INSERT INTO deals VALUES ('EUR', '[5,25)')`)
-	before := w.replicates()
-	scans := func() string {
-		w.exec(w.applier, "SELECT pg_stat_force_next_flush()")
-		w.exec(w.reader, "SELECT pg_stat_force_next_flush()")
-		return w.text(w.reader, "pg_stat_get_numscans('s.rates'::regclass)")
-	}
-	earlier := scans()
-	w.exec(w.app, "UPDATE rates SET rate = -1 WHERE rate < 5", "DELETE FROM rates WHERE rate = 50", "UPDATE rates SET during = '[-5,10)' WHERE during @> 0")
-	w.ship()
-	if now := scans(); now != earlier {
-		t.Errorf("the table's scans went from %s to %s", earlier, now)
-	}
-	w.compare()
-	w.answersAt(before, "rates", "SELECT (sum(rate), sum(length(terms)), min(lower(during))) FROM TABLE", "(4950,150097,0)")
-	w.replicates("CREATE TABLE copied (LIKE rates INCLUDING ALL); INSERT INTO copied TABLE rates", "ALTER TABLE copied ALTER currency TYPE text")
 }
 
 func TestMembershipsKeepTheirOptionsAndGrantors(t *testing.T) {

@@ -92,9 +92,9 @@ func (a *Agent) serve(ctx, life context.Context, role fleet.Role) error {
 	}
 	a.admitted = leader
 	a.feed.NoteLife(leader.Incarnation)
-	// This writes if files were set aside or pg_upgrade has run since the last duty, and a server that was just promoted may have no replica.
+	// This writes if files were set aside since the last duty, and a server that was just promoted may have no replica.
 	// So the commit waits for none. A successor that lacks it makes the same call.
-	if _, err := conn.Exec(ctx, `SELECT tidemark.hide_own_tables(), tidemark.finish_pg_upgrade(), set_config('synchronous_commit', 'local', true)`); err != nil {
+	if _, err := conn.Exec(ctx, `SELECT tidemark.hide_own_tables(), set_config('synchronous_commit', 'local', true)`); err != nil {
 		return err
 	}
 	if side == fleet.Standby {

@@ -36,7 +36,6 @@ type Config struct {
 	Failover       Failover      `yaml:"failover,omitempty"`
 	Waive          []Waiver      `yaml:"waive,omitempty"`
 	Etcd           []EtcdMember  `yaml:"etcd"`
-	Defaults       Defaults      `yaml:"defaults,omitempty"`
 	Clusters       []Cluster     `yaml:"clusters"`
 
 	// Process names the agent or coordinator that runs with this. It is empty in a command.
@@ -119,8 +118,6 @@ type Cluster struct {
 	Name         fleet.ClusterName `yaml:"name"`
 	Coordinators []Coordinator     `yaml:"coordinators"`
 	Nodes        []Node            `yaml:"nodes"`
-	// ServerPatterns takes the place of Defaults.Servers in this cluster. Parse writes it out, and clears it.
-	ServerPatterns []Server `yaml:"servers,omitempty"`
 }
 
 // Endpoint is where a Tidemark process is reached.
@@ -142,8 +139,6 @@ type Coordinator struct {
 type Node struct {
 	Name    fleet.NodeName `yaml:"name"`
 	Servers []Server       `yaml:"servers"`
-	// Without names the servers of the patterns that this node lacks. Parse leaves them out, and clears it.
-	Without []fleet.ServerName `yaml:"without,omitempty"`
 }
 
 // Server is one PostgreSQL server, and the endpoint of its agent.

@@ -22,8 +22,8 @@ func DefaultFailover() Failover { return Failover{After: 7 * time.Second, MaxLos
 
 func (c *Config) checkFailover(k *checker) {
 	f := c.Failover
-	k.setting("failover.after", f.After, f.After > 0, "above 0")
-	k.require(place{"failover.after"}, !f.Automatic || f.After >= c.Lease,
+	k.require(f.After > 0, "failover.after must be above 0, not %v", f.After)
+	k.require(!f.Automatic || f.After >= c.Lease,
 		"failover.after must be at least the lease of %v, not %v: the standby could not take writes any sooner", c.Lease, f.After)
-	atLeast(k, "failover.max_loss", f.MaxLoss, 0)
+	k.require(f.MaxLoss >= 0, "failover.max_loss must be at least 0s, not %v", f.MaxLoss)
 }

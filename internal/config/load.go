@@ -5,9 +5,12 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
 
@@ -32,10 +35,8 @@ func Load(path string) (*Config, error) {
 		hint := "Compare it with tidemark.example.yaml."
 		if strings.Contains(err.Error(), "time.Duration") {
 			hint = "A time needs its unit, as in 7s, 500ms or 0s. " + hint
-		} else if strings.Contains(err.Error(), "into int") {
-			hint = "A number has no quotes and no unit, as in 512. " + hint
 		}
-		return nil, problem.New(problem.BadConfig, "cannot use the configuration in %s", path).WithDetail("%v", withSlip(err, text)).WithHint("%s", hint)
+		return nil, problem.New(problem.BadConfig, "cannot use the configuration in %s", path).WithDetail("%v", err).WithHint("%s", hint)
 	}
 	c.Path, c.digest = path, sha256.Sum256(text)
 	if !filepath.IsAbs(c.TLS.Dir) {
@@ -79,15 +80,8 @@ func Parse(text []byte) (*Config, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	k := newChecker(text)
-	c.checkSettings(k)
-	c.checkEtcd(k)
-	c.checkClusterNames(k)
-	c.Defaults.writeOut(k, c.Clusters)
-	c.Defaults = Defaults{}
 	c.derive()
-	c.checkClusters(k)
-	return c, k.err
+	return c, c.check()
 }
 
 func (c *Config) derive() {
@@ -110,6 +104,93 @@ func (c *Config) derive() {
 			}
 		}
 	}
+}
+
+// Names become parts of etcd keys, paths and transaction identifiers.
+var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`)
+
+// ValidName reports whether a process or a person may have this name.
+func ValidName(name string) bool { return validName.MatchString(name) }
+
+// checker keeps the first thing that is wrong.
+type checker struct {
+	seen map[string]bool
+	err  error
+}
+
+func (k *checker) require(ok bool, format string, args ...any) {
+	if !ok && k.err == nil {
+		k.err = fmt.Errorf(format, args...)
+	}
+}
+
+func (k *checker) name(kind, name string) {
+	k.require(validName.MatchString(name), "%s %q needs a name of up to 63 letters, digits, '_', '.' and '-'", kind, name)
+	k.require(!k.seen[kind+" "+name], "%s %q appears twice", kind, name)
+	k.seen[kind+" "+name] = true
+}
+
+// process also keeps the kinds apart, because a name finds a certificate.
+func (k *checker) process(kind, name string) {
+	k.name(kind, name)
+	k.require(!k.seen["process "+name], "%s %q has the name of another process", kind, name)
+	k.require(name != "operator" && name != "viewer", "%s %q has a name that is kept for people", kind, name)
+	k.seen["process "+name] = true
+}
+
+func (k *checker) address(owner, address string) {
+	_, _, err := net.SplitHostPort(address)
+	k.require(err == nil, "%q needs an address of the form host:port, not %q", owner, address)
+}
+
+func (c *Config) check() error {
+	k := checker{seen: map[string]bool{}}
+	k.require(c.Format == 0 || c.Format == release.Format, "format must be 0 or %d, not %d", release.Format, c.Format)
+	k.name("deployment", c.Deployment)
+	k.require(c.Interval >= time.Millisecond && c.Interval <= 10*time.Second && c.Interval%time.Millisecond == 0,
+		"interval must be whole milliseconds from 1ms to 10s, not %v", c.Interval)
+	k.require(c.Lease >= time.Second, "lease must be at least 1s, not %v", c.Lease)
+	k.require(c.Agent.MemoryMiB >= 64, "agent.memory_mib must be at least 64")
+	k.require(c.Agent.SpoolMiB >= 1 && c.Agent.ApplyWorkers >= 1 && c.Agent.CopyWorkers >= 1,
+		"agent.spool_mib, apply_workers and copy_workers must be at least 1")
+	k.require(c.Agent.ReaderPatience > 0, "agent.reader_patience must be above 0")
+	k.require(c.Retention.History >= time.Second, "retention.history must be at least 1s")
+	k.require(c.Retention.Archive >= time.Second, "retention.archive must be at least 1s")
+	k.require(c.Archive.Every >= 100*time.Millisecond && c.Archive.BaseEvery >= time.Second && c.Archive.RateMiB >= 1,
+		"archive.every must be at least 100ms, archive.base_every at least 1s, and archive.rate_mib at least 1")
+	k.require(c.Archive.MergeAfter >= time.Second, "archive.merge_after must be at least 1s")
+	k.require(c.Agent.SecondSpoolMiB >= 1, "agent.second_spool_mib must be at least 1")
+	k.require(c.Verify.Every >= time.Second && c.Verify.RateMiB >= 1, "verify.every must be at least 1s, and verify.rate_mib at least 1")
+	k.require(c.Hooks.Timeout > 0, "hooks.timeout must be above 0")
+	c.checkWaivers(&k)
+	c.checkFailover(&k)
+	k.require(len(c.Etcd) > 0, "etcd lists no members")
+	for _, member := range c.Etcd {
+		k.process("etcd member", member.Name)
+		k.address(member.Name, member.Client)
+	}
+	k.require(len(c.Clusters) == 2, "clusters must list two clusters, not %d", len(c.Clusters))
+	for i, cluster := range c.Clusters {
+		k.name("cluster", string(cluster.Name))
+		k.require(len(cluster.Coordinators) > 0, "cluster %q has no coordinator", cluster.Name)
+		for _, coordinator := range cluster.Coordinators {
+			k.process("coordinator", coordinator.Name)
+			k.address(coordinator.Name, coordinator.Address)
+		}
+		k.require(len(cluster.Nodes) > 0, "cluster %q has no nodes", cluster.Name)
+		other := c.Clusters[len(c.Clusters)-1-i]
+		for _, node := range cluster.Nodes {
+			k.name(string(cluster.Name)+" node", string(node.Name))
+			k.require(len(node.Servers) > 0, "node %q of %q has no servers", node.Name, cluster.Name)
+			k.require(other.Node(node.Name).Name != "", "node %q has no twin in %q", node.Name, other.Name)
+			for _, server := range node.Servers {
+				k.process("server", string(server.Name))
+				k.address(string(server.Name), server.Address)
+				k.require(server.Conninfo != "", "server %q has no conninfo", server.Name)
+			}
+		}
+	}
+	return k.err
 }
 
 func (c *Config) unknown(kind, name string) error {

@@ -19,7 +19,7 @@ func (c *Config) Waives(w Waiver) bool { return slices.Contains(c.Waive, w) }
 
 func (c *Config) checkWaivers(k *checker) {
 	known := []Waiver{NarrowRoles, NoArchive, WALBound, OutsideSettings}
-	for i, w := range c.Waive {
-		k.require(place{"waive"}.in(i), slices.Contains(known, w), "waive lists %q, which is none of %q", w, known)
+	for _, w := range c.Waive {
+		k.require(slices.Contains(known, w), "waive lists %q, which is none of %q", w, known)
 	}
 }

@@ -21,10 +21,10 @@ func CompleteSlotCopy(ctx context.Context, replica Querier, node config.Node) er
 	var lsn, path *string
 	var segments []string
 	if err := replica.QueryRow(ctx, `
-		SELECT min(restart_lsn::text), min(path), tidemark.missing_wal(), tidemark.tend_slot()
+		SELECT min(restart_lsn::text), min(path), tidemark.missing_wal()
 		FROM pg_replication_slots, format('pg_logical/snapshots/%s.snap', translate(restart_lsn::text, '/', '-')) path
 		WHERE slot_name = $1 AND restart_lsn IS NOT NULL AND (pg_stat_file(path, true)).size IS NULL`,
-		SlotName).Scan(&lsn, &path, &segments, nil); err != nil || lsn == nil && len(segments) == 0 {
+		SlotName).Scan(&lsn, &path, &segments); err != nil || lsn == nil && len(segments) == 0 {
 		return err
 	}
 	leader, _, err := ConnectLeader(ctx, node, "slot")

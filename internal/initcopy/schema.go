@@ -119,16 +119,8 @@ func storeSteps(ctx context.Context, tx pgx.Tx, steps []*wire.CopyStep) error {
 }
 
 func pendingSteps(ctx context.Context, q database.Querier, beforeRows bool) ([]step, error) {
-	majors, err := database.ReadMajors(ctx, q)
-	if err != nil {
-		return nil, err
-	}
 	rows, _ := q.Query(ctx, `SELECT number, kind, schema, name, owner, sql, key_choices FROM tidemark.copy_steps WHERE before_rows = $1 ORDER BY number`, beforeRows)
-	steps, err := pgx.CollectRows(rows, pgx.RowToStructByPos[step])
-	for i, s := range steps {
-		steps[i].SQL = forVersion(majors.Own, s.Kind, s.SQL)
-	}
-	return steps, err
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[step])
 }
 
 // runSteps runs the stored steps that come before the rows, or after. Adjacent indexes are built side by side.

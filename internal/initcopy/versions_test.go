@@ -11,8 +11,8 @@ func TestACopyKeepsTheObjectsOf18(t *testing.T) {
 	t.Parallel()
 	w := startTwins(t, `
 		CREATE DOMAIN needed AS int CONSTRAINT there NOT NULL; CREATE COLLATION fast (provider = builtin, locale = 'PG_UNICODE_FAST');
-		CREATE TABLE parent (id int CONSTRAINT known NOT NULL, twice int GENERATED ALWAYS AS (id * 2), v int, own int NOT NULL NO INHERIT);
-		CREATE TABLE child (name text COLLATE fast CONSTRAINT named NOT NULL, short text GENERATED ALWAYS AS (left(name, 1))) INHERITS (parent);
+		CREATE TABLE parent (id int CONSTRAINT known NOT NULL, twice int GENERATED ALWAYS AS (id * 2) STORED, v int, own int NOT NULL NO INHERIT);
+		CREATE TABLE child (name text COLLATE fast CONSTRAINT named NOT NULL, short text GENERATED ALWAYS AS (left(name, 1)) STORED) INHERITS (parent);
 		INSERT INTO child (id, name) VALUES (1, 'ann'); INSERT INTO parent (id, own) VALUES (2, 2);
 		ALTER TABLE parent ADD late needed DEFAULT 1, ADD CONSTRAINT hoped NOT NULL v NOT VALID, ADD CHECK (id < 0) NOT ENFORCED;
 

@@ -51,7 +51,7 @@ func audienceOf(method string) audience {
 	case service == "Barrier", service == "SecondSpool":
 		return agents
 	case service == "Feed", service == "Builds", service == "Seed", service == "Reign", service == "Relief", service == "Arrears",
-		service == "Audit" && (call == "Scan" || call == "Inventory" || call == "Introduce"):
+		service == "Audit" && (call == "Scan" || call == "Inventory"):
 		return twins
 	case service == "Spool" && call != "Unapplied":
 		return peers

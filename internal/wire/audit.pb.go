@@ -21,77 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type Introduction struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// In the request.
-	Twin  *Twin `protobuf:"bytes,1,opt,name=twin,proto3" json:"twin,omitempty"`
-	Major int32 `protobuf:"varint,2,opt,name=major,proto3" json:"major,omitempty"`
-	// What the server has built in: tidemark.vocabulary(). It is sent once the versions are known to differ.
-	Terms []string `protobuf:"bytes,3,rep,name=terms,proto3" json:"terms,omitempty"`
-	// In the request: the versions differed when the caller last heard.
-	Differed      bool `protobuf:"varint,4,opt,name=differed,proto3" json:"differed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Introduction) Reset() {
-	*x = Introduction{}
-	mi := &file_internal_wire_audit_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Introduction) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Introduction) ProtoMessage() {}
-
-func (x *Introduction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_audit_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Introduction.ProtoReflect.Descriptor instead.
-func (*Introduction) Descriptor() ([]byte, []int) {
-	return file_internal_wire_audit_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *Introduction) GetTwin() *Twin {
-	if x != nil {
-		return x.Twin
-	}
-	return nil
-}
-
-func (x *Introduction) GetMajor() int32 {
-	if x != nil {
-		return x.Major
-	}
-	return 0
-}
-
-func (x *Introduction) GetTerms() []string {
-	if x != nil {
-		return x.Terms
-	}
-	return nil
-}
-
-func (x *Introduction) GetDiffered() bool {
-	if x != nil {
-		return x.Differed
-	}
-	return false
-}
-
 type CheckRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  *Twin                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -112,7 +41,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_internal_wire_audit_proto_msgTypes[1]
+	mi := &file_internal_wire_audit_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -124,7 +53,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_audit_proto_msgTypes[1]
+	mi := &file_internal_wire_audit_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -137,7 +66,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_audit_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_audit_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *CheckRequest) GetNode() *Twin {
@@ -202,7 +131,7 @@ type MendRequest struct {
 
 func (x *MendRequest) Reset() {
 	*x = MendRequest{}
-	mi := &file_internal_wire_audit_proto_msgTypes[2]
+	mi := &file_internal_wire_audit_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -214,7 +143,7 @@ func (x *MendRequest) String() string {
 func (*MendRequest) ProtoMessage() {}
 
 func (x *MendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_audit_proto_msgTypes[2]
+	mi := &file_internal_wire_audit_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -227,7 +156,7 @@ func (x *MendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MendRequest.ProtoReflect.Descriptor instead.
 func (*MendRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_audit_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_audit_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *MendRequest) GetNode() *Twin {
@@ -276,7 +205,7 @@ type CheckReply struct {
 
 func (x *CheckReply) Reset() {
 	*x = CheckReply{}
-	mi := &file_internal_wire_audit_proto_msgTypes[3]
+	mi := &file_internal_wire_audit_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -288,7 +217,7 @@ func (x *CheckReply) String() string {
 func (*CheckReply) ProtoMessage() {}
 
 func (x *CheckReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_audit_proto_msgTypes[3]
+	mi := &file_internal_wire_audit_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -301,7 +230,7 @@ func (x *CheckReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReply.ProtoReflect.Descriptor instead.
 func (*CheckReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_audit_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_audit_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CheckReply) GetRows() int64 {
@@ -365,7 +294,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_internal_wire_audit_proto_msgTypes[4]
+	mi := &file_internal_wire_audit_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +306,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_audit_proto_msgTypes[4]
+	mi := &file_internal_wire_audit_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +319,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_audit_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_audit_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ScanRequest) GetTwin() *Twin {
@@ -451,7 +380,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_internal_wire_audit_proto_msgTypes[5]
+	mi := &file_internal_wire_audit_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +392,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_audit_proto_msgTypes[5]
+	mi := &file_internal_wire_audit_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +405,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_internal_wire_audit_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_audit_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Binding) GetColumns() []uint64 {
@@ -505,7 +434,7 @@ type ScanReply struct {
 
 func (x *ScanReply) Reset() {
 	*x = ScanReply{}
-	mi := &file_internal_wire_audit_proto_msgTypes[6]
+	mi := &file_internal_wire_audit_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +446,7 @@ func (x *ScanReply) String() string {
 func (*ScanReply) ProtoMessage() {}
 
 func (x *ScanReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_audit_proto_msgTypes[6]
+	mi := &file_internal_wire_audit_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +459,7 @@ func (x *ScanReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanReply.ProtoReflect.Descriptor instead.
 func (*ScanReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_audit_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_audit_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ScanReply) GetU() int64 {
@@ -596,15 +525,13 @@ type InventoryRequest struct {
 	OwnRoles []string `protobuf:"bytes,2,rep,name=own_roles,json=ownRoles,proto3" json:"own_roles,omitempty"`
 	// Asks only for the versions of the collations that partition keys sort by, which takes no dump. An older peer gives everything.
 	KeyCollationsOnly bool `protobuf:"varint,3,opt,name=key_collations_only,json=keyCollationsOnly,proto3" json:"key_collations_only,omitempty"`
-	// The caller's major version of PostgreSQL. If the twins' differ, both describe their objects as the older would.
-	Major         int32 `protobuf:"varint,4,opt,name=major,proto3" json:"major,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *InventoryRequest) Reset() {
 	*x = InventoryRequest{}
-	mi := &file_internal_wire_audit_proto_msgTypes[7]
+	mi := &file_internal_wire_audit_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +543,7 @@ func (x *InventoryRequest) String() string {
 func (*InventoryRequest) ProtoMessage() {}
 
 func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_audit_proto_msgTypes[7]
+	mi := &file_internal_wire_audit_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +556,7 @@ func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryRequest.ProtoReflect.Descriptor instead.
 func (*InventoryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_audit_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_audit_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *InventoryRequest) GetTwin() *Twin {
@@ -653,13 +580,6 @@ func (x *InventoryRequest) GetKeyCollationsOnly() bool {
 	return false
 }
 
-func (x *InventoryRequest) GetMajor() int32 {
-	if x != nil {
-		return x.Major
-	}
-	return 0
-}
-
 type InventoryReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The own roles of both twins.
@@ -668,14 +588,13 @@ type InventoryReply struct {
 	From          int64              `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	Through       int64              `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
 	Objects       []*InventoryObject `protobuf:"bytes,4,rep,name=objects,proto3" json:"objects,omitempty"`
-	Major         int32              `protobuf:"varint,5,opt,name=major,proto3" json:"major,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InventoryReply) Reset() {
 	*x = InventoryReply{}
-	mi := &file_internal_wire_audit_proto_msgTypes[8]
+	mi := &file_internal_wire_audit_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +606,7 @@ func (x *InventoryReply) String() string {
 func (*InventoryReply) ProtoMessage() {}
 
 func (x *InventoryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_audit_proto_msgTypes[8]
+	mi := &file_internal_wire_audit_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +619,7 @@ func (x *InventoryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryReply.ProtoReflect.Descriptor instead.
 func (*InventoryReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_audit_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_audit_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *InventoryReply) GetOwnRoles() []string {
@@ -731,13 +650,6 @@ func (x *InventoryReply) GetObjects() []*InventoryObject {
 	return nil
 }
 
-func (x *InventoryReply) GetMajor() int32 {
-	if x != nil {
-		return x.Major
-	}
-	return 0
-}
-
 type InventoryObject struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
@@ -750,7 +662,7 @@ type InventoryObject struct {
 
 func (x *InventoryObject) Reset() {
 	*x = InventoryObject{}
-	mi := &file_internal_wire_audit_proto_msgTypes[9]
+	mi := &file_internal_wire_audit_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +674,7 @@ func (x *InventoryObject) String() string {
 func (*InventoryObject) ProtoMessage() {}
 
 func (x *InventoryObject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_audit_proto_msgTypes[9]
+	mi := &file_internal_wire_audit_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +687,7 @@ func (x *InventoryObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryObject.ProtoReflect.Descriptor instead.
 func (*InventoryObject) Descriptor() ([]byte, []int) {
-	return file_internal_wire_audit_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_audit_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *InventoryObject) GetKind() string {
@@ -816,7 +728,7 @@ type TableName struct {
 
 func (x *TableName) Reset() {
 	*x = TableName{}
-	mi := &file_internal_wire_audit_proto_msgTypes[10]
+	mi := &file_internal_wire_audit_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +740,7 @@ func (x *TableName) String() string {
 func (*TableName) ProtoMessage() {}
 
 func (x *TableName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_audit_proto_msgTypes[10]
+	mi := &file_internal_wire_audit_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +753,7 @@ func (x *TableName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableName.ProtoReflect.Descriptor instead.
 func (*TableName) Descriptor() ([]byte, []int) {
-	return file_internal_wire_audit_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_audit_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TableName) GetSchema() string {
@@ -862,12 +774,7 @@ var File_internal_wire_audit_proto protoreflect.FileDescriptor
 
 const file_internal_wire_audit_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/audit.proto\x12\vtidemark.v1\x1a\x1binternal/wire/barrier.proto\x1a\x18internal/wire/feed.proto\"}\n" +
-	"\fIntroduction\x12%\n" +
-	"\x04twin\x18\x01 \x01(\v2\x11.tidemark.v1.TwinR\x04twin\x12\x14\n" +
-	"\x05major\x18\x02 \x01(\x05R\x05major\x12\x14\n" +
-	"\x05terms\x18\x03 \x03(\tR\x05terms\x12\x1a\n" +
-	"\bdiffered\x18\x04 \x01(\bR\bdiffered\"\xe2\x01\n" +
+	"\x19internal/wire/audit.proto\x12\vtidemark.v1\x1a\x1binternal/wire/barrier.proto\x1a\x18internal/wire/feed.proto\"\xe2\x01\n" +
 	"\fCheckRequest\x12%\n" +
 	"\x04node\x18\x01 \x01(\v2\x11.tidemark.v1.TwinR\x04node\x12)\n" +
 	"\x05point\x18\x02 \x01(\v2\x13.tidemark.v1.MarkerR\x05point\x12\x12\n" +
@@ -917,18 +824,16 @@ const file_internal_wire_audit_proto_rawDesc = "" +
 	"\tuntracked\x18\b \x03(\v2\x16.tidemark.v1.TableNameR\tuntracked\x1a9\n" +
 	"\vImagesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x9c\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x86\x01\n" +
 	"\x10InventoryRequest\x12%\n" +
 	"\x04twin\x18\x01 \x01(\v2\x11.tidemark.v1.TwinR\x04twin\x12\x1b\n" +
 	"\town_roles\x18\x02 \x03(\tR\bownRoles\x12.\n" +
-	"\x13key_collations_only\x18\x03 \x01(\bR\x11keyCollationsOnly\x12\x14\n" +
-	"\x05major\x18\x04 \x01(\x05R\x05major\"\xa9\x01\n" +
+	"\x13key_collations_only\x18\x03 \x01(\bR\x11keyCollationsOnly\"\x93\x01\n" +
 	"\x0eInventoryReply\x12\x1b\n" +
 	"\town_roles\x18\x01 \x03(\tR\bownRoles\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x03R\athrough\x126\n" +
-	"\aobjects\x18\x04 \x03(\v2\x1c.tidemark.v1.InventoryObjectR\aobjects\x12\x14\n" +
-	"\x05major\x18\x05 \x01(\x05R\x05major\"i\n" +
+	"\aobjects\x18\x04 \x03(\v2\x1c.tidemark.v1.InventoryObjectR\aobjects\"i\n" +
 	"\x0fInventoryObject\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06schema\x18\x02 \x01(\tR\x06schema\x12\x12\n" +
@@ -936,13 +841,12 @@ const file_internal_wire_audit_proto_rawDesc = "" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\"7\n" +
 	"\tTableName\x12\x16\n" +
 	"\x06schema\x18\x01 \x01(\tR\x06schema\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name2\xcb\x02\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name2\x88\x02\n" +
 	"\x05Audit\x12=\n" +
 	"\x05Check\x12\x19.tidemark.v1.CheckRequest\x1a\x17.tidemark.v1.CheckReply0\x01\x129\n" +
 	"\x04Mend\x12\x18.tidemark.v1.MendRequest\x1a\x17.tidemark.v1.CheckReply\x12:\n" +
 	"\x04Scan\x12\x18.tidemark.v1.ScanRequest\x1a\x16.tidemark.v1.ScanReply0\x01\x12I\n" +
-	"\tInventory\x12\x1d.tidemark.v1.InventoryRequest\x1a\x1b.tidemark.v1.InventoryReply0\x01\x12A\n" +
-	"\tIntroduce\x12\x19.tidemark.v1.Introduction\x1a\x19.tidemark.v1.IntroductionB/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
+	"\tInventory\x12\x1d.tidemark.v1.InventoryRequest\x1a\x1b.tidemark.v1.InventoryReply0\x01B/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_audit_proto_rawDescOnce sync.Once
@@ -956,51 +860,47 @@ func file_internal_wire_audit_proto_rawDescGZIP() []byte {
 	return file_internal_wire_audit_proto_rawDescData
 }
 
-var file_internal_wire_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_wire_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_wire_audit_proto_goTypes = []any{
-	(*Introduction)(nil),     // 0: tidemark.v1.Introduction
-	(*CheckRequest)(nil),     // 1: tidemark.v1.CheckRequest
-	(*MendRequest)(nil),      // 2: tidemark.v1.MendRequest
-	(*CheckReply)(nil),       // 3: tidemark.v1.CheckReply
-	(*ScanRequest)(nil),      // 4: tidemark.v1.ScanRequest
-	(*Binding)(nil),          // 5: tidemark.v1.Binding
-	(*ScanReply)(nil),        // 6: tidemark.v1.ScanReply
-	(*InventoryRequest)(nil), // 7: tidemark.v1.InventoryRequest
-	(*InventoryReply)(nil),   // 8: tidemark.v1.InventoryReply
-	(*InventoryObject)(nil),  // 9: tidemark.v1.InventoryObject
-	(*TableName)(nil),        // 10: tidemark.v1.TableName
-	nil,                      // 11: tidemark.v1.ScanRequest.BindingsEntry
-	nil,                      // 12: tidemark.v1.ScanReply.ImagesEntry
-	(*Twin)(nil),             // 13: tidemark.v1.Twin
-	(*Marker)(nil),           // 14: tidemark.v1.Marker
+	(*CheckRequest)(nil),     // 0: tidemark.v1.CheckRequest
+	(*MendRequest)(nil),      // 1: tidemark.v1.MendRequest
+	(*CheckReply)(nil),       // 2: tidemark.v1.CheckReply
+	(*ScanRequest)(nil),      // 3: tidemark.v1.ScanRequest
+	(*Binding)(nil),          // 4: tidemark.v1.Binding
+	(*ScanReply)(nil),        // 5: tidemark.v1.ScanReply
+	(*InventoryRequest)(nil), // 6: tidemark.v1.InventoryRequest
+	(*InventoryReply)(nil),   // 7: tidemark.v1.InventoryReply
+	(*InventoryObject)(nil),  // 8: tidemark.v1.InventoryObject
+	(*TableName)(nil),        // 9: tidemark.v1.TableName
+	nil,                      // 10: tidemark.v1.ScanRequest.BindingsEntry
+	nil,                      // 11: tidemark.v1.ScanReply.ImagesEntry
+	(*Twin)(nil),             // 12: tidemark.v1.Twin
+	(*Marker)(nil),           // 13: tidemark.v1.Marker
 }
 var file_internal_wire_audit_proto_depIdxs = []int32{
-	13, // 0: tidemark.v1.Introduction.twin:type_name -> tidemark.v1.Twin
-	13, // 1: tidemark.v1.CheckRequest.node:type_name -> tidemark.v1.Twin
-	14, // 2: tidemark.v1.CheckRequest.point:type_name -> tidemark.v1.Marker
-	13, // 3: tidemark.v1.MendRequest.node:type_name -> tidemark.v1.Twin
-	13, // 4: tidemark.v1.ScanRequest.twin:type_name -> tidemark.v1.Twin
-	11, // 5: tidemark.v1.ScanRequest.bindings:type_name -> tidemark.v1.ScanRequest.BindingsEntry
-	12, // 6: tidemark.v1.ScanReply.images:type_name -> tidemark.v1.ScanReply.ImagesEntry
-	10, // 7: tidemark.v1.ScanReply.untracked:type_name -> tidemark.v1.TableName
-	13, // 8: tidemark.v1.InventoryRequest.twin:type_name -> tidemark.v1.Twin
-	9,  // 9: tidemark.v1.InventoryReply.objects:type_name -> tidemark.v1.InventoryObject
-	5,  // 10: tidemark.v1.ScanRequest.BindingsEntry.value:type_name -> tidemark.v1.Binding
-	1,  // 11: tidemark.v1.Audit.Check:input_type -> tidemark.v1.CheckRequest
-	2,  // 12: tidemark.v1.Audit.Mend:input_type -> tidemark.v1.MendRequest
-	4,  // 13: tidemark.v1.Audit.Scan:input_type -> tidemark.v1.ScanRequest
-	7,  // 14: tidemark.v1.Audit.Inventory:input_type -> tidemark.v1.InventoryRequest
-	0,  // 15: tidemark.v1.Audit.Introduce:input_type -> tidemark.v1.Introduction
-	3,  // 16: tidemark.v1.Audit.Check:output_type -> tidemark.v1.CheckReply
-	3,  // 17: tidemark.v1.Audit.Mend:output_type -> tidemark.v1.CheckReply
-	6,  // 18: tidemark.v1.Audit.Scan:output_type -> tidemark.v1.ScanReply
-	8,  // 19: tidemark.v1.Audit.Inventory:output_type -> tidemark.v1.InventoryReply
-	0,  // 20: tidemark.v1.Audit.Introduce:output_type -> tidemark.v1.Introduction
-	16, // [16:21] is the sub-list for method output_type
-	11, // [11:16] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	12, // 0: tidemark.v1.CheckRequest.node:type_name -> tidemark.v1.Twin
+	13, // 1: tidemark.v1.CheckRequest.point:type_name -> tidemark.v1.Marker
+	12, // 2: tidemark.v1.MendRequest.node:type_name -> tidemark.v1.Twin
+	12, // 3: tidemark.v1.ScanRequest.twin:type_name -> tidemark.v1.Twin
+	10, // 4: tidemark.v1.ScanRequest.bindings:type_name -> tidemark.v1.ScanRequest.BindingsEntry
+	11, // 5: tidemark.v1.ScanReply.images:type_name -> tidemark.v1.ScanReply.ImagesEntry
+	9,  // 6: tidemark.v1.ScanReply.untracked:type_name -> tidemark.v1.TableName
+	12, // 7: tidemark.v1.InventoryRequest.twin:type_name -> tidemark.v1.Twin
+	8,  // 8: tidemark.v1.InventoryReply.objects:type_name -> tidemark.v1.InventoryObject
+	4,  // 9: tidemark.v1.ScanRequest.BindingsEntry.value:type_name -> tidemark.v1.Binding
+	0,  // 10: tidemark.v1.Audit.Check:input_type -> tidemark.v1.CheckRequest
+	1,  // 11: tidemark.v1.Audit.Mend:input_type -> tidemark.v1.MendRequest
+	3,  // 12: tidemark.v1.Audit.Scan:input_type -> tidemark.v1.ScanRequest
+	6,  // 13: tidemark.v1.Audit.Inventory:input_type -> tidemark.v1.InventoryRequest
+	2,  // 14: tidemark.v1.Audit.Check:output_type -> tidemark.v1.CheckReply
+	2,  // 15: tidemark.v1.Audit.Mend:output_type -> tidemark.v1.CheckReply
+	5,  // 16: tidemark.v1.Audit.Scan:output_type -> tidemark.v1.ScanReply
+	7,  // 17: tidemark.v1.Audit.Inventory:output_type -> tidemark.v1.InventoryReply
+	14, // [14:18] is the sub-list for method output_type
+	10, // [10:14] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_audit_proto_init() }
@@ -1016,7 +916,7 @@ func file_internal_wire_audit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_audit_proto_rawDesc), len(file_internal_wire_audit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,7 +23,6 @@ const (
 	Audit_Mend_FullMethodName      = "/tidemark.v1.Audit/Mend"
 	Audit_Scan_FullMethodName      = "/tidemark.v1.Audit/Scan"
 	Audit_Inventory_FullMethodName = "/tidemark.v1.Audit/Inventory"
-	Audit_Introduce_FullMethodName = "/tidemark.v1.Audit/Introduce"
 )
 
 // AuditClient is the client API for Audit service.
@@ -41,8 +40,6 @@ type AuditClient interface {
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ScanReply], error)
 	// Inventory has a primary node dump its schema and roles, and give a digest of each object.
 	Inventory(ctx context.Context, in *InventoryRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[InventoryReply], error)
-	// Introduce has a standby node and its twin tell each other which PostgreSQL they run.
-	Introduce(ctx context.Context, in *Introduction, opts ...grpc.CallOption) (*Introduction, error)
 }
 
 type auditClient struct {
@@ -120,16 +117,6 @@ func (c *auditClient) Inventory(ctx context.Context, in *InventoryRequest, opts 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Audit_InventoryClient = grpc.ServerStreamingClient[InventoryReply]
 
-func (c *auditClient) Introduce(ctx context.Context, in *Introduction, opts ...grpc.CallOption) (*Introduction, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Introduction)
-	err := c.cc.Invoke(ctx, Audit_Introduce_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 // AuditServer is the server API for Audit service.
 // All implementations must embed UnimplementedAuditServer
 // for forward compatibility.
@@ -145,8 +132,6 @@ type AuditServer interface {
 	Scan(*ScanRequest, grpc.ServerStreamingServer[ScanReply]) error
 	// Inventory has a primary node dump its schema and roles, and give a digest of each object.
 	Inventory(*InventoryRequest, grpc.ServerStreamingServer[InventoryReply]) error
-	// Introduce has a standby node and its twin tell each other which PostgreSQL they run.
-	Introduce(context.Context, *Introduction) (*Introduction, error)
 	mustEmbedUnimplementedAuditServer()
 }
 
@@ -168,9 +153,6 @@ func (UnimplementedAuditServer) Scan(*ScanRequest, grpc.ServerStreamingServer[Sc
 }
 func (UnimplementedAuditServer) Inventory(*InventoryRequest, grpc.ServerStreamingServer[InventoryReply]) error {
 	return status.Error(codes.Unimplemented, "method Inventory not implemented")
-}
-func (UnimplementedAuditServer) Introduce(context.Context, *Introduction) (*Introduction, error) {
-	return nil, status.Error(codes.Unimplemented, "method Introduce not implemented")
 }
 func (UnimplementedAuditServer) mustEmbedUnimplementedAuditServer() {}
 func (UnimplementedAuditServer) testEmbeddedByValue()               {}
@@ -244,24 +226,6 @@ func _Audit_Inventory_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Audit_InventoryServer = grpc.ServerStreamingServer[InventoryReply]
 
-func _Audit_Introduce_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Introduction)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(AuditServer).Introduce(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Audit_Introduce_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AuditServer).Introduce(ctx, req.(*Introduction))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 // Audit_ServiceDesc is the grpc.ServiceDesc for Audit service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -272,10 +236,6 @@ var Audit_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Mend",
 			Handler:    _Audit_Mend_Handler,
-		},
-		{
-			MethodName: "Introduce",
-			Handler:    _Audit_Introduce_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

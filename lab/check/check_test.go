@@ -23,10 +23,6 @@ func TestShortFormOfEveryScenario(t *testing.T) {
 	for _, scenario := range check.Scenarios() {
 		t.Run(scenario.Name, func(t *testing.T) {
 			t.Parallel()
-			if scenario.TwoVersions {
-				pgtest.NewerBinDir(t)
-			}
-			pgtest.BinDirSince(t, scenario.LeastMajor)
 			playShortForm(t, scenario.Name)
 		})
 	}

@@ -80,7 +80,7 @@ type Run struct {
 // Play runs a scenario and judges it. An error means that it could not be started or judged.
 func Play(ctx context.Context, scenario Scenario, options Options) (report Report, err error) {
 	setup := Setup{
-		Lab:    rig.Options{Dir: options.Dir, BinDir: options.BinDir, LeastMajor: scenario.LeastMajor, RTT: 80 * time.Millisecond},
+		Lab:    rig.Options{Dir: options.Dir, BinDir: options.BinDir, RTT: 80 * time.Millisecond},
 		Layout: payments.Layout{Nodes: 2, Shards: 80, Accounts: 2000, Seed: options.Seed},
 		Load:   payments.Load{Rate: 1000, Workers: 16},
 		Extent: options.Extent,

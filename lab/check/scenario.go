@@ -22,9 +22,6 @@ type Scenario struct {
 	Full, Short Extent
 	// Setup, if there is one, changes the usual lab and load.
 	Setup func(*Setup)
-	// TwoVersions says that it needs pgserver.NewerBuild, and LeastMajor is as in rig.Options.
-	TwoVersions bool
-	LeastMajor  int
 	// Play does the harm, usually in a loop on Run.More. It may leave processes dead or paused and the link cut, but the
 	// clusters must be able to replicate once those are mended. An error counts as a violation.
 	Play func(context.Context, *Run) error
@@ -97,7 +94,6 @@ func Scenarios() []Scenario {
 		instantScenarios(),
 		certificateScenarios(),
 		secretScenarios(),
-		majorScenarios(),
 	)
 }
 

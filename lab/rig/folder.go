@@ -64,7 +64,7 @@ func create(o Options, t *topology.Topology, host string) (*Lab, error) {
 	if s.ServersDir, err = placeServersDir(postgres, dir); err != nil {
 		return nil, err
 	}
-	s.Settings = append(serverSettings(t, host), t.Settings...)
+	s.Settings = serverSettings(t, host)
 	if o.Mode != Plain {
 		var include string
 		if postgres, err = pgserver.NewInstall(filepath.Join(s.BinDir, "extension"), filepath.Join(s.ServersDir, "install")); err == nil {
@@ -104,9 +104,6 @@ func findPrograms(o Options) (string, error) {
 		return "", err
 	}
 	dir, err := filepath.Abs(cmp.Or(o.BinDir, filepath.Dir(self)))
-	if err == nil && o.LeastMajor > 0 {
-		dir, err = pgserver.BuildSince(dir, o.LeastMajor)
-	}
 	if err != nil {
 		return "", err
 	}
@@ -172,7 +169,7 @@ func (l *Lab) writeConfigs(o Options) error {
 		c.StateDir = l.path("state")
 		c.TLS.Dir = l.TLSDir()
 		c.Hooks = o.Hooks
-		if o.AutomaticFailover || l.Topology.AutomaticFailover {
+		if o.AutomaticFailover {
 			c.Failover = config.DefaultFailover()
 			c.Failover.Automatic = true
 		}

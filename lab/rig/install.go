@@ -15,13 +15,8 @@ func installLibrary(postgres *pgserver.Install, serversDir string) (include stri
 	if err := postgres.Own(serversDir); err != nil {
 		return "", err
 	}
-	return includeLibrary(serversDir), postgres.WriteFile(filepath.Join(serversDir, libraryFile), []byte(strings.Join(postgres.Settings, "\n")+"\n"))
-}
-
-const libraryFile = "library.conf"
-
-func includeLibrary(dir string) string {
-	return "include " + pgserver.Quote(filepath.Join(dir, libraryFile))
+	path := filepath.Join(serversDir, "library.conf")
+	return "include " + pgserver.Quote(path), postgres.WriteFile(path, []byte(strings.Join(postgres.Settings, "\n")+"\n"))
 }
 
 // installLeader makes a leader as an operator who follows the guide has it before "tidemark init". Its replicas copy its waiver.

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -63,14 +62,7 @@ func (l *Lab) Keep(ctx context.Context, log *slog.Logger) error {
 	return nil
 }
 
-// SyncSlots is the setting with which PostgreSQL 17 and later do the keeper's work.
-const SyncSlots = "sync_replication_slots = on"
-
-// awaitSlotCopies is for the time before the agents run. A copy that PostgreSQL makes is complete only once they have moved the slot on.
 func (l *Lab) awaitSlotCopies(ctx context.Context) error {
-	if slices.Contains(l.setup.Settings, SyncSlots) {
-		return nil
-	}
 	return inParallel(ctx, l.local(topology.Server), l.awaitSlotCopy)
 }
 
@@ -93,7 +85,7 @@ type slot struct {
 
 func readSlot(ctx context.Context, conn *pgx.Conn) (s slot, err error) {
 	err = conn.QueryRow(ctx, `SELECT restart_lsn IS NULL OR wal_status = 'lost', confirmed_flush_lsn::text
-		FROM pg_replication_slots WHERE slot_name = $1 AND confirmed_flush_lsn IS NOT NULL AND NOT temporary`, logicalSlot).Scan(&s.lost, &s.confirmed)
+		FROM pg_replication_slots WHERE slot_name = $1 AND confirmed_flush_lsn IS NOT NULL`, logicalSlot).Scan(&s.lost, &s.confirmed)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return s, nil
 	}
@@ -115,19 +107,14 @@ func (l *Lab) tend(ctx context.Context, replica topology.Process) error {
 		}
 		missing := false
 		err = l.connected(ctx, replica, func(conn *pgx.Conn) error {
-			var follows, syncs bool
-			err := conn.QueryRow(ctx, "SELECT pg_is_in_recovery(), current_setting('sync_replication_slots', true) IS NOT DISTINCT FROM 'on'").Scan(&follows, &syncs)
-			if err != nil || !follows {
+			var follows bool
+			if err := conn.QueryRow(ctx, "SELECT pg_is_in_recovery()").Scan(&follows); err != nil || !follows {
 				return err // a deposed leader that has not been rewound yet
 			}
 			held, err := readSlot(ctx, conn)
 			usable := original.exists && !original.lost
 			switch {
 			case err != nil:
-			case syncs: // PostgreSQL keeps the copy itself
-				if usable && !held.exists {
-					err = errNotYet
-				}
 			case held.exists && (held.lost || !usable):
 				_, err = conn.Exec(ctx, "SELECT pg_drop_replication_slot($1)", logicalSlot)
 				missing = usable

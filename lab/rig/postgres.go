@@ -25,6 +25,7 @@ func (l *Lab) dataDir(server topology.Process) string {
 	}
 	return filepath.Join(l.setup.ServersDir, server.Name)
 }
+func (l *Lab) templateDir() string { return filepath.Join(l.setup.ServersDir, "template") }
 
 func (l *Lab) admin(server topology.Process) string {
 	return l.Topology.Conninfo(server, pgserver.Superuser, "")
@@ -37,7 +38,7 @@ func (l *Lab) provision(ctx context.Context, o Options) error {
 		return nil
 	}
 	o.say(fmt.Sprintf("starting %d PostgreSQL servers", len(servers)))
-	if err := l.makeTemplate(l.firstVersion()); err != nil {
+	if err := l.makeTemplate(); err != nil {
 		return err
 	}
 	if o.FakeClocks {
@@ -58,18 +59,18 @@ func (l *Lab) makeServers(ctx context.Context, servers []topology.Process) error
 	return inParallel(ctx, slices.DeleteFunc(servers, l.leads), l.makeReplica)
 }
 
-func (l *Lab) makeTemplate(v version, more ...string) error {
-	template := pgserver.Server{Install: v.Install, Dir: v.template()}
+func (l *Lab) makeTemplate() error {
+	template := pgserver.Server{Install: l.postgres, Dir: l.templateDir()}
+	var more []string
 	access := "host all all 127.0.0.1/32 trust\nhost replication all 127.0.0.1/32 trust\n"
 	if l.Topology.Password != "" {
 		file := filepath.Join(l.setup.ServersDir, "password")
 		if err := l.postgres.WriteFile(file, []byte(l.Topology.Password)); err != nil {
 			return err
 		}
-		more = append(more, "--pwfile", file)
+		more = []string{"--pwfile", file}
 		access = "host all all all scram-sha-256\nhost replication all all scram-sha-256\n"
 	}
-	access += "local all all trust\n" // only pg_upgrade opens a socket, in a private folder
 	if err := template.Init(more...); err != nil {
 		return err
 	}
@@ -79,7 +80,7 @@ func (l *Lab) makeTemplate(v version, more ...string) error {
 // makeLeader starts a server that has never held data. altered are lines that ALTER SYSTEM would have written.
 func (l *Lab) makeLeader(ctx context.Context, server topology.Process, altered ...string) error {
 	fresh := pgserver.Server{Install: l.postgres, Dir: l.dataDir(server)}
-	if err := fresh.CloneFrom(l.versionOf(server).template()); err != nil {
+	if err := fresh.CloneFrom(l.templateDir()); err != nil {
 		return err
 	}
 	if err := fresh.AlterSystem(altered...); err != nil {
@@ -101,7 +102,7 @@ func (l *Lab) makeLeader(ctx context.Context, server topology.Process, altered .
 
 // configure writes the lab's settings for a server. postgresql.auto.conf is read later, so ALTER SYSTEM still wins.
 func (l *Lab) configure(server topology.Process, upstream *topology.Process) error {
-	lines := slices.Concat(l.ownSettings(server, upstream), l.settingsFor(l.versionOf(server)), []string{""})
+	lines := slices.Concat(l.ownSettings(server, upstream), l.setup.Settings, []string{""})
 	return l.postgres.WriteFile(filepath.Join(l.dataDir(server), "lab.conf"), []byte(strings.Join(lines, "\n")))
 }
 

@@ -26,7 +26,7 @@ func (l *Lab) makeReplica(ctx context.Context, replica topology.Process) error {
 	if err := l.postgres.MakeDir(l.dataDir(replica)); err != nil {
 		return err
 	}
-	err := l.versionOf(replica).Run("pg_basebackup", "-d", l.admin(leader), "-D", l.dataDir(replica), "--checkpoint=fast", "--no-sync", "--no-manifest")
+	err := l.postgres.Run("pg_basebackup", "-d", l.admin(leader), "-D", l.dataDir(replica), "--checkpoint=fast", "--no-sync", "--no-manifest")
 	if err != nil {
 		return err
 	}
@@ -84,7 +84,7 @@ func (l *Lab) rewind(ctx context.Context, server topology.Process) error {
 		return err
 	}
 	l.dropReusedLock(server)
-	failure := l.versionOf(server).Run("pg_rewind", "-D", l.dataDir(server), "--source-server", l.admin(leader), "--no-sync")
+	failure := l.postgres.Run("pg_rewind", "-D", l.dataDir(server), "--source-server", l.admin(leader), "--no-sync")
 	if failure == nil {
 		return l.follow(ctx, server)
 	}

@@ -26,8 +26,6 @@ type Options struct {
 	Dir string
 	// BinDir holds tidemark, tidemark-lab, wallclock.so and extension/. The default is the folder of the running program.
 	BinDir string
-	// LeastMajor, if set, is the oldest major version of PostgreSQL that will do. It chooses among the builds in BinDir.
-	LeastMajor int
 	// EastDir, if set, holds the data of east's servers, so that they can have a disk to themselves. The caller removes it.
 	EastDir string
 	Mode    Mode

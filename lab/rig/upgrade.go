@@ -174,16 +174,9 @@ func (l *Lab) stopForUpgrade(ctx context.Context) error {
 	return l.awaitLink(ctx, daemon)
 }
 
+// restartServers shuts the leaders down first, so that their replicas get all of their logs.
 func (l *Lab) restartServers(ctx context.Context) error {
 	servers := l.local(topology.Server)
-	if err := l.shutDown(ctx, servers); err != nil {
-		return err
-	}
-	return l.start(ctx, servers)
-}
-
-// shutDown stops the leaders first, so that their replicas get all of their logs.
-func (l *Lab) shutDown(ctx context.Context, servers []topology.Process) error {
 	for _, leaders := range []bool{true, false} {
 		some := slices.DeleteFunc(slices.Clone(servers), func(p topology.Process) bool { return l.leads(p) != leaders })
 		if err := inParallel(ctx, some, func(ctx context.Context, server topology.Process) error {
@@ -198,7 +191,7 @@ func (l *Lab) shutDown(ctx context.Context, servers []topology.Process) error {
 			return err
 		}
 	}
-	return nil
+	return l.start(ctx, servers)
 }
 
 // awaitUpgraded waits for the primary's leases, and for a sync point of the epoch that the upgrade has begun.

@@ -93,14 +93,8 @@ type Topology struct {
 	// Archive is the archive's URL. A lab on one machine uses a folder of its own when this is empty.
 	Archive string `json:"archive,omitempty"`
 	// Interval is the grid of sync points, or 0 for Tidemark's default.
-	Interval time.Duration `json:"interval_ns,omitempty"`
-	// JobsEvery, if not 0, is the time between background verifications, and between base snapshots.
-	JobsEvery time.Duration `json:"jobs_every_ns,omitempty"`
-	// AutomaticFailover and Settings are as in rig.Options, for every host.
-	AutomaticFailover bool     `json:"automatic_failover,omitempty"`
-	Settings          []string `json:"settings,omitempty"`
-
-	Processes []Process `json:"processes"`
+	Interval  time.Duration `json:"interval_ns,omitempty"`
+	Processes []Process     `json:"processes"`
 }
 
 // Load reads a topology file.

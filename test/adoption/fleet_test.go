@@ -16,9 +16,6 @@ import (
 	"testing"
 	"time"
 
-	"go.yaml.in/yaml/v3"
-
-	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/lab/pgserver"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
@@ -116,22 +113,11 @@ func (f *fleet) address(name string) string {
 var (
 	guideAddress = regexp.MustCompile(`\b(db\d|control)\.[a-z]+:\d+`)
 	guideExport  = regexp.MustCompile(`(?m)^export .*\n`)
-	guideConfig  = regexp.MustCompile(`(?s)(deployment: .*?\n)clusters: [^\n]*\n`)
 )
-
-// withEveryAddress lists under "clusters" all that the guide's patterns stand for, so that each address can become a port on loopback.
-func (f *fleet) withEveryAddress(file string) string {
-	clusters, err := config.ClustersOf([]byte(file))
-	must(f.t, err)
-	listed, err := yaml.Marshal(map[string]any{"clusters": clusters})
-	must(f.t, err)
-	return guideConfig.FindStringSubmatch(file)[1] + string(listed)
-}
 
 // run gives what a script printed on standard output.
 func (f *fleet) run(machine, script string) string {
 	f.t.Helper()
-	script = guideConfig.ReplaceAllStringFunc(script, f.withEveryAddress)
 	script = guideAddress.ReplaceAllStringFunc(script, f.address)
 	script = strings.NewReplacer("/etc/tidemark", f.root+"/etc/tidemark", "/mnt/tidemark-archive", f.root+"/archive",
 		"deployment: payments\n", "deployment: payments\nstate_dir: "+f.root+"/state\ntls: {dir: tls}\n").Replace(script)

@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"strings"
 
 	"github.com/tidemark-db/tidemark/lab/pgserver"
 )
@@ -35,9 +34,8 @@ func (p plan) onNewer(root, folder string) (plan, bool) {
 	return p, err == nil && repeated[folder] != nil
 }
 
-// A test of two versions finds both by itself, and is not repeated.
 func (p plan) includes(folder, test string) bool {
-	return p.newer == "" || repeated[folder].MatchString(test) && !strings.Contains(test, "AcrossVersions")
+	return p.newer == "" || repeated[folder].MatchString(test)
 }
 
 // label tells a repeated job's name from the first one's.

@@ -97,7 +97,7 @@ static bool
 has_doubtful_column(TmLayout *layout)
 {
 	for (int i = 0; i < layout->ncolumns; i++)
-		if (layout->columns[i].doubtful || tm_may_be_too_new(layout->columns[i].type))
+		if (layout->columns[i].doubtful)
 			return true;
 	return false;
 }
@@ -271,7 +271,6 @@ names_local_object(TmAdmission *admission, Oid type, Datum value)
 	bool		found = false;
 
 	type = getBaseType(type);
-	tm_check_not_too_new(type, value);
 	for (int i = 0; i < lengthof(naming_types); i++)
 		if (type == naming_types[i][0])
 		{
@@ -413,7 +412,7 @@ admit(TmAdmission *admission, Relation rel, TupleTableSlot *slot, bool is_indexe
 		tm_refuse_row(rel, "It does not fit on a page once all its columns are stored in it, those that were added after it included.",
 					  "PostgreSQL could neither update such a row nor restore it from a dump. Put some of the columns into another table.");
 	for (TmColumn *column = layout->columns; column < layout->columns + layout->ncolumns; column++)
-		if (!row.nulls[column->index] && (column->doubtful || (admission->doubtful && tm_may_be_too_new(column->type))))
+		if (column->doubtful && !row.nulls[column->index])
 			check_value(admission, rel, column, row.values[column->index]);
 	if (admission->trial != NULL && is_indexed)
 		tm_try_indexes(admission->trial, rel, slot);

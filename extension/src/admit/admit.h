@@ -105,10 +105,6 @@ extern void tm_nested_init(void);
 extern void tm_check_numbered_triggers(Node *tree);
 extern void tm_check_numbered_objects(TmStatement *statement, const ObjectAddress *address);
 
-/* older.c */
-extern bool tm_may_be_too_new(Oid type);
-extern void tm_check_not_too_new(Oid type, Datum value);
-
 /* partitions.c */
 extern bool tm_is_name_type(Oid type);
 extern void tm_check_partition_keys(Oid relid);

@@ -46,32 +46,16 @@ position_of(TmLayout *layout, AttrNumber attnum)
 	return -1;
 }
 
-/* A key WITHOUT OVERLAPS has a GiST index.  A row finds itself there by the operators with which it keeps others out. */
-static bool
-is_temporal(Relation index)
-{
-	return index->rd_index->indisunique && index->rd_index->indisexclusion;
-}
-
 static StrategyNumber
-strategy_of(Relation index, int i)
+strategy_of(Relation index)
 {
-	if (is_temporal(index))
-	{
-		Oid		   *operators;
-		Oid		   *functions;
-		uint16	   *strategies;
-
-		RelationGetExclusionInfo(index, &operators, &functions, &strategies);
-		return strategies[i];
-	}
 	return index->rd_rel->relam == HASH_AM_OID ? HTEqualStrategyNumber : BTEqualStrategyNumber;
 }
 
 static Oid
 equality_of(Relation index, int i)
 {
-	return get_opfamily_member(index->rd_opfamily[i], index->rd_opcintype[i], index->rd_opcintype[i], strategy_of(index, i));
+	return get_opfamily_member(index->rd_opfamily[i], index->rd_opcintype[i], index->rd_opcintype[i], strategy_of(index));
 }
 
 int
@@ -80,7 +64,7 @@ tm_prepare_key(ScanKey key, TmLayout *layout, Relation index, int i)
 	int			position = position_of(layout, index->rd_index->indkey.values[i]);
 
 	Assert(position >= 0);
-	ScanKeyEntryInitialize(key, 0, i + 1, strategy_of(index, i), InvalidOid, index->rd_indcollation[i], get_opcode(equality_of(index, i)), (Datum) 0);
+	ScanKeyEntryInitialize(key, 0, i + 1, strategy_of(index), InvalidOid, index->rd_indcollation[i], get_opcode(equality_of(index, i)), (Datum) 0);
 	return position;
 }
 
@@ -98,7 +82,7 @@ add_way(TmAccess *access, TmLayout *layout, Relation index)
 	while (way.nkeys < form->indnkeyatts && position_of(layout, form->indkey.values[way.nkeys]) >= 0 &&
 		   OidIsValid(equality_of(index, way.nkeys)))
 		way.nkeys++;
-	if (!form->indisvalid || way.nkeys == 0 || !(is_tree || index->rd_rel->relam == HASH_AM_OID || is_temporal(index)))
+	if (!form->indisvalid || way.nkeys == 0 || !(is_tree || index->rd_rel->relam == HASH_AM_OID))
 		return;
 	caller = MemoryContextSwitchTo(GetMemoryChunkContext(layout));
 	way.key_columns = palloc(sizeof(int) * way.nkeys);

@@ -96,7 +96,7 @@ needs_rewrite(ColumnDef *column)
 		Constraint *constraint = lfirst(cell);
 
 		if (constraint->contype == CONSTR_IDENTITY || constraint->contype == CONSTR_GENERATED)
-			return !tm_declares_virtual(constraint);
+			return true;
 		if (constraint->contype == CONSTR_DEFAULT)
 			return names_volatile_function(constraint->raw_expr, NULL);
 	}

@@ -17,7 +17,6 @@
 #include "catalog/index.h"
 #include "catalog/namespace.h"
 #include "catalog/objectaccess.h"
-#include "catalog/pg_attrdef.h"
 #include "catalog/pg_authid.h"
 #include "catalog/pg_constraint.h"
 #include "catalog/pg_extension.h"
@@ -238,8 +237,6 @@ object_access(ObjectAccessType access, Oid class, Oid object, int column, void *
 		tm_note_lost_field(object);
 	if (is_replaying() && class == RelationRelationId && column != 0 && access == OAT_POST_ALTER && !IsA(tm_statement->tree, RenameStmt))
 		tm_note_retyped_column(object, column);
-	if (is_replaying() && class == AttrDefaultRelationId && access == OAT_POST_CREATE)
-		tm_note_new_expression(object, column);
 	if (tm_change == NULL)
 		return;
 
@@ -365,7 +362,6 @@ conclude(bool wrote)
 			tm_find_births(tm_change, tm_statement);
 			tm_images_after(tm_change, tm_statement);
 			tm_record_statement(tm_change, tm_statement);
-			tm_check_for_twin(tm_statement);
 			tm_change->newest_subxact = GetCurrentSubTransactionId();
 		}
 	}
@@ -483,7 +479,6 @@ follow_elsewhere(Utility *utility)
 	{
 		TmStatement *shared = describe_statement(utility);
 
-		tm_check_elsewhere_for_twin();
 		tm_begin_change_elsewhere(tree);
 		run(utility);
 		tm_end_change_elsewhere(shared);

@@ -107,16 +107,10 @@ extern void tm_check_after(TmStatement *statement);
 /* secrets.c */
 extern bool tm_is_custom_setting(const char *name);
 extern bool tm_may_have_secret_values(Node *tree, const char *sql);
-extern char *tm_spaced_tokens(const char *sql, bool standard_strings);
 extern char *tm_hide_secret_values(const char *sql, bool standard_strings);
 extern char *tm_with_password(Node *tree, const char *sql, int location, const char *clause);
 
 /* subscription.c */
 extern void tm_subscription_init(void);
-
-/* versions.c */
-extern void tm_check_names_for_twin(TmStatement *statement);
-extern void tm_check_for_twin(TmStatement *statement);
-extern void tm_check_elsewhere_for_twin(void);
 
 #endif							/* TIDEMARK_CAPTURE_H */

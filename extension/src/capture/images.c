@@ -276,7 +276,7 @@ keeps_text(Oid relid, AlterTableCmd *command)
 	return from == to && from_mod == to_mod;
 }
 
-/* Will the rows that exist have a stored value in this new column? */
+/* Will the rows that exist have a value in this new column? */
 static bool
 gives_value(ColumnDef *column)
 {
@@ -288,20 +288,11 @@ gives_value(ColumnDef *column)
 		Constraint *constraint = lfirst(cell);
 
 		if (constraint->contype == CONSTR_IDENTITY || constraint->contype == CONSTR_GENERATED)
-			return !tm_declares_virtual(constraint);
+			return true;
 		if (constraint->contype == CONSTR_DEFAULT)
 			return !(IsA(constraint->raw_expr, A_Const) && ((A_Const *) constraint->raw_expr)->isnull);
 	}
 	return tm_is_serial(column->typeName) || (OidIsValid(type) && get_typdefault(type) != NULL);
-}
-
-/* No image has such a column.  A statement that adds one too may mean another of that name. */
-static bool
-alters_virtual_column(AlterTableStmt *alter, Oid relid, AlterTableCmd *command)
-{
-	AttrNumber	attnum = get_attnum(relid, command->name);
-
-	return attnum > 0 && get_attgenerated(relid, attnum) == ATTRIBUTE_GENERATED_VIRTUAL && !tm_has_subcommand((Node *) alter, AT_AddColumn);
 }
 
 static void
@@ -334,11 +325,11 @@ before_alter_table(TmChange *change, AlterTableStmt *alter)
 		{
 			/* With every child locked, no index that it rebuilds is still being built. */
 			find_all_inheritors(relid, lockmode, NULL);
-			alters_rows |= !alters_virtual_column(alter, relid, command) && !keeps_text(relid, command);
+			alters_rows |= !keeps_text(relid, command);
 		}
 #if PG_VERSION_NUM >= 170000
 		else if (command->subtype == AT_SetExpression)
-			alters_rows |= !alters_virtual_column(alter, relid, command);
+			alters_rows = true;
 #endif
 		else if (command->subtype == AT_SetLogged || command->subtype == AT_SetUnLogged)
 			touch_all(change, getOwnedSequences(relid));
@@ -627,8 +618,6 @@ before_column_drop(TmChange *change, Oid relid, AttrNumber attnum)
 	Form_pg_attribute column = (Form_pg_attribute) GETSTRUCT(SearchSysCacheCopyAttNum(relid, attnum));
 
 	empty_users(change, get_rel_type_id(relid));
-	if (tm_is_virtual(column))
-		return;
 	if (has_logged_rows(change, relid) && tm_drop_unlogged(change, relid, attnum))
 		change->newest_subxact = GetCurrentSubTransactionId();
 	else if (column->attnotnull || column->attgenerated || list_member_oid(change->constrained, relid) ||

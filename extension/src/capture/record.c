@@ -104,7 +104,6 @@ describe_environment(const char *sql, Oid role)
 		put_member(&json, "session_user", GetUserNameFromId(GetSessionUserId(), false));
 	put_member(&json, "time", psprintf(INT64_FORMAT, GetCurrentTransactionStartTimestamp() + TM_EPOCH_OFFSET));
 	put_member(&json, "statement_time", psprintf(INT64_FORMAT, GetCurrentStatementStartTimestamp() + TM_EPOCH_OFFSET));
-	put_member(&json, "postgres", PG_MAJORVERSION);
 	appendStringInfoString(&json, ",\"settings\":{");
 	for (int i = 0; i < lengthof(meaningful_settings); i++)
 		put_member(&json, meaningful_settings[i], GetConfigOption(meaningful_settings[i], false, false));
@@ -937,22 +936,4 @@ tm_log_change(TmChange *change)
 	}
 	PopActiveSnapshot();
 	MemoryContextSwitchTo(caller);
-}
-
-/* Logs a change that has no statement, but what sql/39_versions.sql calls an alignment. */
-PG_FUNCTION_INFO_V1(tidemark_log_alignment);
-Datum
-tidemark_log_alignment(PG_FUNCTION_ARGS)
-{
-	TmChange	change = {.memory = CurrentMemoryContext};
-	StringInfo	record = record_derived("-- the names of NOT NULL constraints, and who may MAINTAIN", BOOTSTRAP_SUPERUSERID);
-	List	   *filled = NIL;
-
-	if (!tm_is_captured())
-		elog(ERROR, "only a primary can log an alignment, and not under tidemark.internal");
-	tm_lock_schema_changes();
-	tm_note_write();
-	appendStringInfo(record, ",\"aligns\":%s", TextDatumGetCString(tm_query("SELECT tidemark.alignment()::text", true, 0, NULL)));
-	log_records(&change, list_make1(record), &filled);
-	PG_RETURN_VOID();
 }

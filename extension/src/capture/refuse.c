@@ -70,10 +70,7 @@ tm_check_before(TmStatement *statement)
 		refuse_mixture();
 	tm_check_extension_members(tree);
 	if (statement->scope != TM_LOCAL)
-	{
 		tm_check_numbered_triggers(tree);
-		tm_check_names_for_twin(statement);
-	}
 	check_name_for_headings(tree);
 	tm_check_password_change(tree, false);
 	/* pg_dump reads every comment in UTF-8, even a local object's, so no copy could be made. */

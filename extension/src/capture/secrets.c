@@ -77,33 +77,6 @@ tokens_of(const char *sql, bool standard_strings)
 	return tokens;
 }
 
-/*
- * The statement for a pattern to look at: its tokens, with one space around each.  A
- * string is cut down to a quote.  A name in quotes keeps the first, and has no space.
- */
-char *
-tm_spaced_tokens(const char *sql, bool standard_strings)
-{
-	StringInfo	spaced = makeStringInfo();
-
-	for (Token *token = tokens_of(sql, standard_strings); token->kind != TOKEN_END; token++)
-	{
-		const char *text = sql + token->at;
-
-		appendStringInfoString(spaced, *text == '"' || token->kind == TOKEN_UIDENT ? " \"" : " ");
-		if (*token->word != '\0')
-			for (const char *c = token->word; *c != '\0'; c++)
-				appendStringInfoChar(spaced, *c == ' ' ? '_' : *c);
-		else if (strchr("0123456789.", *text) != NULL && token->kind != '.')
-			for (int i = 0; i < strspn(text, "0123456789._xXoObB"); i++)
-				appendStringInfoChar(spaced, pg_ascii_tolower(text[i]));
-		else
-			appendStringInfoChar(spaced, token->kind < TOKEN_IDENT ? *text : '\'');
-	}
-	appendStringInfoChar(spaced, ' ');
-	return spaced->data;
-}
-
 static bool
 is_keyword(const Token *token, const char *word)
 {

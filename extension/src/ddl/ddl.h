@@ -152,7 +152,6 @@ extern bool tm_has_new_shapes(void);
 extern void tm_protect_indexes(Oid relid);
 extern void tm_protect_indexes_early(Oid relid);
 extern void tm_note_lost_field(Oid relid);
-extern void tm_note_new_expression(Oid relid, AttrNumber column);
 extern void tm_note_retyped_column(Oid relid, AttrNumber column);
 extern void tm_hide_past_of_narrowed_types(int64 u);
 
@@ -190,11 +189,5 @@ extern void tm_clear_table(Oid relid);
 /* tablespaces.c */
 extern const char *tm_default_tablespace(const char *name);
 extern void tm_adapt_tablespaces(Node *tree);
-
-/* versions.c */
-extern int	tm_twin_version(void);
-pg_noreturn extern void tm_refuse_for_twin(const char *lacked);
-extern bool tm_is_about_roles(Node *tree);
-extern List *tm_named_not_nulls(Node *tree, int version);
 
 #endif							/* TIDEMARK_DDL_H */

@@ -60,9 +60,6 @@ typedef struct FormerFields
 /* Those that were noted since that call. */
 static List *former_fields;
 
-/* The tables in which a virtual generated column has got another expression since that call. */
-static List *recomputed_tables;
-
 /* On the primary: the numbers of the index files that were made since a row type last changed. */
 static List *fresh_files;
 
@@ -267,7 +264,6 @@ forget_changes(void *arg)
 	reshaped_types = NIL;
 	narrowed_types = NIL;
 	former_fields = NIL;
-	recomputed_tables = NIL;
 	tm_before_delta = NULL;
 }
 
@@ -370,40 +366,13 @@ tm_note_retyped_column(Oid relid, AttrNumber column)
 	MemoryContextSwitchTo(caller);
 }
 
-/* Call this when a replayed statement gives a column a default or an expression, as it also does along with another type. */
-void
-tm_note_new_expression(Oid relid, AttrNumber column)
-{
-	bool		is_new = false;
-	MemoryContext caller;
-	ListCell   *cell;
-
-	if (get_attgenerated(relid, column) != ATTRIBUTE_GENERATED_VIRTUAL)
-		return;
-
-	/* In a replay, "altered" has only the columns that were added. */
-	foreach(cell, list_concat_copy(tm_statement->created, tm_statement->altered))
-	{
-		ObjectAddress *made = lfirst(cell);
-
-		is_new |= made->classId == RelationRelationId && made->objectId == relid && (made->objectSubId == column || made->objectSubId == 0);
-	}
-	if (is_new)
-		return;
-	watch_deltas();
-	caller = MemoryContextSwitchTo(TopTransactionContext);
-	recomputed_tables = list_append_unique_oid(recomputed_tables, relid);
-	MemoryContextSwitchTo(caller);
-}
-
 /*
  * The text of a composite value gives its fields by position.  Once one has been
  * dropped and another added, a value from history would fit the type again, in
  * the wrong places.  The same goes for a name that passes to another field.  So
  * tidemark.at is told to refuse the time before batch u for each table that
  * stores a type which has just lost a field, or a field's name, and for each one
- * with a column whose new type has other fields than the old.  Likewise where a virtual
- * column would compute other values from the past rows than it did then.
+ * with a column whose new type has other fields than the old.
  */
 void
 tm_hide_past_of_narrowed_types(int64 u)
@@ -422,9 +391,6 @@ tm_hide_past_of_narrowed_types(int64 u)
 			tm_note_regrouping(lcons_oid(former->relid, tm_ancestors(former->relid)), u);
 	}
 	former_fields = NIL;
-	foreach(table, recomputed_tables)
-		tm_note_regrouping(lcons_oid(lfirst_oid(table), tm_ancestors(lfirst_oid(table))), u);
-	recomputed_tables = NIL;
 	foreach(type, narrowed_types)
 		foreach(table, tm_query_oids("SELECT tidemark.tables_using(ARRAY[$1])", lfirst_oid(type)))
 			tm_note_regrouping(lcons_oid(lfirst_oid(table), tm_ancestors(lfirst_oid(table))), u);

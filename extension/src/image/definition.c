@@ -95,31 +95,23 @@ to_hex(TmBytes bytes)
 }
 
 static void
-put_column(StringInfo json, Relation rel, TmColumn *column, bool is_first)
-{
-	Form_pg_attribute attribute = TupleDescAttr(RelationGetDescr(rel), column->index);
-
-	appendStringInfo(json, "%s{\"id\": %d, \"name\": ", is_first ? "" : ", ", column->id);
-	escape_json(json, NameStr(attribute->attname));
-	appendStringInfoString(json, ", \"type\": ");
-	escape_json(json, format_type_with_typemod(attribute->atttypid, attribute->atttypmod));
-	if (column->birth.data != NULL)
-		appendStringInfo(json, ", \"birth\": \"%s\"", to_hex(column->birth));
-	appendStringInfoChar(json, '}');
-}
-
-static void
 put_columns(StringInfo json, Relation rel)
 {
 	TmLayout   *layout = tm_require_layout(rel);
 
 	appendStringInfoString(json, ", \"columns\": [");
 	for (int i = 0; i < layout->ncolumns; i++)
-		put_column(json, rel, &layout->columns[i], i == 0);
-	if (layout->virtuals != NIL)
-		appendStringInfoString(json, "], \"virtual_columns\": [");
-	for (int i = 0; i < list_length(layout->virtuals); i++)
-		put_column(json, rel, list_nth(layout->virtuals, i), i == 0);
+	{
+		Form_pg_attribute attribute = TupleDescAttr(RelationGetDescr(rel), layout->columns[i].index);
+
+		appendStringInfo(json, "%s{\"id\": %d, \"name\": ", i > 0 ? ", " : "", layout->columns[i].id);
+		escape_json(json, NameStr(attribute->attname));
+		appendStringInfoString(json, ", \"type\": ");
+		escape_json(json, format_type_with_typemod(attribute->atttypid, attribute->atttypmod));
+		if (layout->columns[i].birth.data != NULL)
+			appendStringInfo(json, ", \"birth\": \"%s\"", to_hex(layout->columns[i].birth));
+		appendStringInfoChar(json, '}');
+	}
 	appendStringInfoChar(json, ']');
 }
 
@@ -305,7 +297,7 @@ mismatch(Relation rel, const char *detail)
 }
 
 static void
-bind_column(TmIdentity *identity, Relation rel, JsonbContainer *column, bool is_virtual)
+bind_column(TmIdentity *identity, Relation rel, JsonbContainer *column)
 {
 	char	   *name = string_member(column, "name");
 	char	   *type = string_member(column, "type");
@@ -320,8 +312,6 @@ bind_column(TmIdentity *identity, Relation rel, JsonbContainer *column, bool is_
 	local_type = format_type_with_typemod(attribute->atttypid, attribute->atttypmod);
 	if (strcmp(type, local_type) != 0)
 		mismatch(rel, psprintf("Column \"%s\" is %s here, and %s there.", name, local_type, type));
-	if (tm_is_virtual(attribute) != is_virtual)
-		mismatch(rel, psprintf("Column \"%s\" is virtual on one side only.", name));
 	for (int i = 0; i < identity->natts; i++)
 		if (id <= 0 || identity->column_ids[i] == id)
 			mismatch(rel, psprintf("Column \"%s\" has no id of its own.", name));
@@ -333,21 +323,11 @@ bind_column(TmIdentity *identity, Relation rel, JsonbContainer *column, bool is_
 }
 
 static void
-bind_each_column(TmIdentity *identity, Relation rel, JsonbValue *columns, bool are_virtual)
-{
-	JsonbValue *column;
-
-	for (int i = 0; columns && (column = getIthJsonbValueFromContainer(columns->val.binary.data, i)); i++)
-	{
-		if (column->type != jbvBinary)
-			mismatch(rel, "A column is not an object.");
-		bind_column(identity, rel, column->val.binary.data, are_virtual);
-	}
-}
-
-static void
 bind_columns(TmIdentity *identity, Relation rel, JsonbContainer *definition)
 {
+	JsonbValue *columns = member(definition, "columns", jbvBinary, false);
+	JsonbValue *column;
+
 	identity->natts = RelationGetNumberOfAttributes(rel);
 	identity->column_ids = palloc0(sizeof(int32) * identity->natts);
 	identity->births = palloc0(sizeof(bytea *) * identity->natts);
@@ -355,8 +335,12 @@ bind_columns(TmIdentity *identity, Relation rel, JsonbContainer *definition)
 	identity->ever_bound = column_list_member(definition, "ever_bound");
 	identity->last_column_id = Max(identity->last_column_id,
 								   integer_member(definition, "last_column_id", false));
-	bind_each_column(identity, rel, member(definition, "columns", jbvBinary, false), false);
-	bind_each_column(identity, rel, member(definition, "virtual_columns", jbvBinary, false), true);
+	for (int i = 0; columns && (column = getIthJsonbValueFromContainer(columns->val.binary.data, i)); i++)
+	{
+		if (column->type != jbvBinary)
+			mismatch(rel, "A column is not an object.");
+		bind_column(identity, rel, column->val.binary.data);
+	}
 	for (int i = 0; i < identity->natts; i++)
 	{
 		Form_pg_attribute attribute = TupleDescAttr(RelationGetDescr(rel), i);

@@ -65,7 +65,6 @@ typedef struct TmLayout
 	int64		id;
 	int			ncolumns;
 	TmColumn   *columns;		/* in order of id */
-	List	   *virtuals;		/* TmColumn, with only id and index: virtual generated columns, which no image has */
 	List	   *strays;			/* indexes of live columns that have no id */
 	bool		has_binding;
 	bool		has_missing;	/* some column has */

@@ -219,15 +219,6 @@ build(Relation rel)
 			layout->strays = lappend_int(layout->strays, i);
 			continue;
 		}
-		/* A rewrite can leave a value in the place of such a column.  No query sees it, and no update keeps it current. */
-		if (tm_is_virtual(TupleDescAttr(desc, i)))
-		{
-			TmColumn   *column = palloc(sizeof(TmColumn));
-
-			*column = (TmColumn) {.id = identity->column_ids[i],.index = i};
-			layout->virtuals = lappend(layout->virtuals, column);
-			continue;
-		}
 		layout->columns[layout->ncolumns].id = identity->column_ids[i];
 		layout->columns[layout->ncolumns].in_binding = list_member_int(identity->binding, identity->column_ids[i]);
 		if (identity->births[i] != NULL)

@@ -328,17 +328,6 @@ start_clock(void)
 	tm_clock_start(tm_shared->boot_ceiling);
 }
 
-static void
-load_twin_version(void)
-{
-	TupleDesc	columns;
-	HeapTuple	row = tm_read_singleton("versions", &columns);
-	bool		isnull = true;
-	Datum		twin = row != NULL ? heap_getattr(row, 1, columns, &isnull) : 0;
-
-	tm_shared->twin_version = isnull ? 0 : DatumGetInt32(twin);
-}
-
 /* Restores all that a restart or a promotion lost, then lets the other backends in. */
 void
 tm_node_load(void (*load_prepared) (void))
@@ -353,7 +342,6 @@ tm_node_load(void (*load_prepared) (void))
 	load_prepared();
 	start_clock();
 	read_node(&node);
-	load_twin_version();
 	PopActiveSnapshot();
 	CommitTransactionCommand();
 	loading = false;

@@ -215,7 +215,6 @@ typedef struct TmShared
 	ConditionVariable renewed;	/* or the partner has answered */
 	TmHearing	hearing;
 	volatile bool admitted;		/* etcd has this life as the node's leader */
-	volatile int twin_version;	/* the column "twin" of tidemark.versions, or 0 */
 	volatile bool started_enrolled; /* see waiver.c */
 	volatile bool waiver_on_disk;
 	pg_atomic_uint64 compared_as;	/* see past/readers.c */

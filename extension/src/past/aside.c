@@ -68,8 +68,6 @@ create_holder(Relation rel, int64 id)
 	{
 		Form_pg_attribute attribute = TupleDescAttr(desc, i);
 
-		/* The copy has lost the mark of a virtual column, which must stay out of images. */
-		attribute->attisdropped |= tm_is_virtual(TupleDescAttr(RelationGetDescr(rel), i));
 		if (!attribute->attisdropped)
 			attribute->atttypid = getBaseTypeAndTypmod(attribute->atttypid, &attribute->atttypmod);
 		if (OidIsValid(attribute->attcollation))

@@ -147,7 +147,7 @@ find_members(Reading *reading)
 			any_newer = true;
 	}
 	if (tm_last_regrouping(reading->relid) > reading->u)
-		cannot_show(reading, "Since then a partition or child has come or gone, a name has passed to another table or column, a virtual column has changed, or a stored type has lost or renamed a field.");
+		cannot_show(reading, "Since then a partition or child has come or gone, a name has passed to another table or column, or a stored type has lost or renamed a field.");
 	if (relids == NIL && any_newer)
 		cannot_show(reading, "It did not exist then.");
 	if (relids == NIL)
@@ -289,14 +289,14 @@ null_row(TupleDesc desc)
 	return (TmRow) {palloc0(sizeof(Datum) * desc->natts), memset(palloc(desc->natts), true, desc->natts)};
 }
 
-/* Adds a member's rows to the store, with the columns of the relation that was asked for. */
+/* Adds a member's rows to the result, with the columns of the relation that was asked for. */
 static void
-return_rows(Reading *reading, Relation rel, TmPastScan *past, List *young, TupleDesc desc, Tuplestorestate *store)
+return_rows(Reading *reading, Relation rel, TmPastScan *past, List *young, ReturnSetInfo *result)
 {
 	TmLayout   *layout = tm_require_layout(rel);
-	AttrMap    *map = tm_attrmap_by_name(RelationGetDescr(rel), desc);
+	AttrMap    *map = tm_attrmap_by_name(RelationGetDescr(rel), result->setDesc);
 	TmRow		restored = null_row(RelationGetDescr(rel));
-	TmRow		out = null_row(desc);
+	TmRow		out = null_row(result->setDesc);
 	ErrorContextCallback context = {error_context_stack, explain_restore, rel};
 	MemoryContext per_row = AllocSetContextCreate(CurrentMemoryContext, "tidemark row", ALLOCSET_DEFAULT_SIZES);
 	MemoryContext caller = MemoryContextSwitchTo(per_row);
@@ -318,7 +318,7 @@ return_rows(Reading *reading, Relation rel, TmPastScan *past, List *young, Tuple
 			out.values[i] = row.values[map->attnums[i] - 1];
 			out.nulls[i] = row.nulls[map->attnums[i] - 1];
 		}
-		tuplestore_putvalues(store, desc, out.values, out.nulls);
+		tuplestore_putvalues(result->setResult, result->setDesc, out.values, out.nulls);
 		MemoryContextReset(per_row);
 	}
 	MemoryContextSwitchTo(caller);
@@ -329,30 +329,25 @@ return_members(FunctionCallInfo fcinfo, Reading *reading, bool only_removed)
 {
 	Snapshot	snapshot = reading->snapshot_serves ? RegisterSnapshot(GetActiveSnapshot()) : tm_fresh_snapshot(reading->u);
 	MemoryContext per_member = AllocSetContextCreate(CurrentMemoryContext, "tidemark member", ALLOCSET_DEFAULT_SIZES);
-	ReturnSetInfo *result = (ReturnSetInfo *) fcinfo->resultinfo;
+	int			level = tm_fix_settings();
 	ListCell   *cell;
 
 	InitMaterializedSRF(fcinfo, 0);
 	foreach(cell, reading->members)
 	{
 		MemoryContext caller = MemoryContextSwitchTo(per_member);
-		int			level = tm_fix_settings();
 		Member	   *member = lfirst(cell);
 		Relation	rel = table_open(member->relid, NoLock);
-		Tuplestorestate *rows = tm_require_layout(rel)->virtuals != NIL ? tuplestore_begin_heap(false, false, work_mem) : result->setResult;
 		TmPastScan *past = only_removed && !member->renewed ? tm_past_begin(NULL, shared_net(reading, member, rel)) :
 			tm_past_of_table(rel, reading->u, snapshot);
 
-		return_rows(reading, rel, past, tm_columns_born_since(rel, reading->u, snapshot), result->setDesc, rows);
+		return_rows(reading, rel, past, tm_columns_born_since(rel, reading->u, snapshot), (ReturnSetInfo *) fcinfo->resultinfo);
 		tm_past_end(past);
-		tm_restore_settings(level);
-		if (rows != result->setResult)
-			tm_compute_virtual_columns(reading->relid, member->relid, tm_young_columns_of(reading->relid, member->relid, reading->u, snapshot),
-									   rows, result);
 		table_close(rel, NoLock);
 		MemoryContextSwitchTo(caller);
 		MemoryContextReset(per_member);
 	}
+	tm_restore_settings(level);
 	UnregisterSnapshot(snapshot);
 }
 

@@ -164,7 +164,6 @@ typedef struct Binding
 	Oid			member;
 	HeapTupleHeader values;
 	Bitmapset  *attnums;
-	bool		reads_virtual;	/* a column that no image has */
 } Binding;
 
 /* Puts in the values, and the member's numbers for the columns. */
@@ -177,7 +176,6 @@ fill_in(Node *node, Binding *binding)
 		AttrNumber	attnum = get_attnum(binding->member, get_attname(binding->root, column->varattno, false));
 
 		binding->attnums = bms_add_member(binding->attnums, attnum);
-		binding->reads_virtual |= get_attgenerated(binding->member, attnum) == ATTRIBUTE_GENERATED_VIRTUAL;
 		return (Node *) makeVar(1, attnum, column->vartype, column->vartypmod, column->varcollid, 0);
 	}
 	if (node != NULL && IsA(node, Param))
@@ -206,8 +204,7 @@ tm_begin_filter(const char *condition, HeapTupleHeader values, Oid root, Relatio
 
 		part->test = ExecInitQual(list_make1(expression_planner((Expr *) fill_in(lfirst(cell), &binding))), NULL);
 		part->attnums = binding.attnums;
-		if (!binding.reads_virtual)
-			filter->parts = lappend(filter->parts, part);
+		filter->parts = lappend(filter->parts, part);
 	}
 	filter->layout = tm_require_layout(member);
 	filter->texts = palloc(sizeof(TmBytes) * filter->layout->ncolumns);

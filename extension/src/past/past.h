@@ -5,7 +5,6 @@
 #ifndef TIDEMARK_PAST_H
 #define TIDEMARK_PAST_H
 
-#include "nodes/execnodes.h"
 #include "nodes/parsenodes.h"
 
 #include "image/image.h"
@@ -136,13 +135,9 @@ extern void tm_note_rights_after(Node *tree, int64 u);
 /* whole.c */
 extern void tm_whole_init(void);
 
-/* virtual.c */
-extern void tm_compute_virtual_columns(Oid relid, Oid member, List *young, Tuplestorestate *rows, ReturnSetInfo *result);
-
 /* young.c */
 
 /* The numbers of the columns that have a birth value, and did not exist at u. */
-extern List *tm_young_columns_of(Oid relid, Oid member, int64 u, Snapshot snapshot);
 extern List *tm_columns_born_since(Relation rel, int64 u, Snapshot snapshot);
 
 /* Those for which that holds in any member of a table's family, at any batch that can be read. */

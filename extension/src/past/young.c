@@ -4,7 +4,7 @@
  *
  * A column that was added with a birth value has that value in every row and
  * every past image, so history alone would show it before it existed.  The
- * same goes for a virtual generated column.  The table's former definitions say when it came.
+ * table's former definitions say when it came.
  */
 #include "postgres.h"
 
@@ -27,12 +27,12 @@ typedef struct Answer
 } Answer;
 
 static bool
-may_show_early(TmLayout *layout)
+has_births(TmLayout *layout)
 {
 	for (int i = 0; layout != NULL && i < layout->ncolumns; i++)
 		if (layout->columns[i].birth.data != NULL)
 			return true;
-	return layout != NULL && layout->virtuals != NIL;
+	return false;
 }
 
 /* The highest column id that a table had at u.  If its definition has not changed since, the highest that there can be. */
@@ -58,22 +58,18 @@ List *
 tm_columns_born_since(Relation rel, int64 u, Snapshot snapshot)
 {
 	TmLayout   *layout = tm_layout(rel);
-	int32		last = may_show_early(layout) ? last_column_at(RelationGetRelid(rel), u, snapshot) : PG_INT32_MAX;
+	int32		last = has_births(layout) ? last_column_at(RelationGetRelid(rel), u, snapshot) : PG_INT32_MAX;
 	List	   *attnums = NIL;
-	ListCell   *cell;
 
 	for (int i = 0; last != PG_INT32_MAX && i < layout->ncolumns; i++)
 		if (layout->columns[i].birth.data != NULL && layout->columns[i].id > last)
 			attnums = lappend_int(attnums, layout->columns[i].index + 1);
-	foreach(cell, last != PG_INT32_MAX ? layout->virtuals : NIL)
-		if (((TmColumn *) lfirst(cell))->id > last)
-			attnums = lappend_int(attnums, ((TmColumn *) lfirst(cell))->index + 1);
 	return attnums;
 }
 
 /* The same for one member of a table's family, by the numbers that the columns have in that table. */
-List *
-tm_young_columns_of(Oid relid, Oid member, int64 u, Snapshot snapshot)
+static List *
+young_columns_of(Oid relid, Oid member, int64 u, Snapshot snapshot)
 {
 	Relation	rel = table_open(member, AccessShareLock);
 	List	   *attnums = NIL;
@@ -94,7 +90,7 @@ tm_young_columns(Oid relid)
 	ListCell   *cell;
 
 	foreach(cell, find_all_inheritors(relid, AccessShareLock, NULL))
-		attnums = list_concat_unique_int(attnums, tm_young_columns_of(relid, lfirst_oid(cell), oldest, snapshot));
+		attnums = list_concat_unique_int(attnums, young_columns_of(relid, lfirst_oid(cell), oldest, snapshot));
 	return attnums;
 }
 
@@ -110,7 +106,7 @@ tidemark_at_column(PG_FUNCTION_ARGS)
 		last = fcinfo->flinfo->fn_extra = MemoryContextAllocZero(fcinfo->flinfo->fn_mcxt, sizeof(Answer));
 	if (last->member != member || last->d != d)
 	{
-		List	   *young = tm_young_columns_of(member, member, tm_batch_of_marker(d), GetActiveSnapshot());
+		List	   *young = young_columns_of(member, member, tm_batch_of_marker(d), GetActiveSnapshot());
 
 		*last = (Answer) {member, d, list_member_int(young, get_attnum(member, NameStr(*PG_GETARG_NAME(3))))};
 	}

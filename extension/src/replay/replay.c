@@ -11,7 +11,6 @@
 #include "access/xact.h"
 #include "catalog/dependency.h"
 #include "catalog/namespace.h"
-#include "catalog/pg_authid.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_type.h"
 #include "mb/pg_wchar.h"
@@ -56,8 +55,6 @@ static int64 replayed_batch;
 /* What the primary calls the database, or NULL if the change that is being replayed does not say. */
 static const char *primarys_database;
 
-static Node *peek_at_statement(JsonbContainer *record);
-
 pg_noreturn static void
 malformed(const char *name)
 {
@@ -86,13 +83,6 @@ static char *
 optional_string(JsonbContainer *object, const char *name)
 {
 	return member(object, name) ? string_of(member(object, name), name) : NULL;
-}
-
-/* The major version of PostgreSQL that ran the statement.  An older record, or an operator's, does not say. */
-static int
-version_of(JsonbContainer *record)
-{
-	return member(record, "postgres") != NULL ? pg_strtoint32(optional_string(record, "postgres")) : PG_MAJORVERSION_NUM;
 }
 
 static JsonbContainer *
@@ -238,10 +228,6 @@ run_adapted(JsonbContainer *record, Node *tree, const char *sql, bool second_try
 	bool		trusts_domain = false;
 	ListCell   *cell;
 
-	/* A version without names for NOT NULL constraints cannot mean one of ours, which therefore gives up its name. */
-	if (version_of(record) < PG_MAJORVERSION_NUM)
-		foreach(cell, tm_named_not_nulls(tree, version_of(record)))
-			tm_query("SELECT tidemark.rename_not_nulls(ARRAY[$1])", false, 1, &(TmArgument) {OIDOID, ObjectIdGetDatum(lfirst_oid(cell))});
 	if (member(record, "from_query") != NULL)
 		tm_look_up_column_types(tree);
 	if (member(record, "from_index") != NULL)
@@ -304,62 +290,12 @@ read_statement(JsonbContainer *record, const char *sql)
 	return tree;
 }
 
-/*
- * In version 15 CREATEROLE is the right to manage any role, a creator does not become a
- * member, and it does not matter who granted a membership.  From 16 on all that
- * holds only for a superuser.  The primary has checked the rights.
- */
-static bool
-manages_roles_as_of_15(JsonbContainer *record)
-{
-	Node	   *tree = PG_MAJORVERSION_NUM > 15 && version_of(record) == 15 ? peek_at_statement(record) : NULL;
-
-	return tree != NULL && tm_is_about_roles(tree);
-}
-
-/* When another role runs a statement about roles, CURRENT_USER must still mean the one that ran it on the primary. */
-static void
-name_current_user(Node *node, char *name)
-{
-	ListCell   *cell;
-
-	if (node == NULL)
-		return;
-	if (IsA(node, List))
-	{
-		foreach(cell, (List *) node)
-			name_current_user(lfirst(cell), name);
-	}
-	else if (IsA(node, DefElem))
-		name_current_user(((DefElem *) node)->arg, name);
-	else if (IsA(node, CreateRoleStmt))
-		name_current_user((Node *) ((CreateRoleStmt *) node)->options, name);
-	else if (IsA(node, AlterRoleStmt))
-		name_current_user((Node *) list_make2(((AlterRoleStmt *) node)->role, ((AlterRoleStmt *) node)->options), name);
-	else if (IsA(node, AlterRoleSetStmt))
-		name_current_user((Node *) ((AlterRoleSetStmt *) node)->role, name);
-	else if (IsA(node, GrantRoleStmt))
-		name_current_user((Node *) ((GrantRoleStmt *) node)->grantee_roles, name);
-	else if (IsA(node, RoleSpec))
-	{
-		RoleSpec   *role = (RoleSpec *) node;
-
-		if (role->roletype == ROLESPEC_CURRENT_USER || role->roletype == ROLESPEC_CURRENT_ROLE)
-		{
-			role->roletype = ROLESPEC_CSTRING;
-			role->rolename = name;
-		}
-	}
-}
-
 /* Gives the addresses of what it created.  On a second try it first drops dead rows, and postpones new columns' defaults. */
 static List *
 run_as_role(JsonbContainer *record, bool second_try)
 {
 	char	   *sql = string_of(member(record, member(record, "secret_sql") ? "secret_sql" : "sql"), "sql");
-	char	   *runner = string_of(member(record, "role"), "role");
-	bool		as_of_15 = manages_roles_as_of_15(record);
-	Oid			role = as_of_15 ? BOOTSTRAP_SUPERUSERID : get_role_oid(runner, false);
+	Oid			role = get_role_oid(string_of(member(record, "role"), "role"), false);
 	TimestampTz time = pg_strtoint64(string_of(member(record, "time"), "time")) - TM_EPOCH_OFFSET;
 	char	   *statement_time = optional_string(record, "statement_time");	/* an older record has none */
 	TimestampTz transaction_start = GetCurrentTransactionStartTimestamp();
@@ -374,10 +310,6 @@ run_as_role(JsonbContainer *record, bool second_try)
 	tm_gate_take_settings(tm_settings_of_role(role, InvalidOid));
 	take_settings(record);
 	tree = read_statement(record, sql);
-	if (as_of_15)
-		name_current_user(tree, runner);
-	if (as_of_15 && IsA(tree, GrantRoleStmt))
-		((GrantRoleStmt *) tree)->grantor = NULL;
 
 	set_time(time, statement_time != NULL ? pg_strtoint64(statement_time) - TM_EPOCH_OFFSET : time);
 	PG_TRY();
@@ -552,8 +484,6 @@ replay(JsonbContainer *record)
 	adopt_order(record, "rebuild_order", "SELECT tidemark.adopt_rebuild_order($1)::text");
 	created = restoring ? run_record(record) : tm_replay_past_temporary_objects(run_record, record);
 	tm_forget_index_order();
-	if (manages_roles_as_of_15(record) && IsA(peek_at_statement(record), AlterRoleStmt))
-		tm_query("SELECT tidemark.inherit_as_of_15()", false, 0, NULL);
 	adopt_choices(record, created, "SELECT tidemark.adopt_names($1, $2, $3)::text");
 	error_context_stack = context.previous;
 	return created;
@@ -565,6 +495,15 @@ clear_spares(JsonbContainer *change)
 	char	   *builds = member(change, "replaces") == NULL ? optional_string(change, "builds") : NULL;
 
 	tm_clear_spares_for_change(builds, builds != NULL && member(change, "then") == NULL ? peek_at_statement(change) : NULL);
+}
+
+/* Does it take the right to manage a role?  Such a statement runs none of an application's code. */
+static bool
+is_about_roles(Node *tree)
+{
+	return IsA(tree, CreateRoleStmt) || IsA(tree, AlterRoleStmt) || IsA(tree, AlterRoleSetStmt) || IsA(tree, DropRoleStmt) ||
+		IsA(tree, GrantRoleStmt) || (IsA(tree, RenameStmt) && ((RenameStmt *) tree)->renameType == OBJECT_ROLE) ||
+		(IsA(tree, CommentStmt) && ((CommentStmt *) tree)->objtype == OBJECT_ROLE);
 }
 
 /*
@@ -585,7 +524,7 @@ replay_with_loan(Jsonb *change, JsonbContainer *record)
 			{TEXTOID, CStringGetTextDatum(string_of(member(record, "role"), "role"))},
 			{TEXTOID, CStringGetTextDatum(string_of(member(record, "sql"), "sql"))},
 			{BOOLOID, BoolGetDatum(tree != NULL && IsA(tree, GrantStmt))},
-			{BOOLOID, BoolGetDatum(tree != NULL && tm_is_about_roles(tree))},
+			{BOOLOID, BoolGetDatum(tree != NULL && is_about_roles(tree))},
 		};
 
 		take_back = tm_query("SELECT tidemark.lend_rights($1->'local_roles', $2, $3, $4, $5)", false, lengthof(args), args);
@@ -712,7 +651,7 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	Jsonb	   *change;
 	TmArgument	args[2];
 	Datum		history = 0;
-	List	   *created = NIL;
+	List	   *created;
 	ListCell   *cell;
 
 	if (PG_ARGISNULL(0) || PG_ARGISNULL(3) || (!PG_ARGISNULL(1) && PG_ARGISNULL(2)))
@@ -763,10 +702,7 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	set_locally("session_replication_role", "replica", PGC_SUSET);
 	if (member(&change->root, "local_roles") != NULL)
 		tm_query("SELECT tidemark.supply_local_roles($2->'local_roles', $2->>'role', $1 = 0)::text", false, lengthof(args), args);
-	if (member(&change->root, "aligns") != NULL && !is_replacement)
-		tm_query("SELECT tidemark.align($2->'aligns')", false, lengthof(args), args);
-	else if (member(&change->root, "skipped") == NULL && member(&change->root, "truncates") == NULL)
-		created = replay_with_loan(change, &change->root);
+	created = member(&change->root, "skipped") == NULL && member(&change->root, "truncates") == NULL ? replay_with_loan(change, &change->root) : NIL;
 	foreach(cell, elements(&change->root, "then"))
 		replay_with_loan(change, container_of(lfirst(cell), "then"));
 	if (elements(&change->root, "then") != NIL)

@@ -80,11 +80,6 @@ tables_to_validate(Node *tree)
 		return read_for_new_partition(linitial(((CreateStmt *) tree)->inhRelations), NULL);
 	if (tm_partition_command(tree) != NULL && tm_partition_command(tree)->bound != NULL)
 		return read_for_new_partition(alter->relation, tm_partition_command(tree)->name);
-#if PG_VERSION_NUM >= 180000
-	/* PostgreSQL refuses that for a virtual column if the table has any check.  For a stored one the table is empty here. */
-	if (tm_has_subcommand(tree, AT_SetExpression))
-		return NIL;
-#endif
 	foreach(cell, IsA(tree, AlterTableStmt) ? alter->cmds : NIL)
 		if (sets_not_null(lfirst(cell)))
 			return list_truncate(family_of(RangeVarGetRelid(alter->relation, NoLock, true)), alter->relation->inh ? INT_MAX : 1);

@@ -8,7 +8,7 @@
  * refused instead, and the table's writes never are.
  *
  * PostgreSQL 18 also refuses them if the table has a generated column that is not
- * published, as a virtual one never is.  The application did not ask for that identity,
+ * published.  The application did not ask for that identity,
  * and a subscriber finds the row by its key, so such writes pass, as they did before 18.
  */
 #include "postgres.h"

@@ -577,6 +577,14 @@ refresh(TmIdentity *identity, Relation rel)
 	{
 		if (TupleDescAttr(RelationGetDescr(rel), i)->attisdropped)
 			continue;
+#if PG_VERSION_NUM >= 180000
+		if (TupleDescAttr(RelationGetDescr(rel), i)->attgenerated == ATTRIBUTE_GENERATED_VIRTUAL)
+			ereport(ERROR,
+					(errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+					 errmsg("cannot replicate a virtual generated column of \"%s\"", RelationGetRelationName(rel)),
+					 errdetail("It has no stored value, so a read at a sync point would show it as null."),
+					 errhint("Declare the column STORED, or compute it in a view.")));
+#endif
 		if (i < identity->natts && identity->column_ids[i] != 0)
 		{
 			ids[i] = identity->column_ids[i];

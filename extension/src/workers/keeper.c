@@ -88,7 +88,6 @@ tm_keeper_main(Datum arg)
 		}
 
 		tm_clock_keep_pace();
-		tm_tend_slot();
 
 		if (!tm_is_primary() || tm_get(&tm_shared->ceiling) - tm_clock_peek() >= RENEW_BELOW_US || renew_ceiling())
 			tm_worker_succeeded();

@@ -35,9 +35,6 @@ extern bool tm_marker_has_left(void);
 
 extern PGDLLEXPORT void tm_marker_main(Datum arg);
 
-/* slot.c */
-extern void tm_tend_slot(void);
-
 /* smart_shutdown.c */
 extern void tm_smart_shutdown_init(void);
 extern void tm_let_smart_shutdown_end(void);

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"go.yaml.in/yaml/v3"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
@@ -20,19 +21,19 @@ const enrolledAs = "(restore)"
 
 // LoadTarget reads the cluster to restore into: the first of a configuration file, which needs nothing else.
 func LoadTarget(path string) (config.Cluster, error) {
-	var clusters []config.Cluster
+	var file struct{ Clusters []config.Cluster }
 	text, err := os.ReadFile(path)
 	if err == nil {
-		clusters, err = config.ClustersOf(text)
+		err = yaml.Unmarshal(text, &file)
 	}
 	bad := problem.New(problem.BadConfig, "cannot use %s as the target", path).
 		WithHint("It needs at least: clusters: [{nodes: [{name: n0, servers: [{conninfo: ...}]}]}]")
 	if err != nil {
 		return config.Cluster{}, bad.WithDetail("%v", err)
-	} else if len(clusters) == 0 || len(clusters[0].Nodes) == 0 {
+	} else if len(file.Clusters) == 0 || len(file.Clusters[0].Nodes) == 0 {
 		return config.Cluster{}, bad.WithDetail("It lists no nodes.")
 	}
-	for _, node := range clusters[0].Nodes {
+	for _, node := range file.Clusters[0].Nodes {
 		for i := range node.Servers {
 			if node.Servers[i].Conninfo == "" {
 				return config.Cluster{}, bad.WithDetail("A server of node %q has no conninfo.", node.Name)
@@ -41,7 +42,7 @@ func LoadTarget(path string) (config.Cluster, error) {
 			}
 		}
 	}
-	return clusters[0], nil
+	return file.Clusters[0], nil
 }
 
 // inspect refuses a target unless it is empty or holds this very restore. It changes nothing.

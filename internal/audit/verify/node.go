@@ -228,8 +228,7 @@ func (a *audit) checkDefinitions(ctx context.Context, r *reader, tables []int64,
 	var columns map[change.ColumnID]string
 	rows, _ := r.Query(ctx, `
 		SELECT id, coalesce(nspname, ''), coalesce(relname, ''), (
-			SELECT jsonb_object_agg(coalesce(column_ids[attnum], 0), attname) FROM pg_attribute
-			WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated <> 'v')
+			SELECT jsonb_object_agg(coalesce(column_ids[attnum], 0), attname) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped)
 		FROM unnest($1::bigint[]) id LEFT JOIN tidemark.tables USING (id) LEFT JOIN pg_class c ON c.oid = relid LEFT JOIN pg_namespace n ON n.oid = relnamespace`, tables)
 	_, err = pgx.ForEachRow(rows, []any{&id, &schema, &name, &columns}, func() error {
 		d, defined := contents.Definitions[change.TableID(id)]

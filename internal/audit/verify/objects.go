@@ -32,7 +32,6 @@ type object struct{ kind, schema, name string }
 // inventory is what one server has besides rows.
 type inventory struct {
 	digests  map[object]fleet.Digest
-	major    int32    // of its PostgreSQL
 	ownRoles []string // which are left out, with the privileges that they have
 	// Every schema change up to from is in it, and none after through.
 	from, through fleet.Timestamp
@@ -139,8 +138,8 @@ const (
 )
 
 // takeInventory dumps a server's schema, and gives way to any statement that waits for the dump's locks. It leaves out the
-// server's own roles, and the others that are named. twin is the major version of the server with which it will be compared, or 0 for its own.
-func takeInventory(ctx context.Context, server config.Server, ownRoles []string, twin int32) (inventory, error) {
+// server's own roles, and the others that are named.
+func takeInventory(ctx context.Context, server config.Server, ownRoles []string) (inventory, error) {
 	stopWatch, err := database.EndSilentSessions(ctx, server, database.SilenceLimit)
 	if err != nil {
 		return inventory{}, err
@@ -157,7 +156,7 @@ func takeInventory(ctx context.Context, server config.Server, ownRoles []string,
 		defer close(yielded)
 		stop(yieldDump(ctx, server))
 	}()
-	found, err := readInventory(ctx, server, conn, ownRoles, twin)
+	found, err := readInventory(ctx, server, conn, ownRoles)
 	if cause := context.Cause(ctx); err != nil && cause != nil {
 		err = cause
 	}
@@ -185,24 +184,13 @@ func yieldDump(ctx context.Context, server config.Server) error {
 	})
 }
 
-func readInventory(ctx context.Context, server config.Server, conn *pgx.Conn, ownRoles []string, twin int32) (inventory, error) {
+func readInventory(ctx context.Context, server config.Server, conn *pgx.Conn, ownRoles []string) (inventory, error) {
 	found := inventory{digests: map[object]fleet.Digest{}}
 	if err := conn.QueryRow(ctx, `SELECT coalesce(resolved, 0) FROM tidemark.state()`).Scan(&found.from); err != nil {
 		return found, err
 	}
-	majors, err := database.ReadMajors(ctx, conn)
-	if err != nil {
-		return found, err
-	}
-	found.major = majors.Own
-	asInBoth := func(kind, sql string) string {
-		if twin == 0 || twin == found.major {
-			return sql
-		}
-		return initcopy.AsInVersion(min(twin, found.major), kind, sql)
-	}
 	texts := map[object][]string{}
-	err = pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}, func(tx pgx.Tx) error {
+	err := pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}, func(tx pgx.Tx) error {
 		var export string
 		var quotedRoles []string
 		var detaching bool
@@ -219,7 +207,7 @@ func readInventory(ctx context.Context, server config.Server, conn *pgx.Conn, ow
 		var text string
 		rows, _ := tx.Query(ctx, readRoles+` UNION ALL (`+readMembers+`)`, found.ownRoles)
 		if _, err := pgx.ForEachRow(rows, []any{&o.kind, &o.name, &text}, func() error {
-			texts[o] = []string{asInBoth(o.kind, text)}
+			texts[o] = []string{text}
 			return nil
 		}); err != nil {
 			return err
@@ -234,7 +222,6 @@ func readInventory(ctx context.Context, server config.Server, conn *pgx.Conn, ow
 		steps, err := initcopy.PlainDump(ctx, server, tx, export, dumpPurpose)
 		for _, step := range steps {
 			o := object{step.Kind, step.Schema, strings.TrimPrefix(step.Name, step.Schema+".")}
-			step.Sql = asInBoth(step.Kind, step.Sql)
 			if comparable := comparableTexts(step, quotedRoles); len(comparable) > 0 {
 				texts[o] = append(texts[o], comparable...) // overloaded operators share a name
 			}

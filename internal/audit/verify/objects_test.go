@@ -15,7 +15,7 @@ func TestTheOrderInWhichTablesWereMadeIsNoDifference(t *testing.T) {
 	inventoryOf := func(tables string) inventory {
 		server.Exec(`SET tidemark.internal = on; DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s; SET search_path = s;` + tables + `;
 			ALTER TABLE middle ATTACH PARTITION leaf DEFAULT; ALTER TABLE root ATTACH PARTITION middle DEFAULT`)
-		found, err := takeInventory(t.Context(), config.Server{Name: "s", Conninfo: server.Conninfo(pgserver.Superuser)}, nil, 0)
+		found, err := takeInventory(t.Context(), config.Server{Name: "s", Conninfo: server.Conninfo(pgserver.Superuser)}, nil)
 		pgtest.Must(t, err)
 		return found
 	}
@@ -39,7 +39,7 @@ func TestAChangeToAnyObjectOfAnExtensionIsADifference(t *testing.T) {
 	server.Exec(`SELECT tidemark.enrol('d', 'c', 'n', 'standby', 1, 'shard_*', '{}')`)
 	inventoryAfter := func(sql string) inventory {
 		server.Exec(`SET tidemark.internal = on;` + sql)
-		found, err := takeInventory(t.Context(), config.Server{Name: "s", Conninfo: server.Conninfo(pgserver.Superuser)}, nil, 0)
+		found, err := takeInventory(t.Context(), config.Server{Name: "s", Conninfo: server.Conninfo(pgserver.Superuser)}, nil)
 		pgtest.Must(t, err)
 		return found
 	}

@@ -51,18 +51,18 @@ func (s *Service) Inventory(request *wire.InventoryRequest, stream grpc.ServerSt
 	case <-stream.Context().Done():
 		return stream.Context().Err()
 	}
-	found, err := takeInventory(stream.Context(), s.Server, request.OwnRoles, request.Major)
+	found, err := takeInventory(stream.Context(), s.Server, request.OwnRoles)
 	if err != nil {
 		return err
 	}
-	reply := &wire.InventoryReply{OwnRoles: found.ownRoles, From: int64(found.from), Through: int64(found.through), Major: found.major}
+	reply := &wire.InventoryReply{OwnRoles: found.ownRoles, From: int64(found.from), Through: int64(found.through)}
 	for o, digest := range found.digests {
 		reply.Objects = append(reply.Objects, &wire.InventoryObject{Kind: o.kind, Schema: o.schema, Name: o.name, Digest: digest[:]})
 		if len(reply.Objects) == objectsPerReply {
 			if err := stream.Send(reply); err != nil {
 				return err
 			}
-			reply = &wire.InventoryReply{From: reply.From, Through: reply.Through, Major: reply.Major}
+			reply = &wire.InventoryReply{From: reply.From, Through: reply.Through}
 		}
 	}
 	return stream.Send(reply)
@@ -153,11 +153,7 @@ func (a *audit) compareSchemas(ctx context.Context) (differences map[object]stri
 	if err := conn.QueryRow(ctx, `SELECT ARRAY(SELECT pg_get_userbyid(tidemark.own_roles()))`).Scan(&ownRoles); err != nil {
 		return nil, nil, err
 	}
-	majors, err := database.ReadMajors(ctx, conn)
-	if err != nil {
-		return nil, nil, err
-	}
-	primary, err := a.primaryInventory(ctx, &wire.InventoryRequest{Twin: a.primaryID(), OwnRoles: ownRoles, Major: majors.Own})
+	primary, err := a.primaryInventory(ctx, &wire.InventoryRequest{Twin: a.primaryID(), OwnRoles: ownRoles})
 	if err != nil {
 		return nil, nil, fmt.Errorf("could not read the primary's schema: %w", err)
 	}
@@ -165,7 +161,7 @@ func (a *audit) compareSchemas(ctx context.Context) (differences map[object]stri
 	if err != nil {
 		return nil, nil, err
 	}
-	standby, err := takeInventory(ctx, a.Server, primary.ownRoles, primary.major)
+	standby, err := takeInventory(ctx, a.Server, primary.ownRoles)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -222,7 +218,6 @@ func (a *audit) primaryInventory(ctx context.Context, request *wire.InventoryReq
 			break
 		}
 		found.from, found.through = fleet.Timestamp(reply.From), fleet.Timestamp(reply.Through)
-		found.major = reply.Major
 		found.ownRoles = append(found.ownRoles, reply.OwnRoles...)
 		for _, o := range reply.Objects {
 			found.digests[object{o.Kind, o.Schema, o.Name}] = fleet.DigestFrom(o.Digest)
@@ -247,12 +242,6 @@ func (primary inventory) differences(standby inventory) map[object]string {
 			differences[o] = "The standby has it, and the primary does not."
 		}
 	}
-	// Each version has its own set of these.
-	maps.DeleteFunc(differences, func(o object, _ string) bool {
-		_, here := ours[o]
-		_, there := theirs[o]
-		return primary.major != standby.major && here != there && (o.kind == "CATALOG DICTIONARY" || o.kind == "SEARCH CONFIGURATION")
-	})
 	return differences
 }
 

@@ -133,7 +133,7 @@ func describeExtensions(ctx context.Context, q database.Querier, extensions []ex
 	var kind, name, definition string
 	rows, _ := q.Query(ctx, readScripted, names)
 	_, err := pgx.ForEachRow(rows, []any{&kind, &name, &definition}, func() error {
-		definitions[strings.ToLower(kind)+" "+name] = initcopy.AsInVersion(database.OldestMajor, kind, definition) // the twins' versions may differ
+		definitions[strings.ToLower(kind)+" "+name] = definition
 		return nil
 	})
 	return definitions, err

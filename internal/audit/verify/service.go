@@ -74,7 +74,6 @@ func (s *Service) Serve(ctx context.Context, cfg *config.Config, role fleet.Role
 	var work errgroup.Group
 	work.Go(func() error { return s.scanSlowly(ctx, cfg.Verify, inBackground) })
 	work.Go(func() error { return s.guard(ctx, inBackground) })
-	work.Go(func() error { return s.keepIntroducing(ctx, inBackground()) })
 	work.Go(func() error { return s.watchLibraries(ctx, inBackground) })
 	work.Go(func() error {
 		return supervise.Retry(ctx, s.Log, "examining tables that were damaged on the primary", func(ctx context.Context) error {

@@ -1,7 +1,6 @@
 // Package console serves a read-only web page about a deployment. The page is embedded, and loads nothing from elsewhere.
 //
 // One loop looks at the deployment, and every browser gets its latest result, so viewers add no load to the fleet.
-// Only a search for a sync point reads anything more.
 package console
 
 import (
@@ -31,9 +30,8 @@ const (
 
 // Console is safe for concurrent use.
 type Console struct {
-	from    status.Sources
-	ages    ages
-	finding chan struct{} // full during a search
+	from status.Sources
+	ages ages
 
 	mu     sync.Mutex
 	newest state
@@ -44,8 +42,6 @@ type state struct {
 	Report *status.Report `json:"report"`
 	// Culprits says who is at fault, for each of the report's holdups.
 	Culprits []string `json:"culprits"`
-	// CatchUp says what a failover would do with the commits that are secured and not applied, if those matter.
-	CatchUp string `json:"catch_up"`
 	// StaleMillis is how long ago the report was finished.
 	StaleMillis int64 `json:"stale_ms"`
 	finished    time.Time
@@ -69,9 +65,7 @@ type point struct {
 }
 
 // New gives a console that shows nothing until Run.
-func New(from status.Sources) *Console {
-	return &Console{from: from, finding: make(chan struct{}, 1)}
-}
+func New(from status.Sources) *Console { return &Console{from: from} }
 
 // Run keeps the console up to date until ctx ends.
 func (c *Console) Run(ctx context.Context) error {
@@ -83,7 +77,7 @@ func (c *Console) Run(ctx context.Context) error {
 		next := c.state() // the ledger and the handoffs stay on the page while etcd is away
 		next.Report = status.Diagnose(survey)
 		redactObjections(next.Report)
-		next.CatchUp, next.Culprits = next.Report.CatchUpOutlook(), nil
+		next.Culprits = nil
 		for _, holdup := range next.Report.HoldingBack {
 			next.Culprits = append(next.Culprits, holdup.Who())
 		}
@@ -159,7 +153,6 @@ func (c *Console) Handler(localOnly bool) http.Handler {
 	files, _ := fs.Sub(page, "page")
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))
-	mux.HandleFunc("GET /point.json", c.servePoint)
 	mux.HandleFunc("GET /state.json", func(w http.ResponseWriter, _ *http.Request) {
 		s := c.state()
 		s.Ages, s.StaleMillis = c.ages.series(), time.Since(s.finished).Milliseconds()

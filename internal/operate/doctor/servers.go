@@ -102,14 +102,13 @@ func (c serverCheck) extend(setting, then string) string {
 
 func (c serverCheck) checkExtension() {
 	switch major := c.Version / 10000; {
-	case major < database.OldestMajor:
-		c.fail(Extension, fmt.Sprintf("PostgreSQL %d is too old", major), "Upgrade to PostgreSQL 15 or later.")
-	case major > database.NewestMajor:
-		c.fail(Extension, fmt.Sprintf("PostgreSQL %d is too new", major), "Use a later release of Tidemark.")
+	case major < 15:
+		c.fail(Extension, fmt.Sprintf("PostgreSQL %d is too old", major), "Upgrade to PostgreSQL 15.")
+	case major > 15:
+		c.warn(Extension, fmt.Sprintf("Tidemark has not been fully tested on PostgreSQL %d", major), `Read docs/limits.md, and run "make test" with PG_CONFIG set to this version first.`)
 	}
 	if _, loaded := c.Settings["tidemark.database"]; !c.Available && !loaded {
-		c.fail(Extension, "the extension's files are not installed",
-			fmt.Sprintf(`Install the package postgresql-%d-tidemark, or run "make -C extension install".`, c.Version/10000))
+		c.fail(Extension, "the extension's files are not installed", `Install the package postgresql-15-tidemark, or run "make -C extension install".`)
 	}
 	if c.unloadable != "" {
 		c.fail(Extension, "the library cannot be loaded, so the server would not start with it: "+c.unloadable,
@@ -198,14 +197,6 @@ func (c serverCheck) checkReplicas() {
 	}
 	if c.Settings["hot_standby_feedback"] != "on" {
 		c.fail(Settings, "hot_standby_feedback is off, so the slot would not survive a leader move", set("hot_standby_feedback", "on", "reload"))
-	}
-	if c.Replica && c.Settings["sync_replication_slots"] == "on" && c.OwnSlot {
-		c.fail(Settings, "the replica has a slot of its own, so PostgreSQL cannot keep it a copy of the leader's",
-			"There: SELECT pg_drop_replication_slot('tidemark'); With Patroni, first take it out of slots and put it into ignore_slots.")
-	}
-	if c.Settings["synchronized_standby_slots"] != "" {
-		c.warn(Settings, "synchronized_standby_slots is set, so sync points can stop while any one of those replicas is away",
-			"Empty it, unless another reader needs it. Tidemark itself ships only what a synchronous replica has.")
 	}
 }
 

@@ -45,7 +45,6 @@ type serverFacts struct {
 	Created       bool              `json:"created"`
 	Settings      map[string]string `json:"settings"`
 	OtherSlots    int               `json:"other_slots"`
-	OwnSlot       bool              `json:"own_slot"` // it has Tidemark's slot, and not by PostgreSQL's synchronisation
 	Bytes         int64             `json:"bytes"`
 	Tables        int               `json:"tables"`
 	Unlogged      []string          `json:"unlogged"`
@@ -119,7 +118,6 @@ SELECT json_build_object(
     'created', EXISTS (SELECT FROM pg_extension WHERE extname = 'tidemark'),
     'settings', (SELECT json_object_agg(name, setting) FROM pg_settings),
     'other_slots', (SELECT count(*) FROM pg_replication_slots WHERE slot_name !~ '^tidemark'),
-    'own_slot', EXISTS (SELECT FROM pg_replication_slots s WHERE slot_name = 'tidemark' AND to_jsonb(s) ->> 'synced' = 'false'),
     'bytes', pg_database_size(current_database()),
     'tables', (SELECT count(*) FROM replicated WHERE relkind = 'r'),
     'unlogged', ARRAY(SELECT oid::regclass::text FROM replicated WHERE relkind = 'r' AND relpersistence = 'u' ORDER BY 1),

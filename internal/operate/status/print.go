@@ -66,8 +66,8 @@ func (r *Report) printFacts(w io.Writer) {
 	if r.Hearsay {
 		fmt.Fprint(w, ", as last heard without etcd")
 	}
-	if outlook := r.CatchUpOutlook(); outlook != "" {
-		fmt.Fprintf(w, "\nSecured up to %s ago: %s", span(r.SecuredAge()), outlook)
+	if r.Secured > r.Marker.U && r.AgeMillis-r.SecuredAgeMillis >= shownSecuredLead.Milliseconds() {
+		fmt.Fprintf(w, "\nSecured up to %s ago: %s", span(r.SecuredAge()), r.catchUpOutlook())
 	} else if r.Point != 0 {
 		fmt.Fprintf(w, ", secured up to %s ago", span(r.SecuredAge()))
 	}
@@ -87,12 +87,8 @@ func (r *Report) printFacts(w io.Writer) {
 		humanize.Comma(int64(shards)), english.PluralWord(shards, "shard", ""), r.writableNodes(), r.EtcdAnswering, r.EtcdMembers, cmp.Or(r.Coordinator, "none"))
 }
 
-// CatchUpOutlook says what a failover could do with the spools. It promises no time while a node cannot pass some change.
-// It is empty if the sync points are about as far as the secured watermark.
-func (r *Report) CatchUpOutlook() string {
-	if r.Secured <= r.Marker.U || r.AgeMillis-r.SecuredAgeMillis < shownSecuredLead.Milliseconds() {
-		return ""
-	}
+// catchUpOutlook says what a failover could do with the spools. It promises no time while a node cannot pass some change.
+func (r *Report) catchUpOutlook() string {
 	if r.stopped.Code != "" {
 		return fmt.Sprintf("a failover cannot apply that until node %s is mended [%s]", r.stopped.Node, r.stopped.Code)
 	}

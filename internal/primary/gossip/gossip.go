@@ -83,15 +83,6 @@ func unseenLag(nodes int, trip time.Duration) time.Duration {
 	return max(leastUnseenLag, evenWithin+hops(nodes)*(trip+round/wallDrag))
 }
 
-// lags says whether a server's clock was behind by enough to have the fleet hold its replies for longer. It showed before, and its time
-// of day is believed.
-//
-// A clock whose time of day is a millisecond or so behind another's has to be raised in every round, and NTP often leaves that much.
-// But no clock falls back further than to its time of day. While that is level with the fastest clock, unseenLag covers it.
-func lags(known *wire.ClockReading, before, believed int64) bool {
-	return known.Fastest-before >= leastLag.Microseconds() && max(known.Fastest, known.FastestWall)-believed >= evenWithin.Microseconds()
-}
-
 // estimate is a lower bound on the fastest clock.
 type estimate struct {
 	value fleet.Timestamp
@@ -373,7 +364,7 @@ func (s *Service) steer(ctx context.Context, nodes int, delay time.Duration) err
 		if err != nil {
 			return err
 		}
-		if silent || lags(known, before, news.FastestWall) {
+		if silent || known.Fastest-before >= leastLag.Microseconds() {
 			news.UnevenUntil = known.Fastest + unevenFor.Microseconds()
 		}
 		wallLag := fleet.Timestamp(known.FastestWall).Sub(fleet.Timestamp(news.FastestWall))

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // cluster plays the rounds of many nodes, whose turns are not in step.
@@ -65,24 +64,5 @@ func TestTheLeadDecaysOnceTheClockIsPutRight(t *testing.T) {
 	c.play(3*time.Second, 5*time.Second)
 	if _, most := c.play(510*time.Second, 0); most != 0 {
 		t.Errorf("a node still leads by %v", most)
-	}
-}
-
-// The slow node is raised to the fast one's clock in each round, and falls back by its drag until the next, but not below its time of day.
-func TestOnlyClocksThatAreNotLevelProlongTheHold(t *testing.T) {
-	const fast = int64(1e15)
-	for behind, want := range map[time.Duration]bool{0: false, 600 * time.Microsecond: false, evenWithin - time.Microsecond: false, evenWithin: true, time.Second: true} {
-		believed := fast - behind.Microseconds()
-		before := max(believed, fast-(round/drag).Microseconds())
-		if got := lags(&wire.ClockReading{Fastest: fast, FastestWall: fast}, before, believed); got != want {
-			t.Errorf("a time of day that is %v behind: lags is %t", behind, got)
-		}
-		// A clock runs on ahead for a while after its wall clock has been put right.
-		if got := lags(&wire.ClockReading{Fastest: fast, FastestWall: believed}, before, believed); got != want {
-			t.Errorf("a clock that is %v ahead of every time of day: lags is %t", behind, got)
-		}
-	}
-	if !lags(&wire.ClockReading{Fastest: fast, FastestWall: fast}, fast-leastLag.Microseconds(), 0) {
-		t.Error("a server that has not been told the time counts as level")
 	}
 }

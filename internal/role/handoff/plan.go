@@ -293,7 +293,7 @@ func (p Planner) fitness(ctx context.Context, role fleet.Role) (age time.Duratio
 	var mu sync.Mutex
 	var clock fleet.Timestamp
 	var replaying []fleet.NodeName
-	states := map[fleet.ClusterName]map[fleet.NodeName]nodeState{role.Standby: {}, role.Primary: {}}
+	xids := map[fleet.ClusterName]map[fleet.NodeName]xidState{role.Standby: {}, role.Primary: {}}
 	group, checks := errgroup.WithContext(ctx)
 	group.SetLimit(parallelChecks)
 	group.Go(func() error { return p.reachCoordinator(checks, role.Primary) })
@@ -302,7 +302,7 @@ func (p Planner) fitness(ctx context.Context, role fleet.Role) (age time.Duratio
 			group.Go(func() error {
 				state, err := p.checkNode(checks, role, cluster, node, admitted.Leader(cluster, node))
 				mu.Lock()
-				states[cluster][node] = state
+				xids[cluster][node] = state.xids
 				if cluster == role.Primary {
 					clock = max(clock, state.Clock)
 				} else if state.replaying {
@@ -317,11 +317,7 @@ func (p Planner) fitness(ctx context.Context, role fleet.Role) (age time.Duratio
 		return 0, err
 	}
 	for _, node := range role.Nodes {
-		standby, primary := states[role.Standby][node], states[role.Primary][node]
-		if standby.majors.Twin != primary.majors.Own {
-			return 0, fmt.Errorf("node %s has yet to hear that its twin runs PostgreSQL %d", node, primary.majors.Own)
-		}
-		if err := standby.xids.checkCanPass(primary.xids); err != nil {
+		if err := xids[role.Standby][node].checkCanPass(xids[role.Primary][node]); err != nil {
 			return 0, fmt.Errorf("node %s could not open: %w", node, err)
 		}
 	}
@@ -343,7 +339,6 @@ type nodeState struct {
 	database.State
 	replaying bool
 	xids      xidState
-	majors    database.Majors
 }
 
 func (p Planner) checkNode(ctx context.Context, role fleet.Role, cluster fleet.ClusterName, node fleet.NodeName, leader fleet.ServerName) (state nodeState, err error) {
@@ -355,9 +350,7 @@ func (p Planner) checkNode(ctx context.Context, role fleet.Role, cluster fleet.C
 	}
 	checks := []func(*pgx.Conn) error{
 		func(conn *pgx.Conn) (err error) {
-			if state.State, err = checkState(ctx, conn, server, cluster == role.Primary); err == nil {
-				state.majors, err = database.ReadMajors(ctx, conn)
-			}
+			state.State, err = checkState(ctx, conn, server, cluster == role.Primary)
 			return err
 		},
 		func(conn *pgx.Conn) (err error) {

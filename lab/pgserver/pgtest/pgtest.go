@@ -46,26 +46,6 @@ func BinDir() string {
 	return filepath.Join(filepath.Dir(file), "..", "..", "..", "bin")
 }
 
-// NewerBinDir is BinDir for a newer major version of PostgreSQL. It skips the test if there is no such build.
-func NewerBinDir(t testing.TB) string {
-	t.Helper()
-	dir, err := pgserver.NewerBuild(BinDir())
-	if err != nil {
-		t.Skip(err)
-	}
-	return dir
-}
-
-// BinDirSince gives a build for this major version of PostgreSQL or a later one. It skips the test if there is none.
-func BinDirSince(t testing.TB, major int) string {
-	t.Helper()
-	dir, err := pgserver.BuildSince(BinDir(), major)
-	if err != nil {
-		t.Skip(err)
-	}
-	return dir
-}
-
 // New gives a server with a folder name and a port, but no data. Start suits most tests.
 func New(t testing.TB) *Server {
 	t.Helper()

@@ -17,8 +17,7 @@ export function drawChart({ ages, late_ms }) {
   const parts = lines.filter((line) => line <= ceiling).flatMap((line) => [
     rule(line, "grid"), svg("text", { x: left - 6, y: y(line) + 4, "text-anchor": "end" }, span(line)),
   ]);
-  const labelWidth = 80, every = [15_000, 30_000, 60_000, 120_000].find((ms) => right - x(ms) >= labelWidth) ?? 300_000;
-  for (let ago = 0; ago < minutes * 60_000; ago += every) {
+  for (let ago = 0; ago < minutes * 60_000; ago += minutes > 2 ? 60_000 : 15_000) {
     parts.push(svg("text", { x: x(ago), y: height - 4, "text-anchor": ago ? "middle" : "end" }, ago ? `${ago / 1000} s ago` : "now"));
   }
   parts.push(rule(late_ms, "late"), svg("text", { class: "late", x: left + 4, y: y(late_ms) - 5 }, "late"));

@@ -1,7 +1,6 @@
 // Asks the console for its state once a second, and draws it.
 import { drawChart } from "./chart.js";
 import { byId, el, facts, number, show, span, unknown, utc } from "./dom.js";
-import { failoverFacts, objections } from "./failover.js";
 import { drawHandoffs, drawPoints } from "./records.js";
 import { drawFocus, drawMap } from "./shards.js";
 
@@ -26,7 +25,16 @@ function leases(nodes, length) {
   return [el("span", { class: "gauge" }, el("i", { style: { width: `${(100 * shortest) / length}%` } })), `${span(shortest)} of ${span(length)}, at least`];
 }
 
-function drawRoles({ report, lease_ms, late_ms, catch_up }) {
+function failover({ point, failover_ready, failover_cost_ms, objections, primary_state, automatic_failover: { enabled, withheld } }) {
+  const later = primary_state === "lost" ? ", and any after the last renewal" : "";
+  return [
+    ["Would lose", point && failover_cost_ms !== null ? `the commits of up to ${span(failover_cost_ms)}${later}` : unknown()],
+    ["Failover", failover_ready ? el("span", { class: "good" }, "ready") : el("span", { class: "warn" }, `not ready: ${(objections ?? []).map((o) => o.code).join(", ")}`)],
+    ["Automatic", withheld ? el("span", { class: "bad" }, `withheld: ${withheld.map((o) => o.reason).join(" ")}`) : enabled ? "on" : "off"],
+  ];
+}
+
+function drawRoles({ report, lease_ms, late_ms }) {
   if (!report.epoch) return show("roles", el("p", { class: "faint" }, "No role record is known."));
   const counts = (answer) => report.nodes.filter((node) => takesWrites(node) === answer).length;
   const outOf = (n, all, rest) => el("span", { class: n < all ? "bad" : "" }, `${n} of ${all} ${rest}`);
@@ -44,10 +52,9 @@ function drawRoles({ report, lease_ms, late_ms, catch_up }) {
       ["etcd", outOf(report.etcd_answering, report.etcd_members, "members answer")],
       ["Sync point", report.point ? number(report.point) : report.hearsay ? unknown() : "none yet", report.coordinator && `, by ${report.coordinator}`],
       ["Secured", report.point ? el("span", { class: report.secured_age_ms > late_ms ? "bad" : "" }, `up to ${span(report.secured_age_ms)} ago`) : report.hearsay ? unknown() : "nothing yet",
-        catch_up && `: ${catch_up}`],
-      ...failoverFacts(report),
-    ]),
-    objections(report));
+        report.catch_up_ms >= 1000 && `, about ${span(report.catch_up_ms)} to apply`],
+      ...failover(report),
+    ]));
 }
 
 // One look at a fleet that does not answer takes several seconds.
