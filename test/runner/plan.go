@@ -141,6 +141,7 @@ func (p plan) knownBug(ctx context.Context, id, script string) result {
 	if r.verdict != failed {
 		first, _, _ := strings.Cut(output, "\n")
 		r.verdict, r.output = noted, "     "+first+"\n"
+		r.bugHidden = !strings.Contains(first, " BROKEN ")
 	}
 	return r
 }
