@@ -291,6 +291,16 @@ historic_identity_of(Oid relid)
 	return identity;
 }
 
+bool
+tm_historic_identity_is_replaced(Oid relid)
+{
+	Relation	tables = open_own_table("tables", AccessShareLock);
+	bool		replaced = tm_historic_row_is_replaced(tables, TABLES_RELID + 1, relid);
+
+	table_close(tables, AccessShareLock);
+	return replaced;
+}
+
 TmIdentity *
 tm_identity_of(Oid relid)
 {
