@@ -30,8 +30,8 @@ race: build
 # built-for tells them whose servers to start.
 extension: deps-build
 	$(MAKE) -s -C extension COPT=-Werror
-	@mkdir -p $(EXTENSION_DIR) && rm -f $(EXTENSION_DIR)/tidemark--1.0.sql
-	@install -C -m 644 extension/tidemark.so extension/tidemark.control extension/tidemark--2.0.sql extension/tidemark--1.0--2.0.sql $(EXTENSION_DIR)/
+	@mkdir -p $(EXTENSION_DIR)
+	@install -C -m 644 extension/tidemark.so extension/tidemark.control extension/tidemark--*.sql $(EXTENSION_DIR)/
 	@echo "$$($(PG_CONFIG) --bindir)/pg_config" > $(EXTENSION_DIR)/built-for
 
 # NEWER_PG_CONFIG=... adds a build for a later major version, in bin/newer. The tests of an upgrade are skipped without it.

@@ -112,6 +112,9 @@ static void (*const parts[]) (void) = {
 	tm_gate_calls_init,			/* fmgr, ExecutorRun, SubXact, settings */
 	tm_gate_settings_init,		/* ClientAuthentication */
 	tm_own_schema_init,			/* object_access */
+
+	/* It sees every call first, since another part may not ask the next. */
+	tm_format_init,				/* needs_fmgr */
 };
 
 void

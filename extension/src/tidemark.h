@@ -26,8 +26,10 @@
 #define TM_EPOCH_OFFSET \
 	((int64) (POSTGRES_EPOCH_JDATE - UNIX_EPOCH_JDATE) * USECS_PER_DAY)
 
-/* The level of all that we store: release.Format in the programs. */
-#define TM_FORMAT 2
+/* The levels of what we store: release.Format, FormerFormat and FileFormat in the programs. */
+#define TM_FORMAT 3
+#define TM_FORMER_FORMAT 2
+#define TM_CHANGE_FORMAT 2
 
 /* The replication slot that feeds the twin. */
 #define TM_SLOT_NAME "tidemark"

@@ -234,6 +234,9 @@ func (d duty) finish(ctx context.Context, group *errgroup.Group, what string, wo
 
 // admit makes sure that the server is the one that should lead this node.
 func (d duty) admit(ctx context.Context, conn *pgx.Conn) (store.Leader, error) {
+	if err := database.RequireFormatOf(ctx, conn, d.server, d.role); err != nil {
+		return store.Leader{}, err
+	}
 	err := database.CheckIdentity(ctx, conn, d.config.Deployment, d.server)
 	// A standby that has lost its disk can be filled again. A primary that has must not be given an empty life.
 	if problem.Has(err, database.NotEnrolled) && d.server.Cluster == d.role.Standby && (d.role.Phase == fleet.Open || d.role.CatchingUp) {

@@ -153,8 +153,8 @@ func ParseSchemaChange(text []byte) (SchemaChange, error) {
 
 		UnloggedDrops []UnloggedDrop `json:"unlogged_drops"`
 	}
-	if err := json.Unmarshal(text, &raw); raw.Format > release.Format {
-		return SchemaChange{}, problem.Newer("a schema change").WithDetail("It has format %d, and this release has %d.", raw.Format, release.Format)
+	if err := json.Unmarshal(text, &raw); raw.Format > release.FileFormat {
+		return SchemaChange{}, problem.Newer("a schema change").WithDetail("It has format %d, and this release has %d.", raw.Format, release.FileFormat)
 	} else if err != nil {
 		return SchemaChange{}, malformed("schema change", len(text))
 	}

@@ -5,6 +5,8 @@ import (
 	"reflect"
 	"slices"
 	"time"
+
+	"github.com/tidemark-db/tidemark/internal/release"
 )
 
 // Epoch numbers the spans in which one cluster may write. It starts at 1 and only rises.
@@ -100,9 +102,21 @@ type Role struct {
 	LostWatermark Timestamp `json:"lost_watermark,omitempty"`
 	// RebuiltAt is when the last rebuild wrote the records. The etcd that took them was running by then.
 	RebuiltAt Timestamp `json:"rebuilt_at,omitempty"`
+	// Format is the deployment's, from format 3 on. A record of an earlier one has 0.
+	Format int `json:"format,omitempty"`
 
 	// Revision is etcd's revision of this value. It is not stored.
 	Revision int64 `json:"-"`
+}
+
+// Upgraded reports whether the deployment has this release's format. Until then processes and servers of the former release may be
+// at work, so nothing is stored or sent that they would refuse or misread.
+func (r Role) Upgraded() bool { return r.Format >= release.Format }
+
+// Upgrade gives the same record in this release's format.
+func (r Role) Upgrade() Role {
+	r.Format = release.Format
+	return r
 }
 
 // Aim narrows a failover's catching up to what can be had.

@@ -102,7 +102,7 @@ func TestADeploymentIsUpgradedUnderLoad(t *testing.T) {
 	s := startFormer(t, "--replicas", "1")
 	l := s.use("east", "west")
 	s.must(s.labTool(s.present, "upgrade"))
-	if out := s.must(s.tidemark(s.present, "upgrade", "--yes", "--json")); strings.TrimSpace(out) != `{"format":2}` {
+	if out := s.must(s.tidemark(s.present, "upgrade", "--yes", "--json")); strings.TrimSpace(out) != `{"format":3}` {
 		t.Errorf("a repeat says %s", out)
 	}
 	s.checkUpgraded(l)

@@ -845,7 +845,7 @@ log_records(TmChange *change, List *records, List **filled)
 	for_each_from(cell, records, 1)
 		appendStringInfo(&json, "%s{%s}%s", foreach_current_index(cell) == 1 ? ",\"then\":[" : ",",
 						 ((StringInfo) lfirst(cell))->data, lnext(records, cell) ? "" : "]");
-	appendStringInfo(&json, ",\"format\":%d", TM_FORMAT);
+	appendStringInfo(&json, ",\"format\":%d", TM_CHANGE_FORMAT);
 	if (!only_truncates)
 		put_local_roles(&json, change);
 	put_member(&json, "builds", tm_builds_in_progress());

@@ -531,7 +531,6 @@ tm_prepared_part(PG_FUNCTION_ARGS)
 	Datum		values[3];
 	bool		nulls[lengthof(values)] = {0};
 
-	tm_require_own_format();	/* it had more columns in 1.0 */
 	LWLockAcquire(tm_shared->prepared_lock, LW_SHARED);
 	for (int i = 0; i < participants->used; i++)
 	{

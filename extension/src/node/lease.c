@@ -316,7 +316,6 @@ tm_redeem_token(PG_FUNCTION_ARGS)
 	TmToken    *token;
 
 	tm_node_require();
-	tm_require_own_format();
 	if (duration_ms <= 0 || duration_ms > INT_MAX || grid < 1000 || grid > INT_MAX)
 		ereport(ERROR,
 				(errcode(ERRCODE_INVALID_PARAMETER_VALUE),

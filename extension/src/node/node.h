@@ -329,7 +329,8 @@ extern PGPROC *tm_flight_below(int64 limit);
 extern bool tm_is_logged(TransactionId xid);
 
 /* format.c */
-extern void tm_require_own_format(void);
+extern void tm_format_init(void);
+extern bool tm_catalog_updated(void);
 
 /* hearing.c */
 extern void tm_hearing_init(TmHearing *hearing);

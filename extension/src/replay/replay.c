@@ -32,6 +32,7 @@
 #include "gate/gate.h"
 #include "image/image.h"
 #include "past/past.h"
+#include "node/node.h"
 #include "replay/replay.h"
 #include "tables/tables.h"
 
@@ -527,7 +528,8 @@ replay_with_loan(Jsonb *change, JsonbContainer *record)
 			{BOOLOID, BoolGetDatum(tree != NULL && is_about_roles(tree))},
 		};
 
-		take_back = tm_query("SELECT tidemark.lend_rights($1->'local_roles', $2, $3, $4, $5)", false, lengthof(args), args);
+		take_back = tm_query(tm_catalog_updated() ? "SELECT tidemark.lend_rights($1->'local_roles', $2, $3, $4, $5)" :
+							 "SELECT tidemark.lend_rights($1->'local_roles', $2, $3, $4)", false, lengthof(args), args);
 	}
 	created = replay(record);
 	if (take_back != 0)
@@ -582,7 +584,7 @@ require_known_format(JsonbContainer *change)
 	JsonbValue *format = member(change, "format");
 
 	if (format != NULL && (format->type != jbvNumeric ||
-						   DatumGetFloat8(DirectFunctionCall1(numeric_float8, NumericGetDatum(format->val.numeric))) > TM_FORMAT))
+						   DatumGetFloat8(DirectFunctionCall1(numeric_float8, NumericGetDatum(format->val.numeric))) > TM_CHANGE_FORMAT))
 		ereport(ERROR,
 				(errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
 				 errmsg("cannot apply a schema change whose format is unknown to this release"),

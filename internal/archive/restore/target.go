@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/release"
 )
 
 // enrolledAs stands for the deployment of a target. No real one can have this name, so no agent accepts the server.
@@ -47,7 +48,9 @@ func LoadTarget(path string) (config.Cluster, error) {
 
 // inspect refuses a target unless it is empty or holds this very restore. It changes nothing.
 func (n *node) inspect(ctx context.Context, shard string) error {
-	if err := database.RequireFormats(ctx, n.conn, n.server); err != nil {
+	// The former release's extension, as an earlier drill leaves it, will be updated. That takes this release's library.
+	formats, err := database.ReadFormats(ctx, n.conn)
+	if err := cmp.Or(err, formats.Check(n.server), database.Formats{Library: formats.Library}.CheckSince(n.server, release.Format)); err != nil {
 		return err
 	}
 	var created, loaded bool
@@ -115,6 +118,9 @@ func (n *node) warmUp(ctx context.Context) error {
 	var err error
 	if n.stage == "" {
 		_, err = n.conn.Exec(ctx, `CREATE EXTENSION IF NOT EXISTS tidemark`)
+	}
+	if err == nil {
+		err = database.UpdateExtension(ctx, n.conn)
 	}
 	return cmp.Or(<-connected, err)
 }

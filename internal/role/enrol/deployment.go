@@ -171,7 +171,7 @@ func firstRole(ctx context.Context, cfg *config.Config, s *store.Store, primary 
 		Epoch: epoch, Reign: epoch, Phase: fleet.Open, Primary: primary, Standby: cfg.Clusters[1-i].Name,
 		Grid: fleet.Grid(cfg.Interval), Lease: cfg.Lease, Identity: fleet.NewIdentity(epoch, time.Now()),
 		FirstEpoch: epoch, Base: removed.Head, FirstNumber: removed.Role.FirstNumber, Retired: removed.Role.Retired,
-	}, checkNeverRan(ctx, cfg, removed)
+	}.Upgrade(), checkNeverRan(ctx, cfg, removed)
 }
 
 // checkNeverRan keeps a new deployment from being laid over one whose etcd was lost. That would give the first cluster its

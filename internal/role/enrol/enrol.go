@@ -38,6 +38,9 @@ func Emptied(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server con
 }
 
 func enrolServer(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server config.Server, role fleet.Role, emptiedIn fleet.Epoch) error {
+	if err := database.RequireFormatOf(ctx, conn, server, role); err != nil {
+		return err
+	}
 	err := database.CheckIdentity(ctx, conn, cfg.Deployment, server)
 	if problem.Has(err, database.NotEnrolled) {
 		err = introduce(ctx, conn, cfg, server, role, emptiedIn)
@@ -75,7 +78,7 @@ func introduce(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server c
 	if err := check(ctx, conn, cfg, server); err != nil {
 		return err
 	}
-	if _, err := conn.Exec(ctx, `CREATE EXTENSION IF NOT EXISTS tidemark`); err != nil {
+	if err := database.CreateExtension(ctx, conn, role); err != nil {
 		return problem.New(problem.BadConfig, "cannot create the extension on %q: %w", server.Name, err).
 			WithHint(`Run "tidemark doctor", which checks what the server needs.`)
 	}

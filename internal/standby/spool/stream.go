@@ -175,7 +175,7 @@ func (t *Stream) startSegment(frame *wire.Frame) (location, error) {
 	s := t.spool
 	header := &wire.SegmentHeader{
 		Lineage: NewLineage(s.lineage), From: wire.NewPosition(s.last), OpensStream: !t.opened, Floor: int64(max(s.highest, s.last.U)),
-		Format: release.Format,
+		Format: release.FileFormat,
 	}
 	if n := len(s.segments); n > 0 {
 		header.Previous, header.PreviousSize = s.segments[n-1].number, s.segments[n-1].end
