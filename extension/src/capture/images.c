@@ -24,6 +24,7 @@
 #include "catalog/pg_authid.h"
 #include "catalog/pg_collation.h"
 #include "catalog/pg_constraint.h"
+#include "catalog/pg_depend.h"
 #include "catalog/pg_inherits.h"
 #include "catalog/pg_namespace.h"
 #include "catalog/pg_operator.h"
@@ -630,6 +631,32 @@ before_column_drop(TmChange *change, Oid relid, AttrNumber attnum)
 	}
 }
 
+/*
+ * A type and the functions that read and print it depend on each other.  A cascade
+ * breaks that circle anywhere, and may drop the functions before a column of the type.
+ * So the tables that store it are emptied before the first of them goes.
+ */
+static void
+before_function_drop(TmChange *change, Oid function)
+{
+	Oid		   *arguments;
+	int			count;
+	List	   *types = list_make1_oid(get_func_signature(function, &arguments, &count));
+	ListCell   *type;
+	ListCell   *cell;
+
+	if (count > 0)
+		types = list_append_unique_oid(types, arguments[0]);
+	foreach(type, types)
+		foreach(cell, tm_dependencies_of(TypeRelationId, lfirst_oid(type)))
+		{
+			Form_pg_depend link = lfirst(cell);
+
+			if (link->refclassid == ProcedureRelationId && link->refobjid == function)
+				empty_users(change, lfirst_oid(type));
+		}
+}
+
 void
 tm_images_before_drop(TmChange *change, Oid class, Oid object, int column)
 {
@@ -637,6 +664,8 @@ tm_images_before_drop(TmChange *change, Oid class, Oid object, int column)
 
 	tm_reach(change, class, object);
 	before_named_object_goes(change, class, object);
+	if (class == ProcedureRelationId)
+		before_function_drop(change, object);
 	if (class == ConstraintRelationId)
 		relid = ((Form_pg_constraint) GETSTRUCT(SearchSysCacheCopy1(CONSTROID, ObjectIdGetDatum(object))))->conrelid;
 	else if (class != RelationRelationId)

@@ -251,6 +251,7 @@ extern char *tm_show_hidden_parts(Oid type, Datum value, char *text);
 extern Datum tm_parse_nan(Oid type, const char *text);
 extern bool tm_spells_out_in_place(Oid type);
 extern Datum tm_empty_list(Oid element);
+extern bool tm_is_read_by(Oid type, const char *function);
 extern bool tm_is_seg(Oid type);
 
 /* layout.c */
