@@ -37,6 +37,11 @@ extern void tm_check_catalog_writes(List *accesses);
 extern void tm_check_system_relation(Oid relid);
 extern void tm_refuse_collation_import(void);
 
+/* departed.c */
+extern bool tm_schemas_have_changed(void);
+extern void tm_require_shard_in_place(Oid relid);
+extern void tm_departed_init(void);
+
 /* detaching.c */
 extern List *tm_half_detached_tables(void);
 extern void tm_note_half_detached(TmStatement *statement, Oid class, Oid object, int column, bool drops);

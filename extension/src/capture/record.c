@@ -543,6 +543,7 @@ static void
 catch_up_with_build(TmStatement *statement, Oid index)
 {
 	char	   *definition;
+	Oid			namesake;
 	ListCell   *cell;
 
 	/* A change to one of these that has not committed yet could still commit before we do. */
@@ -558,7 +559,10 @@ catch_up_with_build(TmStatement *statement, Oid index)
 		tm_refuse("an index whose builder has lost the right to create it", "The standby would build it now, as that role.",
 				  "Drop the invalid index, and build it again as a role that has the right.");
 	definition = index_definition(index);
-	if (strcmp(definition, statement->first_definition) != 0)
+
+	/* The definition always names the table's schema, and so does not show that another table now comes first in the path. */
+	namesake = RelnameGetRelid(((IndexStmt *) statement->tree)->relation->relname);
+	if (strcmp(definition, statement->first_definition) != 0 || (OidIsValid(namesake) && namesake != IndexGetRelation(index, false)))
 	{
 		statement->sql = definition;
 		statement->environment = describe_environment(definition, GetUserId());

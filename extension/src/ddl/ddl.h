@@ -40,6 +40,8 @@ typedef struct TmStatement
 	char	   *sql;
 	int			location;		/* of sql in the string that was parsed */
 	char	   *environment;	/* JSON members: role, settings and time */
+	bool		may_replicate;	/* we have prepared for that */
+	bool		has_lock;		/* it has taken the one for schema changes */
 	int			scope;			/* of the objects that it names */
 	int			touched_scope;	/* of those that it altered or dropped */
 	List	   *created;		/* ObjectAddress */
@@ -163,6 +165,7 @@ extern bool tm_has_subcommand(Node *tree, AlterTableType type);
 extern bool tm_has_option(List *options, const char *name);
 extern bool tm_is_concurrent(Node *tree);
 extern bool tm_names_only_local_relations(Node *tree);
+extern void tm_pin_target_schemas(Node *tree);
 extern int	tm_statement_scope(Node *tree);
 extern int	tm_object_scope(Oid class, Oid object);
 extern Oid	tm_owner_of(Oid class, Oid object, Oid *owner_class);

@@ -44,6 +44,7 @@
 #include "tcop/utility.h"
 #include "utils/acl.h"
 #include "utils/fmgroids.h"
+#include "utils/inval.h"
 #include "utils/lsyscache.h"
 #include "utils/snapmgr.h"
 #include "utils/syscache.h"
@@ -186,7 +187,7 @@ relation_scope(Oid relid)
 {
 	int			scope = namespace_scope(get_rel_namespace(relid));
 
-	if (scope != 0 && get_rel_relkind(relid) == RELKIND_INDEX && !get_index_isvalid(relid))
+	if (get_rel_relkind(relid) == RELKIND_INDEX && !get_index_isvalid(relid))
 		return TM_LOCAL;
 	return scope;
 }
@@ -363,13 +364,51 @@ relations_scope(Node *tree)
 	return scope;
 }
 
-/* Can we tell without a lock that it leaves replicated objects alone? */
+/*
+ * Can we tell without a lock that it leaves replicated objects alone?  A name that
+ * means nothing now may mean a replicated table by the time PostgreSQL looks.  Only
+ * a drop gets the benefit of that doubt, so that DROP TABLE IF EXISTS of a temporary
+ * table waits for no migration.  It is asked about again once its names are locked.
+ */
 bool
 tm_names_only_local_relations(Node *tree)
 {
-	int			scope = relations_scope(tree);
+	int			scope = 0;
+	ListCell   *cell;
 
-	return scope == TM_LOCAL || (scope == 0 && tm_target_relations(tree) != NIL);
+	if (tm_target_relations(tree) == NIL)
+		return relations_scope(tree) == TM_LOCAL;
+	foreach(cell, tm_target_relations(tree))
+	{
+		int			of_name = tm_name_scope(lfirst(cell));
+
+		scope |= of_name == 0 && !IsA(tree, DropStmt) ? TM_REPLICATED : of_name;
+	}
+	return (scope & TM_REPLICATED) == 0;
+}
+
+/*
+ * PostgreSQL looks a statement's names up after we have.  Local relations come and go
+ * under no lock of ours, so a name without a schema could have passed from a local
+ * relation to a replicated one by then, or the reverse.  This writes into the tree the
+ * schema that each name is in now, which decides its scope.  The names of a drop and
+ * of a TRUNCATE are left alone, because the object hook tells of those in time.
+ */
+void
+tm_pin_target_schemas(Node *tree)
+{
+	ListCell   *cell;
+
+	AcceptInvalidationMessages();
+	if (IsA(tree, DropStmt) || IsA(tree, TruncateStmt))
+		return;
+	foreach(cell, tm_target_relations(tree))
+	{
+		RangeVar   *name = lfirst(cell);
+
+		if (name->schemaname == NULL)
+			name->schemaname = get_namespace_name_or_temp(get_rel_namespace(RangeVarGetRelid(name, NoLock, true)));
+	}
 }
 
 static int
