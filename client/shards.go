@@ -115,12 +115,13 @@ func (c *Client) list(n *node) <-chan singleflight.Result {
 			l := &leg{node: n}
 			err := l.connect(ctx, deadline)
 			var shards []string
+			var fenced bool
 			if err == nil {
 				err = l.conn.QueryRow(ctx, `SELECT ARRAY(SELECT name::text FROM tidemark.shards ORDER BY 1), tidemark.current_epoch() IS NULL`,
-					pgx.QueryExecModeExec).Scan(&shards, &l.foundFenced)
+					pgx.QueryExecModeExec).Scan(&shards, &fenced)
 			}
 			lost := l.release(ctx, err)
-			if l.foundFenced { // a former primary lacks the shards that have come since
+			if fenced { // a former primary lacks the shards that have come since
 				n.doubt(l.route)
 				lost = true
 				err = errFenced
