@@ -85,6 +85,7 @@ static void (*const parts[]) (void) = {
 	tm_absent_init,				/* Xact */
 	tm_preloads_init,			/* object_access */
 	tm_nextval_init,			/* ExecutorRun */
+	tm_effects_init,			/* ExecutorFinish */
 	tm_stamp_init,				/* Xact */
 	tm_durable_init,			/* emit_log */
 	tm_order_init,				/* settings */

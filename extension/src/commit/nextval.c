@@ -26,6 +26,7 @@
 static ExecutorRun_hook_type next_executor_run;
 
 static bool used;				/* by this transaction, outside tidemark.internal */
+static bool was_set;			/* likewise, and that was setval() */
 static int64 used_in_reign;
 static bool found_open;			/* by the last check since then */
 static int64 cached_in_reign;	/* of this session's last statement */
@@ -58,6 +59,7 @@ tm_nextval_note(bool sets)
 	{
 		tm_fence_check(TM_NEED_OPEN);
 		tm_check_reign();
+		was_set = true;
 	}
 	if (!used)
 		used_in_reign = tm_get(&tm_shared->reign);
@@ -79,6 +81,7 @@ void
 tm_nextval_forget(void)
 {
 	used = false;
+	was_set = false;
 	found_open = false;
 }
 
@@ -101,6 +104,19 @@ holds_lasting_sequence(void)
 	pfree(locks->locks);
 	pfree(locks);
 	return found;
+}
+
+/*
+ * Must this transaction commit as a write, whatever else it did?  An xid is no sign of that: a temporary
+ * table takes one too, and an unlogged sequence takes none.  A value that was set is lost in a failover like a
+ * row.  Those that were drawn are covered by the failover's gap, so they count only with tidemark.max_loss.
+ */
+bool
+tm_nextval_has_written(void)
+{
+	bool		bounded = tm_max_loss_ms != TM_ANY_LOSS || tm_max_loss_asked() != TM_ANY_LOSS;
+
+	return (was_set || (used && bounded && TransactionIdIsValid(GetTopTransactionIdIfAny()))) && holds_lasting_sequence();
 }
 
 /* After each statement, and before the commit. */

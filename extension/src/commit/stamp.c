@@ -94,6 +94,7 @@ take_off(TransactionId xid, TmNeed need, bool bounded)
 
 	Assert(MyProcNumber < MaxBackends);
 	Assert(commit.flight == NULL && pg_atomic_read_u64(&flight->floor) == 0);
+	tm_withhold_watch();
 	commit.flight = flight;
 	commit.need = need;
 	flight->xid = xid;
@@ -304,11 +305,13 @@ before_commit(void)
 	xid = GetTopTransactionIdIfAny();
 	has_xid = TransactionIdIsValid(xid);
 	changes_node = tm_node_before_commit();
-	writes = tm_writes();
 
 	tm_nextval_check();
-	if (writes.possible && !writes.fenced)
-		tm_max_loss_before_finding();
+	if (!tm_writes().fenced && tm_nextval_has_written())
+		tm_note_write();
+	writes = tm_writes();
+	if (!writes.fenced)
+		tm_finding_before_commit();
 	if ((!had_xid && !writes.fenced) || !tm_node_here())
 		return;
 
@@ -342,6 +345,8 @@ before_commit(void)
 	{
 		tm_max_loss_check(ts);
 		tm_max_loss_begin(ts, tm_decision_pending() && tm_receipt_is_wanted());
+		if (has_xid)
+			tm_max_loss_note_commit(ts);
 	}
 	if (has_xid)
 	{
@@ -386,10 +391,16 @@ confirm_unlogged(void)
 static bool
 confirm_commit(void)
 {
+	if (commit.need == TM_NEED_OPEN && !commit.unlogged)
+		tm_effects_note();
 	if (commit.unlogged && commit.synchronous)
 		return confirm_unlogged();
 	commit.record = XactLastCommitEnd;
-	return confirm(XactLastCommitEnd, false);
+	if (confirm(XactLastCommitEnd, false))
+		return true;
+	if (commit.need != TM_NEED_NOTHING)
+		tm_finding_doubt(XactLastCommitEnd);
+	return false;
 }
 
 /* A transaction that only drew from a sequence has no commit to confirm, but its client will use the values. */

@@ -12,6 +12,7 @@
 #include "postgres.h"
 
 #include "access/parallel.h"
+#include "access/xlog.h"
 #include "catalog/namespace.h"
 #include "catalog/objectaccess.h"
 #include "catalog/pg_class.h"
@@ -59,6 +60,7 @@ static TmWrites writes;			/* of this transaction */
 static int64 began_in_reign;	/* likewise, or 0 if it has seen none */
 static bool forced_read_only;	/* by us, and not by the client */
 static Kind running = READS;	/* the innermost utility statement */
+static bool in_procedure;		/* or in a DO block, either of which can begin new transactions */
 static bool reported_fenced;
 static bool announce_fence = true;
 
@@ -77,6 +79,7 @@ tm_forget_writes(void)
 	began_in_reign = 0;
 	forced_read_only = false;
 	tm_nextval_forget();
+	tm_finding_forget();
 }
 
 static void
@@ -92,14 +95,20 @@ note_reign(void)
  * changed on the other side since, and its prepared parts have been rolled back.
  * The caller has passed the fence, so the reign that we read is that of its lease.
  */
-void
-tm_check_reign(void)
+bool
+tm_reign_has_changed(void)
 {
 	int64		reign;
 
 	pg_read_barrier();
 	reign = tm_get(&tm_shared->reign);
-	if (began_in_reign != 0 && reign != 0 && reign != began_in_reign)
+	return began_in_reign != 0 && reign != 0 && reign != began_in_reign;
+}
+
+void
+tm_check_reign(void)
+{
+	if (tm_reign_has_changed())
 		ereport(ERROR,
 				(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
 				 errmsg("cannot write: this server was fenced while the transaction ran"),
@@ -130,8 +139,26 @@ tm_note_write(void)
 		tm_fence_check(TM_NEED_OPEN);
 		tm_check_reign();
 		writes.fenced = true;
+		tm_withhold_watch();
 		tm_max_loss_ask(tm_max_loss_ms);
 	}
+}
+
+/* On a replica every transaction is read-only, and only the setting's stack shows that the client has said so too. */
+static bool
+is_declared_read_only(void)
+{
+	return XactReadOnly && !forced_read_only &&
+		(!RecoveryInProgress() || DefaultXactReadOnly || tm_find_setting(XACT_READ_ONLY_SETTING)->stack != NULL);
+}
+
+/* The transaction runs code that could choose to write. */
+static void
+note_possible_write(bool is_ours)
+{
+	writes.possible = true;
+	if (!is_ours && !is_declared_read_only())
+		tm_finding_note();
 }
 
 static void
@@ -274,6 +301,8 @@ note_relation(Oid relid, AclMode wanted)
 static void
 on_executor_start(QueryDesc *query, int flags)
 {
+	if (in_procedure && !tm_in_gate())
+		note_possible_write(false);
 	if (applies())
 	{
 		ListCell   *cell;
@@ -395,6 +424,7 @@ on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, 
 {
 	Node	   *node = planned->utilityStmt;
 	Kind		outer = running;
+	bool		was_in_procedure = in_procedure;
 	Kind		kind = READS;
 	bool		finishing = false;
 
@@ -421,7 +451,6 @@ on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, 
 		if (IsA(node, VariableShowStmt))
 			before_show((VariableShowStmt *) node);
 		begin_statement();
-		writes.possible |= IsA(node, CallStmt) || IsA(node, DoStmt);
 		if (IsA(node, LockStmt))
 			tm_own_tables_check_lock((LockStmt *) node, false);
 		else if (IsA(node, CreateTrigStmt))
@@ -433,6 +462,11 @@ on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, 
 			lift_read_only();
 	}
 
+	if ((IsA(node, CallStmt) || IsA(node, DoStmt)) && !tm_in_gate())
+	{
+		in_procedure = true;
+		note_possible_write(false);
+	}
 	running = kind;
 	PG_TRY();
 	{
@@ -442,10 +476,13 @@ on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, 
 	PG_FINALLY();
 	{
 		running = outer;
+		in_procedure = was_in_procedure;
 	}
 	PG_END_TRY();
 
 	writes.local |= kind == MAINTAINS || kind == WRITES_TEMPORARY;
+	if (kind == WRITES)
+		tm_effects_after_utility(node);
 	if (finishing)
 		tm_prepared_end_finish();
 	if (IsA(node, AlterSystemStmt))
@@ -475,8 +512,8 @@ may_write(Oid function)
 static void
 before_function(Oid function)
 {
-	if (!writes.possible && !writes.fenced && !tm_internal)
-		writes.possible = may_write(function);
+	if (!tm_finding_is_possible() && !writes.fenced && !tm_internal && may_write(function))
+		note_possible_write(get_func_namespace(function) == get_namespace_oid("tidemark", true));
 	switch (function)
 	{
 		case F_NEXTVAL:

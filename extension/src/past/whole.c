@@ -54,6 +54,7 @@
 #include "utils/syscache.h"
 #include "utils/wait_event.h"
 
+#include "commit/commit.h"
 #include "gate/gate.h"
 #include "node/node.h"
 #include "past/past.h"
@@ -338,6 +339,26 @@ require_caught_up(Snapshot snapshot, List *tables, Flaw is_behind, Oid relid)
 						 "To read it with no agent or no etcd, see follows_ledger in docs/reference/sql.md.")));
 }
 
+static int64
+newest_published(void)
+{
+	Snapshot	fresh = RegisterSnapshot(GetLatestSnapshot());
+	int64		u = newest_u("markers", "markers_pkey", fresh);
+
+	UnregisterSnapshot(fresh);
+	return u;
+}
+
+/* A function may tell its client of what it reads here: see commit/finding.c.  Until a rejoin is over, the rows may be lost writes. */
+static void
+note_for_finding(Snapshot snapshot)
+{
+	Datum		todo;
+	bool		rejoins = newest_value("reigns", "reigns_pkey", "todo", snapshot, &todo);
+
+	tm_finding_note_batch(rejoins ? TM_NEVER_PUBLISHED : newest_batch(snapshot), newest_published);
+}
+
 /* "tables" are the replicated ones that are about to be read with this snapshot. */
 static void
 make_whole(Snapshot snapshot, List *tables)
@@ -364,6 +385,8 @@ make_whole(Snapshot snapshot, List *tables)
 				(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
 				 errmsg("could not read table \"%s\", because the standby has applied only a part of a batch", get_rel_name(linitial_oid(tables))),
 				 errhint("Try the transaction again, or read at a sync point with tidemark.at().")));
+	if (tm_finding_is_possible())
+		note_for_finding(snapshot);
 }
 
 static bool
