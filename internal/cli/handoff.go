@@ -267,6 +267,8 @@ func describePlan(w io.Writer, kind fleet.HandoffKind, plan handoff.Plan, holdFo
 		}
 		if cost, known := plan.Cost(); known {
 			fmt.Fprintf(w, "This loses about %v of commits: those between the secured watermark and the last renewal. Any after that renewal are lost too.\n", cost.Round(time.Millisecond))
+		} else if plan.Forecast != nil && !plan.Pulse.Alive() {
+			fmt.Fprintf(w, "How much this loses is not known, because etcd does not show when %s last renewed a lease.\n", role.Primary)
 		}
 		fmt.Fprintf(w, "The last sync point so far is %d, with the commits up to %s (%v ago).\n",
 			plan.Head.Number, plan.Head.TrueU().Format(milliseconds), max(now.Sub(plan.Head.TrueU()), 0).Round(time.Millisecond))

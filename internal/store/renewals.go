@@ -15,12 +15,15 @@ import (
 type LastRenewal struct {
 	// Revision rises with every renewal, so two readings show whether there was one in between. That needs no clock.
 	Revision int64
-	// Ceiling was a little above the node's clock at the time.
+	// Ceiling was a little above the node's clock at the time. Renewals gives 0 if that is not known, as after a rebuild.
 	Ceiling fleet.Timestamp
 }
 
 // ceilingLead is the least by which a server keeps its ceiling ahead of its clock while it commits (extension/src/workers/keeper.c).
 const ceilingLead = 900 * time.Millisecond
+
+// HasTime reports whether it is known when the renewal was.
+func (r LastRenewal) HasTime() bool { return r.Ceiling != 0 }
 
 // Time is the node's clock at the renewal, or up to 100 ms later.
 func (r LastRenewal) Time() fleet.Timestamp {
@@ -49,7 +52,8 @@ func (s *Store) Renewals(ctx context.Context, role fleet.Role, exact bool) (Rene
 // RenewalsAndSign also gives the revision of the primary's newest sign of life, or 0 if it has left none in this reign.
 func (s *Store) RenewalsAndSign(ctx context.Context, role fleet.Role, exact bool) (renewals Renewals, sign int64, err error) {
 	prefix := s.ceilingKey(role.Reign, role.Primary, "")
-	ops := []clientv3.Op{clientv3.OpGet(prefix, clientv3.WithPrefix()), clientv3.OpGet(s.aliveKey(role, ""), clientv3.WithLastRev()...)}
+	ops := []clientv3.Op{clientv3.OpGet(prefix, clientv3.WithPrefix()), clientv3.OpGet(s.aliveKey(role, ""), clientv3.WithLastRev()...),
+		clientv3.OpGet(s.roleKey(), clientv3.WithKeysOnly())}
 	if exact {
 		ops = append(ops, clientv3.OpPut(s.prefix+"sync", ""))
 	}
@@ -57,11 +61,20 @@ func (s *Store) RenewalsAndSign(ctx context.Context, role fleet.Role, exact bool
 	if err != nil {
 		return nil, 0, err
 	}
+	// A rebuild fills the same keys with a bar against old disks, which says nothing of when the node last renewed. Install writes
+	// those before it makes the role record anew, and no renewal is allowed without that.
+	var installed int64
+	for _, kv := range reply.Responses[2].GetResponseRange().GetKvs() {
+		installed = kv.CreateRevision
+	}
 	renewals = Renewals{}
 	for _, kv := range reply.Responses[0].GetResponseRange().GetKvs() {
 		last := LastRenewal{Revision: kv.ModRevision}
 		if err := decode(kv.Key, kv.Value, &last.Ceiling); err != nil {
 			return nil, 0, err
+		}
+		if last.Revision < installed {
+			last.Ceiling = 0
 		}
 		renewals[fleet.NodeName(strings.TrimPrefix(string(kv.Key), prefix))] = last
 	}
