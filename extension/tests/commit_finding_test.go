@@ -73,18 +73,10 @@ func TestNoRetryFindsACommitThatTheReplicaLacks(t *testing.T) {
 			replica.Boot()
 		}
 	}
-	const impatient = `SET statement_timeout = '1s'`
-	commitExpect(t, s.session(impatient), `SELECT pay(1)`, "57014")
-	if got := commitAsk(t, s.session(impatient), `INSERT INTO k VALUES (1)`); got != "cut off" && got != "57014" {
-		t.Errorf("a conflict with a row that the replica lacks gave %q", got)
-	}
+	commitExpect(t, s.session(anyLoss), `SELECT pay(1)`, "25006", `BEGIN READ ONLY; SELECT pay(1); COMMIT`, "", `INSERT INTO k VALUES (1)`, "cut off")
 	app := s.session(anyLoss)
-	commitExpect(t, app, `BEGIN READ ONLY; SELECT pay(1); COMMIT`, "")
-	retry := commitStart(t, app, `SELECT pay(1)`)
 	replica.Boot()
-	if got := <-retry; got != "" {
-		t.Errorf("once the replica was back, the retry got %q", got)
-	}
+	pgtest.Eventually(t, "the replica has the commit", func() bool { return commitAsk(t, app, `SELECT pay(1)`) == "" })
 	commitExpect(t, app, `INSERT INTO k VALUES (1)`, "23505")
 
 	// After a restart nothing says which commits the replica has.

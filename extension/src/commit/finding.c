@@ -33,6 +33,8 @@
 #include "gate/gate.h"
 
 #define POLL_US 500
+/* A replica that is connected catches up much sooner.  statement_timeout does not cover a commit. */
+#define REPLICA_PATIENCE_US (2 * USECS_PER_SEC)
 
 /* This transaction's. */
 static struct
@@ -107,6 +109,8 @@ is_visible_in_flight(int backend, int64 floor)
 static bool
 await_replica(void)
 {
+	int64		until;
+
 	if (tm_mode() != TM_ARMED || (!tm_has_replica() && !tm_require_replica))
 		return true;
 	for (int backend = 0; backend < MaxBackends; backend++)
@@ -117,10 +121,11 @@ await_replica(void)
 			if (!pause_while_leased())
 				return false;
 	}
+	until = tm_monotonic() + REPLICA_PATIENCE_US;
 	pg_read_barrier();
 	while (tm_get(&tm_shared->ceiling) == 0 ||
 		   (tm_get(&tm_secured->in_doubt_through) != 0 && !tm_is_durable(tm_get(&tm_secured->in_doubt_through))))
-		if (!pause_while_leased())
+		if (tm_monotonic() >= until || !pause_while_leased())
 			return false;
 	return true;
 }
@@ -191,7 +196,7 @@ tm_finding_before_commit(void)
 	if (!finding.possible || !tm_serves_application())
 		return;
 	if (!await_replica())
-		refuse("It holds no lease, and may show a commit that its synchronous replica lacks.", "");
+		refuse("It may show a commit that its synchronous replica lacks.", "");
 	tm_max_loss_ask(tm_max_loss_ms);
 	if (likely(tm_max_loss_asked() == TM_ANY_LOSS))
 		return;
