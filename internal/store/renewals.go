@@ -22,8 +22,8 @@ type LastRenewal struct {
 // ceilingLead is the least by which a server keeps its ceiling ahead of its clock while it commits (extension/src/workers/keeper.c).
 const ceilingLead = 900 * time.Millisecond
 
-// HasTime reports whether it is known when the renewal was.
-func (r LastRenewal) HasTime() bool { return r.Ceiling != 0 }
+// HasTime reports whether it is known when the renewal was. A disk that has vouched for nothing yet shows the ceiling 1.
+func (r LastRenewal) HasTime() bool { return r.Ceiling > 1 }
 
 // Time is the node's clock at the renewal, or up to 100 ms later.
 func (r LastRenewal) Time() fleet.Timestamp {
