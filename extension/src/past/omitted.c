@@ -325,11 +325,13 @@ tm_read_whole_history(int64 table_id, int64 u, Snapshot snapshot, TmImageSink *s
 	initStringInfo(&reader.outline);
 	initStringInfo(&reader.filled);
 	tm_read_history(table_id, u, snapshot, read_delta, &reader);
+	tm_check_history_kept(snapshot, u);
 	if (has_trails(&reader))
 	{
 		Relation	rel = tm_open_table(table_id, AccessShareLock);
 
 		end_trails_in(&reader, rel, u, snapshot);
+		tm_check_history_kept(snapshot, u);
 		if (has_trails(&reader))
 			tm_lacks_added_row(rel);
 		table_close(rel, NoLock);
