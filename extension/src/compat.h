@@ -129,6 +129,7 @@
 #define tm_relation_path(file)	relpathperm(file, MAIN_FORKNUM).str
 #define TM_EXECUTOR_RUN_PARAMETERS	QueryDesc *query, ScanDirection direction, uint64 count
 #define TM_EXECUTOR_RUN_ARGUMENTS	query, direction, count
+#define tm_run_executor(query, count) ExecutorRun(query, ForwardScanDirection, count)
 #define tm_refresh_view(statement, sql) ExecRefreshMatView(statement, sql, NULL)
 #define tm_worker_iter			dlist_iter
 #define tm_foreach_worker(iter)	dlist_foreach(iter, &BackgroundWorkerList)
@@ -142,6 +143,7 @@
 #define tm_relation_path(file)	relpathperm(file, MAIN_FORKNUM)
 #define TM_EXECUTOR_RUN_PARAMETERS	QueryDesc *query, ScanDirection direction, uint64 count, bool once
 #define TM_EXECUTOR_RUN_ARGUMENTS	query, direction, count, once
+#define tm_run_executor(query, count) ExecutorRun(query, ForwardScanDirection, count, true)
 #define tm_refresh_view(statement, sql) ExecRefreshMatView(statement, sql, NULL, NULL)
 #define tm_worker_iter			slist_iter
 #define tm_foreach_worker(iter)	slist_foreach(iter, &BackgroundWorkerList)
