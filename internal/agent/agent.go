@@ -86,6 +86,7 @@ func New(cfg *config.Config, server config.Server, s *store.Store, t *transport.
 	a.audits = verify.NewService(verify.Env{Server: server, Store: s, Transport: t, Log: log, Admit: a.feed.Admit})
 	a.archiver = archiver.New(cfg, server, s, log)
 	a.archiver.Keys, a.archiver.Transport = t.Keyring(), t
+	a.archiver.Suspect = a.audits.SuspectScanned
 	a.time = truetime.New(cfg, t)
 	a.clocks = gossip.NewService(cfg, server, t, a.time)
 	a.database = probe.NewServer(server)

@@ -24,6 +24,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/archive/restore"
+	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -67,6 +68,8 @@ type Archiver struct {
 	Keys *identity.Keyring
 	// Transport reaches the twin. It must be set before Run.
 	Transport *transport.Transport
+	// Suspect is told of each table that a base snapshot could not read, or that did not give its checksum. It must not wait.
+	Suspect func(change.TableID)
 
 	config *config.Config
 	server config.Server
@@ -106,7 +109,7 @@ type Progress struct {
 
 // New gives an Archiver that does nothing until Run.
 func New(cfg *config.Config, server config.Server, ledger Ledger, log *slog.Logger) *Archiver {
-	return &Archiver{config: cfg, server: server, ledger: ledger, log: log}
+	return &Archiver{Suspect: func(change.TableID) {}, config: cfg, server: server, ledger: ledger, log: log}
 }
 
 // Enabled reports whether there is an archive.

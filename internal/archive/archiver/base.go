@@ -261,6 +261,12 @@ func (t *baseTaker) storeRows(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		// At once, since the rounds that remain may take hours, and the table is read and could be promoted meanwhile.
+		for _, table := range left {
+			if !slices.Contains(r.interrupted, int64(table)) {
+				t.Suspect(table)
+			}
+		}
 		if barren++; len(left) < len(pending) {
 			barren = 0
 		} else if barren == barrenRounds {

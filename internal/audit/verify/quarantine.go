@@ -40,20 +40,31 @@ type quarantine struct {
 	mu       sync.Mutex
 	tables   []store.DamagedTable
 	settled  bool // the list is empty, and etcd's copy is too
-	suspects map[tableName]bool
+	suspects map[suspect]bool
 }
 
-type tableName struct{ shard, table string }
+// suspect is a table that waits to be examined. It has either a name or an id.
+type suspect struct {
+	shard, table string
+	id           change.TableID
+}
 
 func newQuarantine() *quarantine {
-	return &quarantine{judged: map[change.TableID]time.Time{}, suspects: map[tableName]bool{}}
+	return &quarantine{judged: map[change.TableID]time.Time{}, suspects: map[suspect]bool{}}
 }
 
 // Suspect has a table examined soon, because replication has met a row in it that it did not expect.
 func (s *Service) Suspect(shard, table string) {
 	s.quarantine.mu.Lock()
 	defer s.quarantine.mu.Unlock()
-	s.quarantine.suspects[tableName{shard, table}] = true
+	s.quarantine.suspects[suspect{shard: shard, table: table}] = true
+}
+
+// SuspectScanned has a table examined soon, because a scan could not read it, or its rows and history did not give its checksum.
+func (s *Service) SuspectScanned(table change.TableID) {
+	s.quarantine.mu.Lock()
+	defer s.quarantine.mu.Unlock()
+	s.quarantine.suspects[suspect{id: table}] = true
 }
 
 // suspectOwnPast has the tables examined that were found damaged while this node was the primary. The finding was its twin's, and
@@ -76,9 +87,9 @@ func (s *Service) suspectOwnPast(ctx context.Context, a *audit) error {
 			return err
 		}
 	}
-	suspects := map[tableName]bool{}
+	suspects := map[suspect]bool{}
 	for _, table := range tables {
-		suspects[tableName{table.Shard, table.Table}] = true
+		suspects[suspect{shard: table.Shard, table: table.Table}] = true
 	}
 	return a.review(ctx, suspects)
 }
@@ -99,9 +110,15 @@ func (s *Service) guard(ctx context.Context, newAudit func() *audit) error {
 		}
 		a, started := newAudit(), time.Now()
 		if a.patience = 0; len(suspects) > 0 {
-			a.meter.bytesPerSecond = 0 // the node has stopped applying, so it has nothing better to do
+			a.meter.bytesPerSecond = 0 // until the verdict, the node does not apply, or may serve wrong rows
 		}
-		if err := a.review(ctx, suspects); err != nil && ctx.Err() == nil {
+		err := a.review(ctx, suspects)
+		if err != nil { // a look that failed clears nobody
+			q.mu.Lock()
+			maps.Copy(q.suspects, suspects)
+			q.mu.Unlock()
+		}
+		if err != nil && ctx.Err() == nil {
 			s.Log.Warn("could not review the tables in quarantine", "error", err)
 		} else {
 			pause = max(guardEvery, guardRest*time.Since(started))
@@ -110,7 +127,7 @@ func (s *Service) guard(ctx context.Context, newAudit func() *audit) error {
 	return context.Cause(ctx)
 }
 
-func (a *audit) review(ctx context.Context, suspects map[tableName]bool) error {
+func (a *audit) review(ctx context.Context, suspects map[suspect]bool) error {
 	err := a.amendQuarantine(ctx, func(*pgx.Batch) {})
 	var tables []int64
 	if err == nil {
@@ -120,15 +137,26 @@ func (a *audit) review(ctx context.Context, suspects map[tableName]bool) error {
 		err = a.connected(ctx, func(conn *pgx.Conn) error {
 			_, contents, err := newestPublished(ctx, conn)
 			for id, d := range contents.Definitions {
-				if d.IsTable() && suspects[tableName{d.Schema, d.Name}] && !slices.Contains(tables, int64(id)) {
+				if d.IsTable() && suspects[suspect{shard: d.Schema, table: d.Name}] && !slices.Contains(tables, int64(id)) {
 					tables = append(tables, int64(id))
 				}
 			}
 			return err
 		})
 	}
-	if err == nil {
-		_, err = a.examine(ctx, tables)
+	if err != nil {
+		return err
+	}
+	var scanned []int64
+	for s := range suspects {
+		if s.id != 0 && !slices.Contains(tables, int64(s.id)) {
+			scanned = append(scanned, int64(s.id))
+		}
+	}
+	damaged, err := a.examine(ctx, slices.Concat(tables, scanned))
+	if err == nil && slices.ContainsFunc(scanned, func(id int64) bool { return !slices.Contains(damaged, id) }) {
+		// The rows are right, so the fault may be in the history that the scan added to them.
+		err = a.connected(ctx, func(conn *pgx.Conn) error { return a.aside().checkHistory(ctx, conn, "") })
 	}
 	return err
 }

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/audit/verify"
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
@@ -159,4 +161,21 @@ func TestSyncPointsOfOtherMembersAreVerifiedAndProved(t *testing.T) {
 	s.tamper(`DELETE FROM shard_0000.cold WHERE id = 8`)
 	s.expect(at(first), "standby shard_0000.cold")
 	s.expect(at(second), "standby shard_0000.cold")
+}
+
+func TestDamageThatABaseSnapshotFindsIsQuarantined(t *testing.T) {
+	s := startSite(t, rig.Options{Tune: func(c *config.Config) {
+		withoutScans(c)
+		c.Archive.BaseEvery = 3 * time.Second
+	}})
+	s.fresh()
+	s.tamper(`UPDATE shard_0000.cold SET note = 'x' WHERE id = 7`)
+	pgtest.Eventually(t, "the status names a quarantine", func() bool {
+		out, _ := s.Tidemark(t.Context(), "status").Output()
+		return strings.Contains(string(out), "quarantine")
+	})
+	if !s.refusesCold(s.fresh()) {
+		t.Fatal("a table that is known to be wrong was read")
+	}
+	s.refuses("switchover", "--yes", "--deadline", "10m")
 }
