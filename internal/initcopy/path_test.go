@@ -126,3 +126,12 @@ func TestACopyTakesAPartitionKeyThatLooksUpAConstant(t *testing.T) {
 		t.Errorf("%s partitions are noted as holding rows of others", got)
 	}
 }
+
+func TestACopyLetsAnOwnerUseTheSchemasThatItsTableNames(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `CREATE ROLE app; CREATE SCHEMA own AUTHORIZATION app; CREATE SCHEMA common; GRANT USAGE ON SCHEMA common TO app;
+		CREATE FUNCTION common.rate() RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 2; END';
+		SET ROLE app; CREATE TABLE own.fees (cents int, taxed int GENERATED ALWAYS AS (cents * common.rate()) STORED)`)
+	w.finish()
+	w.mustBeEqual()
+}
