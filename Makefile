@@ -14,9 +14,9 @@ VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unkn
 EXTENSION_DIR = bin/extension
 export PG_CONFIG
 
-.PHONY: deb build newer race extension programs check test known-bugs lint demo generate clean deps-build deps-test test-tools deps-tools pg-suites test-assertions
+.PHONY: deb build newer older race extension programs check test known-bugs lint demo generate clean deps-build deps-test test-tools deps-tools pg-suites test-assertions
 
-build: extension newer programs bin/wallclock.so
+build: extension newer older programs bin/wallclock.so
 
 programs:
 	go build -ldflags '-X github.com/tidemark-db/tidemark/internal/release.version=$(VERSION)' -o bin/ ./cmd/...
@@ -34,16 +34,15 @@ extension: deps-build
 	@install -C -m 644 extension/tidemark.so extension/tidemark.control extension/tidemark--*.sql $(EXTENSION_DIR)/
 	@echo "$$($(PG_CONFIG) --bindir)/pg_config" > $(EXTENSION_DIR)/built-for
 
-# NEWER_PG_CONFIG=... adds a build for a later major version, in bin/newer. The tests of an upgrade are skipped without it.
-# TIDEMARK_TEST_BIN points any other test at that folder.
-newer: extension programs
-ifdef NEWER_PG_CONFIG
-	@$(MAKE) -s extension PG_CONFIG='$(NEWER_PG_CONFIG)' EXTENSION_DIR=bin/newer/extension
-	@ln -sft bin/newer ../tidemark ../wallclock.so
-	@ln -f bin/tidemark-lab bin/newer/ # it looks for the extension beside its real file
-else
-	@rm -rf bin/newer
-endif
+# NEWER_PG_CONFIG=... and OLDER_PG_CONFIG=... add builds for other installations, in bin/newer and bin/older.
+# TIDEMARK_TEST_BIN points a test at one of those folders.
+newer: config = $(NEWER_PG_CONFIG)
+older: config = $(OLDER_PG_CONFIG)
+older: newer # all builds link in one folder
+newer older: extension programs
+	@if [ -z '$(config)' ]; then rm -rf bin/$@; else \
+		$(MAKE) -s extension PG_CONFIG='$(config)' EXTENSION_DIR=bin/$@/extension && ln -sft bin/$@ ../tidemark ../wallclock.so && \
+		ln -f bin/tidemark-lab bin/$@/; fi # that one looks for the extension beside its real file
 
 bin/wallclock.so: lab/wallclock/wallclock.c | extension
 	$(CC) -O2 -Wall -Werror -shared -fPIC -o $@ $< -ldl
@@ -60,8 +59,10 @@ check: deps-test build
 
 # The linters, every test with the race detector, and the known bugs, in one queue. Beside the default PostgreSQL, the
 # extension's tests and two handoffs also run on 18: on the one that NEWER_PG_CONFIG names, or else on one that the script finds.
+# The tests of large transactions run on 15.18 in the same way.
 test: deps-test
-	$(MAKE) build race NEWER_PG_CONFIG="$(or $(NEWER_PG_CONFIG),$(if $(server_packages),$$(scripts/newer-postgresql)))"
+	$(MAKE) build race NEWER_PG_CONFIG="$(or $(NEWER_PG_CONFIG),$(if $(server_packages),$$(scripts/newer-postgresql)))" \
+		OLDER_PG_CONFIG="$(or $(OLDER_PG_CONFIG),$(if $(server_packages),$$(scripts/older-postgresql)))"
 	go run ./test/runner
 
 # The tests that are expected to fail, one for each open bug. They print their verdicts, and do not fail the run.

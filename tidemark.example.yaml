@@ -20,11 +20,11 @@ exclude_schemas: [scratch]
 state_dir: /var/lib/tidemark
 
 # Optional. The least time between two sync points. Shorter keeps the standby fresher, and costs more work.
-# With hundreds of nodes, 100ms keeps the coordinator under one core.
+# With hundreds of nodes, 100ms keeps the coordinator under one core. It is fixed by "tidemark init".
 interval: 20ms
 
 # Optional. How long a server may go on committing without hearing from etcd. A failover waits this long, and etcd can
-# be away for about two thirds of it before writes stop.
+# be away for about two thirds of it before writes stop. It is fixed by "tidemark init".
 lease: 6s
 
 # Optional. What each agent may use.

@@ -133,3 +133,18 @@ func TestMembershipsKeepTheirOptionsAndGrantors(t *testing.T) {
 	agree()
 	w.expect(w.reader, "SELECT rolcreatedb OR rolcreaterole OR pg_has_role(oid, 'clerks', 'MEMBER') FROM pg_authid WHERE rolname = 'ours'", "false")
 }
+
+func TestAStatementOfAnotherMajorVersionIsNotRepeated(t *testing.T) {
+	s := pgtest.Start(t)
+	s.Exec(`SELECT tidemark.enrol('test', 'west', 'n0', 'standby', 1, 'shard_*', '{}')`)
+	conn := s.Connect("postgres")
+	_, err := conn.Exec(t.Context(), `SET tidemark.internal = on; SELECT tidemark.take_term()`)
+	pgtest.Must(t, err)
+	for _, major := range []int{pgtest.Major(t) + 1, pgtest.Major(t)} {
+		_, err := conn.Exec(t.Context(), `SELECT tidemark.apply_schema_change(apply_term, 1, 0, $1) FROM tidemark.node`,
+			fmt.Appendf(nil, `{"sql":"CREATE SCHEMA x","role":"postgres","time":"1","settings":{},"postgres":"%d"}`, major))
+		if (err == nil) != (major == pgtest.Major(t)) {
+			t.Errorf("a statement of version %d gave %v", major, err)
+		}
+	}
+}

@@ -73,6 +73,9 @@ func Parse(text []byte) (*Config, error) {
 		TLS:       TLS{Dir: "/etc/tidemark/tls"},
 		Failover:  DefaultFailover(),
 	}
+	if err := CheckDocument(text); err != nil {
+		return nil, err
+	}
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	decoder.KnownFields(true)
 	if err := decoder.Decode(c); errors.Is(err, io.EOF) {

@@ -125,7 +125,7 @@ func takeSnapshot(ctx context.Context, server config.Server, folder string, shie
 			s.plan.Pages[id] = 1 // so that the standby asks for all of it as one piece
 		}
 	}
-	if err := guard.QueryRow(ctx, `SELECT tidemark.clock(), `+database.LocaleSQL).Scan(&s.plan.Clock, &s.plan.Locale); err != nil {
+	if err := guard.QueryRow(ctx, `SELECT tidemark.clock(), `+database.MajorSQL+`, `+database.LocaleSQL).Scan(&s.plan.Clock, &s.plan.Major, &s.plan.Locale); err != nil {
 		return nil, err
 	}
 	// Else a promoted replica could lack commits that the snapshot saw, and give out their transaction ids again.

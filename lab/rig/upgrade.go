@@ -45,7 +45,7 @@ func (l *Lab) Upgrade(ctx context.Context, o Options) error {
 		if err != nil {
 			return err
 		}
-		if !now.Format1 && !now.Drained {
+		if now.Role.Epoch != 0 && !now.Format1 && !now.Drained {
 			return l.rollUpgrade(ctx, o, programs, now.Role)
 		}
 		if err := l.drainForUpgrade(ctx, o, programs); err != nil {

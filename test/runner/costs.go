@@ -43,8 +43,10 @@ func readCosts(path string) (costs, error) {
 // so it counts as long as the longest of them.
 func (all costs) of(name string) cost {
 	c, ok := all[name]
-	if first, repeated := strings.CutPrefix(name, onNewer); repeated && !ok {
-		return all.of(first)
+	for _, v := range versions {
+		if first, repeated := strings.CutPrefix(name, v.name+":"); repeated && !ok {
+			return all.of(first)
+		}
 	}
 	if !ok {
 		return unmeasured

@@ -26,8 +26,9 @@ type plan struct {
 	memory string // and one for their files
 	costs  costs
 	chosen *regexp.Regexp
-	// newer is the folder of the build for a second version of PostgreSQL, in the plan that repeats tests on that.
-	newer string
+	// version and the folder of its build are set in a plan that repeats tests on another PostgreSQL.
+	version version
+	build   string
 }
 
 func (p plan) firstJobs() ([]job, error) {
@@ -64,7 +65,7 @@ func (p plan) compile(ctx context.Context) result {
 		if dir, ok := strings.CutPrefix(strings.TrimSpace(line), "tested "); ok {
 			folder, _ := filepath.Rel(root, dir)
 			r.next = append(r.next, p.linking(folder))
-			if again, ok := p.onNewer(root, folder); ok {
+			for _, again := range p.onOtherVersions(root, folder) {
 				r.next = append(r.next, again.linking(folder))
 			}
 		}
@@ -82,7 +83,7 @@ func (p plan) linking(folder string) job {
 
 // link makes a package's program, and asks it for its tests.
 func (p plan) link(ctx context.Context, folder string) result {
-	r, _ := execute(ctx, folder, nil, "go", "test", fmt.Sprint("-race=", p.newer == ""), "-vet=off", "-c", "-o", p.program(folder))
+	r, _ := execute(ctx, folder, nil, "go", "test", fmt.Sprint("-race=", p.build == ""), "-vet=off", "-c", "-o", p.program(folder))
 	if r.verdict == failed {
 		return r
 	}
@@ -116,7 +117,7 @@ func (p plan) test(folder, test string) job {
 		levels = append(levels, "^"+regexp.QuoteMeta(level)+"$")
 	}
 	return job{name, p.costs.of(name), func(ctx context.Context) result {
-		env := append(p.scratch(name), labtest.TurnVariable+"="+test, "GORACE=atexit_sleep_ms=0", pgtest.BinVariable+"="+p.newer)
+		env := append(p.scratch(name), labtest.TurnVariable+"="+test, "GORACE=atexit_sleep_ms=0", pgtest.BinVariable+"="+p.build)
 		r, output := execute(ctx, folder, env, p.program(folder), "-test.v", "-test.parallel=4", "-test.timeout=30m",
 			"-test.paniconexit0", "-test.run", strings.Join(levels, "/"))
 		for _, part := range labtest.Postponed(output) {

@@ -16,7 +16,9 @@ func TestAnUpgradeLeavesEventTriggersConsumersAndGrantsAlone(t *testing.T) {
 			if commit == format2Commit {
 				s.upgradeUntil("finishing the upgrade")
 			}
-			pgtest.Must(t, trial.Exec(t.Context(), west, `SET tidemark.internal = on`, `GRANT EXECUTE ON FUNCTION tidemark.rows_at TO PUBLIC`))
+			for _, server := range []string{east, west} {
+				pgtest.Must(t, trial.Exec(t.Context(), server, `SET tidemark.internal = on`, `GRANT EXECUTE ON FUNCTION tidemark.rows_at TO PUBLIC`))
+			}
 			pgtest.Must(t, trial.Exec(t.Context(), east, `CREATE SCHEMA audit; CREATE TABLE audit.ddl (id serial PRIMARY KEY, tag text)`,
 				`CREATE FUNCTION audit.note() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audit.ddl (tag) VALUES (tg_tag); END'`,
 				`CREATE EVENT TRIGGER note ON ddl_command_end EXECUTE FUNCTION audit.note()`,

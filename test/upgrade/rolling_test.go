@@ -58,6 +58,7 @@ func TestWritesGoOnThroughARollingUpgrade(t *testing.T) {
 				t.Errorf("the upgrade had only %d steps", steps)
 			}
 			s.expectExtension("3.0")
+			l.switched = true
 			s.checkUpgraded(l)
 		})
 	}

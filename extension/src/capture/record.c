@@ -104,6 +104,7 @@ describe_environment(const char *sql, Oid role)
 		put_member(&json, "session_user", GetUserNameFromId(GetSessionUserId(), false));
 	put_member(&json, "time", psprintf(INT64_FORMAT, GetCurrentTransactionStartTimestamp() + TM_EPOCH_OFFSET));
 	put_member(&json, "statement_time", psprintf(INT64_FORMAT, GetCurrentStatementStartTimestamp() + TM_EPOCH_OFFSET));
+	put_member(&json, "postgres", PG_MAJORVERSION);
 	appendStringInfoString(&json, ",\"settings\":{");
 	for (int i = 0; i < lengthof(meaningful_settings); i++)
 		put_member(&json, meaningful_settings[i], GetConfigOption(meaningful_settings[i], false, false));

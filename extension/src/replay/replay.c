@@ -291,6 +291,22 @@ read_statement(JsonbContainer *record, const char *sql)
 	return tree;
 }
 
+/*
+ * The same text can leave other rights or constraints in another major version, with no error.  A copy refuses
+ * such a twin, but a node can also be filled from the archive.  A record of format 2, or an operator's, names no version.
+ */
+static void
+require_same_major(JsonbContainer *record)
+{
+	char	   *major = optional_string(record, "postgres");
+
+	if (!restoring && major != NULL && strcmp(major, PG_MAJORVERSION) != 0)
+		ereport(ERROR,
+				(errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+				 errmsg("cannot repeat a statement of PostgreSQL %s on PostgreSQL %s", major, PG_MAJORVERSION),
+				 errhint("Give this node an empty server of its twin's major version.")));
+}
+
 /* Gives the addresses of what it created.  On a second try it first drops dead rows, and postpones new columns' defaults. */
 static List *
 run_as_role(JsonbContainer *record, bool second_try)
@@ -483,6 +499,7 @@ replay(JsonbContainer *record)
 	error_context_stack = &context;
 	adopt_order(record, "index_order", "SELECT tidemark.adopt_index_order($1)::text");
 	adopt_order(record, "rebuild_order", "SELECT tidemark.adopt_rebuild_order($1)::text");
+	require_same_major(record);
 	created = restoring ? run_record(record) : tm_replay_past_temporary_objects(run_record, record);
 	tm_forget_index_order();
 	adopt_choices(record, created, "SELECT tidemark.adopt_names($1, $2, $3)::text");

@@ -25,7 +25,7 @@ func LoadTarget(path string) (config.Cluster, error) {
 	var file struct{ Clusters []config.Cluster }
 	text, err := os.ReadFile(path)
 	if err == nil {
-		err = yaml.Unmarshal(text, &file)
+		err = cmp.Or(config.CheckDocument(text), yaml.Unmarshal(text, &file))
 	}
 	bad := problem.New(problem.BadConfig, "cannot use %s as the target", path).
 		WithHint("It needs at least: clusters: [{nodes: [{name: n0, servers: [{conninfo: ...}]}]}]")

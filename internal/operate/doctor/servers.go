@@ -79,7 +79,8 @@ func (r *Report) checkServers(cfg *config.Config, all *facts) {
 	}
 }
 
-func (c serverCheck) enrolled() bool { return c.identity == nil }
+// unenrolled is true only if that is known. A server of another format, or that is another node, holds data all the same.
+func (c serverCheck) unenrolled() bool { return problem.Has(c.identity, database.NotEnrolled) }
 
 func (c serverCheck) number(setting string) int {
 	n, _ := strconv.Atoi(c.Settings[setting])
@@ -129,7 +130,7 @@ func (c serverCheck) checkExtension() {
 	if _, limited := c.Settings["output_plugin_libraries"]; limited && !slices.Contains(c.list("output_plugin_libraries"), "tidemark") {
 		c.fail(Extension, "the output plugin is not allowed", c.extend("output_plugin_libraries", "reload"))
 	}
-	if p := problem.From(c.identity); p != nil && p.Code != database.NotEnrolled {
+	if p := problem.From(c.identity); p != nil && p.Code != database.NotEnrolled && c.formats.Check(c.server) == nil {
 		c.fail(Extension, p.Detail, p.Hint)
 	}
 	if c.writeStall != "" {
@@ -258,10 +259,13 @@ func (c serverCheck) checkAsStandbyOf(twin serverCheck, all *facts) {
 		c.fail(Tables, fmt.Sprintf("the database has %s, but its twin's has %s", c.Locale, twin.Locale),
 			"Create the standby's database with the primary's encoding and locale.")
 	}
+	if own, other := c.Version/10000, twin.Version/10000; own != other && c.server.Cluster == c.cfg.Clusters[1].Name {
+		c.fail(Extension, fmt.Sprintf("the server runs PostgreSQL %d, but its twin runs %d", own, other), "Give both the same major version.")
+	}
 	if missing := slices.DeleteFunc(slices.Clone(twin.Extensions), func(e string) bool { return slices.Contains(c.Installable, e) }); len(missing) > 0 {
 		c.fail(Extension, "the twin uses extensions that are not installed here: "+some(missing, 5), "Install their packages.")
 	}
-	if c.enrolled() || twin.Tables == 0 {
+	if !c.unenrolled() || twin.Tables == 0 {
 		return
 	}
 	if c.Tables > 0 && c.server.Cluster == c.cfg.Clusters[1].Name {

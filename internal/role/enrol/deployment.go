@@ -28,7 +28,7 @@ func Deployment(ctx context.Context, cfg *config.Config, s *store.Store, primary
 	if role, added, err = Plan(ctx, cfg, s, primary); err != nil || len(added) == 0 {
 		return role, nil, err
 	}
-	if err := checkLocales(ctx, cfg, role, added); err != nil {
+	if err := checkTwinsAlike(ctx, cfg, role, added); err != nil {
 		return role, nil, err
 	}
 	if err := checkSafeguards(ctx, cfg, added); err != nil {
@@ -100,16 +100,17 @@ func arm(ctx context.Context, node config.Node) error {
 	return err
 }
 
-// checkLocales refuses a pair of twins that differ in encoding or locale. The copy would too, but by then the primary needs leases.
-func checkLocales(ctx context.Context, cfg *config.Config, role fleet.Role, nodes []fleet.NodeName) error {
+// checkTwinsAlike refuses a pair of twins that differ in encoding, locale or major version. The copy would too, but by then the primary needs leases.
+func checkTwinsAlike(ctx context.Context, cfg *config.Config, role fleet.Role, nodes []fleet.NodeName) error {
 	return each(nodes, func(_ int, node fleet.NodeName) error {
 		primary, _, err := database.ConnectLeader(ctx, cfg.Cluster(role.Primary).Node(node), "init")
 		if err != nil {
 			return err
 		}
 		defer database.Close(primary)
-		wanted, err := database.ReadLocale(ctx, primary)
-		if err != nil {
+		var major int32
+		var wanted database.Locale
+		if err := primary.QueryRow(ctx, `SELECT `+database.MajorSQL+`, `+database.LocaleSQL).Scan(&major, &wanted); err != nil {
 			return err
 		}
 		standby, server, err := database.ConnectLeader(ctx, cfg.Cluster(role.Standby).Node(node), "init")
@@ -117,7 +118,7 @@ func checkLocales(ctx context.Context, cfg *config.Config, role fleet.Role, node
 			return err
 		}
 		defer database.Close(standby)
-		return database.RequireLocale(ctx, standby, server.Name, wanted)
+		return cmp.Or(database.RequireMajor(ctx, standby, server.Name, major), database.RequireLocale(ctx, standby, server.Name, wanted))
 	})
 }
 
