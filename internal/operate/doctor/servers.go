@@ -40,6 +40,8 @@ func (r *Report) checkServers(cfg *config.Config, all *facts) {
 			switch c := (serverCheck{all.servers[server.Name], r, cfg, server}); {
 			case database.ServerError(c.err).Code == "55P03": // the survey's lock timeout
 				c.fail(Extension, "a session holds a lock on one of Tidemark's tables or on a catalog", `"tidemark status" or pg_locks names it. End its transaction.`)
+			case problem.Has(c.err, problem.WrongFormat):
+				c.failFormat(problem.From(c.err))
 			case c.err != nil:
 				c.fail(Privileges, "could not connect: "+cmp.Or(database.ServerError(c.err).Message, status.Reason(c.err)),
 					"Start the server, and check its conninfo, its pg_hba.conf and the password file.")
@@ -101,6 +103,10 @@ func (c serverCheck) extend(setting, then string) string {
 	return set(setting, "'"+strings.Join(append(c.list(setting), "tidemark"), "', '")+"'", then)
 }
 
+func (c serverCheck) failFormat(other *problem.Error) {
+	c.fail(Extension, other.Error()+". "+other.Detail, other.Hint)
+}
+
 func (c serverCheck) checkExtension() {
 	switch major := c.Version / 10000; {
 	case major < 15:
@@ -118,7 +124,7 @@ func (c serverCheck) checkExtension() {
 		c.fail(Extension, "the library is not loaded", c.extend("shared_preload_libraries", "restart"))
 	}
 	if other := problem.From(c.formats.Check(c.server)); other != nil {
-		c.fail(Extension, other.Error()+". "+other.Detail, other.Hint)
+		c.failFormat(other)
 	} else if len(c.missing) > 0 {
 		c.fail(Extension, "the extension is from another build: it lacks "+strings.Join(c.missing, ", "),
 			"Run the programs of the build that created it. See docs/runbooks/upgrade.md.")

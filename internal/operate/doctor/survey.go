@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"sync"
@@ -196,7 +197,7 @@ func (f *serverFacts) gather(ctx context.Context, cfg *config.Config, server con
 	}
 	if f.Superuser {
 		if err := f.gatherLibrary(ctx, conn); err != nil {
-			return err
+			return cmp.Or(database.RequireFormats(ctx, conn, server), err) // the library runs nothing on a catalog that it does not know
 		}
 		if f.shortfalls, err = database.Shortfalls(ctx, conn, cfg.Cluster(server.Cluster).Node(server.Node)); err != nil {
 			return err
