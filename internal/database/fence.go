@@ -51,6 +51,14 @@ func RequireReplica(ctx context.Context, conn *pgx.Conn, has bool) error {
 	return settle(ctx, conn, "tidemark.require_replica", has)
 }
 
+// SynchronousSQL gives the rows of pg_stat_replication whose word makes a commit durable. On a node with replicas, neither a subscriber
+// nor an archiver of the log is among them, whatever synchronous_standby_names says: see extension/src/node/durable.c.
+const SynchronousSQL = `(
+	SELECT r.* FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
+	WHERE CASE WHEN current_setting('tidemark.require_replica', true)::boolean
+	           THEN r.sync_priority > 0 AND r.replay_lsn IS NOT NULL AND a.datid IS NULL
+	           ELSE r.sync_state IN ('sync', 'quorum') END) synchronous`
+
 // EndWaiver makes a server refuse writes unless it is enrolled and holds a lease. It does nothing while "tidemark remove" is
 // connected, which sets the waiver before it releases the server.
 func EndWaiver(ctx context.Context, conn *pgx.Conn) error {

@@ -145,7 +145,7 @@ func (k *keeper) untilLow(ctx context.Context) time.Duration {
 	asked := time.Now()
 	o, err := Observe(ctx, k.conn, k.env.Server.Name)
 	k.env.Memory.sawLease(k.role, asked, o.State)
-	k.commitsAwait = o.CommitsAwait || o.Hearing.Unheard || o.Leased && !o.Hearing.HasReplica && o.Hearing.Partner == ""
+	k.commitsAwait = o.CommitsAwait || o.Hearing.Unheard || o.Leased && o.Hearing.Partner == ""
 	if err != nil {
 		return k.role.Lease
 	}

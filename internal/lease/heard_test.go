@@ -37,22 +37,29 @@ func (n oneNode) expectRefusal(server, words string) {
 	})
 }
 
-// loseLastCommit cuts the primary's power just after a commit that neither etcd nor the standby has heard of. It comes back without
-// that commit, and all of Tidemark's processes are left down.
-func (n oneNode) loseLastCommit() {
+// writeUnseen makes a commit that neither etcd nor the standby has heard of, just after a step. It leaves those two down.
+func (n oneNode) writeUnseen(step func()) {
 	n.t.Helper()
 	ctx := n.t.Context()
-	// A slow copy can outlast the lease.
-	pgtest.Eventually(n.t, "a commit is acknowledged after the snapshot", func() bool {
+	// A slow step can outlast the lease.
+	pgtest.Eventually(n.t, "a commit is acknowledged after the step", func() bool {
 		pgtest.Must(n.t, n.Mend(ctx))
 		pgtest.Eventually(n.t, "the lease is fresh", func() bool {
-			return n.is(primary, "lease_ms > 5000 AND (has_replica OR partner LIKE 'east-c%') FROM tidemark.state(), tidemark.hearing()")
+			return n.is(primary, "lease_ms > 5000 AND partner LIKE 'east-c%' FROM tidemark.state(), tidemark.hearing()")
 		})
 		// A cut link would only hold a renewal or a frame back, and deliver it later.
 		pgtest.Must(n.t, n.Kill(ctx, "etcd:all", "agent:west"))
-		pgtest.Must(n.t, n.SnapshotDisk(ctx, "server:"+primary))
+		step()
 		return n.write(primary) == nil
 	})
+}
+
+// loseLastCommit cuts the primary's power just after such a commit. It comes back without that commit, and all of Tidemark's processes
+// are left down.
+func (n oneNode) loseLastCommit() {
+	n.t.Helper()
+	ctx := n.t.Context()
+	n.writeUnseen(func() { pgtest.Must(n.t, n.SnapshotDisk(ctx, "server:"+primary)) })
 	pgtest.Must(n.t, n.CutPower(ctx, primary))
 	pgtest.Must(n.t, n.Kill(ctx, "agent:east", "coordinator:west"))
 	// The partner needs a moment to store its note. It may be a renewer too, and its requests end with it.
@@ -208,7 +215,7 @@ func TestASoundDiskWaitsForItsPartnerOnlyIfItsMachineHasRestarted(t *testing.T) 
 func TestADiskThatLacksWhatItsReplicaHasIsRefused(t *testing.T) {
 	n := startOneNode(t, 1)
 	n.loseLastCommit()
-	pgtest.Must(t, n.Mend(t.Context()))
+	pgtest.Must(t, n.Start(t.Context(), "etcd:all", "agent:all")) // but not the partner, whose word would come first
 	n.expectRefusal(primary, "its replica")
 }
 

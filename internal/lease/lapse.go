@@ -237,6 +237,9 @@ func (m *Memory) etcdGrounds(ctx context.Context, env Env, role fleet.Role, serv
 // promoted. Its agent goes on from there. A standby that says otherwise still stops it.
 func Unfence(ctx context.Context, env Env, role fleet.Role) error {
 	env.ByOperator = true
+	if env.TakeDisk {
+		env.Server = leaderOrHeir(ctx, env)
+	}
 	k := newKeeper(env, role)
 	defer k.disconnect()
 	for {

@@ -132,7 +132,7 @@ extern void tm_receipt_give(bool succeeded, int64 ts, int64 floor);
 
 /* reply.c */
 extern void tm_reply_init(void);
-extern void tm_reply_hold(int64 reign, bool needs_listener, XLogRecPtr record, bool is_own);
+extern void tm_reply_hold(int64 reign, bool needs_listener, XLogRecPtr own_record);
 extern void tm_reply_await(void);
 
 /* secured.c */

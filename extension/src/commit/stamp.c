@@ -50,7 +50,6 @@ static struct
 
 	bool		synchronous;	/* step 5 covers the replica */
 	bool		had_replica;
-	int64		began;			/* on the raw clock, if it had */
 	bool		unlogged;		/* it tried to write, but has no commit record */
 	XLogRecPtr	record;			/* a position within its record or at its end, or 0 */
 	int			saved_synchronous_commit;
@@ -147,8 +146,6 @@ make_synchronous(void)
 	Assert(commit.flight != NULL && !commit.synchronous);
 	commit.synchronous = true;
 	commit.had_replica = tm_has_replica();
-	if (commit.had_replica)
-		commit.began = tm_raw_clock();
 	commit.saved_synchronous_commit = synchronous_commit;
 	set_synchronous_commit(Max(synchronous_commit, SYNCHRONOUS_COMMIT_REMOTE_FLUSH));
 }
@@ -212,7 +209,7 @@ confirm(XLogRecPtr end, bool may_wait)
 			SyncRepWaitForLSN(end, false);
 			RESUME_INTERRUPTS();
 		}
-		if (end > tm_replicated_lsn())
+		if (!tm_finish_wait_for_replica(end))
 		{
 			tm_cut_off_client("The wait for the synchronous replica was cancelled.");
 			return false;
@@ -223,12 +220,10 @@ confirm(XLogRecPtr end, bool may_wait)
 		tm_cut_off_client("The lease ran out before the commit was durable.");
 		return false;
 	}
-	if (commit.had_replica && commit.record != InvalidXLogRecPtr && tm_hearing_is_required())
-		tm_hear_replicas_clocks(commit.record, commit.began);
 	if (commit.synchronous && commit.need != TM_NEED_NOTHING)
 		tm_acknowledge(commit.record, commit.reign);
 	if (commit.need != TM_NEED_NOTHING)
-		tm_reply_hold(commit.reign, commit.synchronous, commit.record, !commit.unlogged);
+		tm_reply_hold(commit.reign, commit.synchronous, commit.unlogged ? InvalidXLogRecPtr : commit.record);
 	if (commit.ts != 0)
 		last_commit_ts = commit.ts;
 	return true;
@@ -242,9 +237,12 @@ confirm(XLogRecPtr end, bool may_wait)
 static void
 confirm_prepare(void)
 {
-	XLogRecPtr	replicated = tm_replicated_lsn();
+	XLogRecPtr	replicated;
 
 	commit.record = ProcLastRecPtr + 1;
+	if (commit.synchronous)
+		(void) tm_finish_wait_for_replica(commit.record);
+	replicated = tm_replicated_lsn();
 	if (replicated <= ProcLastRecPtr)
 		confirm(GetFlushRecPtr(NULL), !commit.had_replica);
 	else if (replicated % XLOG_BLCKSZ == 0)
@@ -370,8 +368,8 @@ before_commit(void)
 /*
  * A write that logged nothing stands for all the log that it may have seen.  The
  * flushed part ends with a record, unless it ends with a page.  Then it may end
- * within one, and a crash would leave the log shorter.  A replica shows its clock
- * only when it is sent something.  In both cases we log a record to stand for.
+ * within one, and a crash would leave the log shorter.  And PostgreSQL can wait for
+ * a replica only at a position of our own.  In both cases we log a record to stand for.
  */
 static bool
 confirm_unlogged(void)
@@ -407,7 +405,6 @@ confirm_commit(void)
 static void
 confirm_drawn_values(void)
 {
-	XLogRecPtr	record = InvalidXLogRecPtr;
 	int			level = synchronous_commit;
 	int64		reign;
 
@@ -415,11 +412,18 @@ confirm_drawn_values(void)
 		return;
 	if (tm_hearing_is_required() && tm_has_replica())
 	{
+		bool		replicated;
+
 		set_synchronous_commit(Max(level, SYNCHRONOUS_COMMIT_REMOTE_FLUSH));
-		record = await_replica();
+		replicated = tm_finish_wait_for_replica(await_replica());
 		set_synchronous_commit(level);
+		if (!replicated)
+		{
+			tm_cut_off_client("The wait for the synchronous replica was cancelled.");
+			return;
+		}
 	}
-	tm_reply_hold(reign, true, record, false);
+	tm_reply_hold(reign, true, InvalidXLogRecPtr);
 }
 
 static void

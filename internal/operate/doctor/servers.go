@@ -197,7 +197,7 @@ func (c serverCheck) checkSettings() {
 func (c serverCheck) checkReplicas() {
 	standbys := c.Settings["synchronous_standby_names"]
 	if strings.Contains(standbys, "*") {
-		c.warn(Settings, "synchronous_standby_names has *, so a subscriber or a backup tool can count as the synchronous replica", "Name each replica in it; then reload.")
+		c.warn(Settings, "synchronous_standby_names has *, so a server that is no part of the node can count as the synchronous replica", "Name each replica in it; then reload.")
 	}
 	if len(c.cfg.Cluster(c.server.Cluster).Node(c.server.Node).Servers) == 1 {
 		return

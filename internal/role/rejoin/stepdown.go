@@ -116,7 +116,9 @@ func (f *follower) olderDisk(ctx context.Context, o lease.Observation) (string, 
 	if err != nil {
 		return "", err
 	}
-	return lease.FormerPrimaryLacks(ctx, f.Env, f.conn, own, o, incumbent)
+	env := f.Env
+	env.TakeDisk = f.consent.Discard
+	return lease.FormerPrimaryLacks(ctx, env, f.conn, own, o, incumbent)
 }
 
 // silence makes sure that the old primary's log has all that it will ever commit, and gives the stage that follows.
