@@ -64,3 +64,15 @@ on two machines. A synchronous replica is just that, and also keeps the commit. 
 Before a node's first lease no agent or coordinator need have started, so there may be no other disk at all. The only way out is that `init` stops a running database's writes until they have.
 
 The proof does not cover an empty disk beside a restored etcd, which passed while its partner was only down. It now waits for an operator. See [K5d](K5d-an-empty-disk-and-a-restored-etcd.md).
+
+## The partner syncs before it answers
+
+2027-01-09. Found by a model's review of the known issues. The proof above asks for two flushes in a row, and we had declined to pay for the second. So one loss of power in a region and *one* faulty disk were enough,
+since the partner's sound disk lacked its last 250 ms too.
+
+The partner now syncs each note before it answers, by datagram or by its connection. Questions that arrive during one sync share the next. A process whose disk fails declines to be a partner. The mapped file
+that guarded against a killed process is gone. `TestCommitsAreHeardByDatagramsOrElseByTheConnectionAndOnlyDuringTheLease` reads the file at each reply, and holds the disk up.
+
+**The cost.** Each commit waits for an `fdatasync` on the partner, after its own. Above 10 ms commits also use the slower connection, and above 50 ms they ask for a renewal and another partner.
+
+**What is left** takes two disks that both lose what they had synced, which is what the script does. Every machine is then as it would be after an earlier loss of power, so the proof stands. So does the time before a node's first lease.
