@@ -33,6 +33,7 @@
 #include "replication/origin.h"
 #include "replication/syncrep.h"
 #include "storage/ipc.h"
+#include "storage/lmgr.h"
 #include "storage/proc.h"
 
 #include "commit/commit.h"
@@ -282,6 +283,21 @@ finish_temporary_tables(void)
 	MyXactFlags &= ~XACT_FLAGS_ACCESSEDTEMPNAMESPACE;
 }
 
+/* Has this transaction written tidemark.clock_ceiling, on a server whose commits wait for that ceiling? */
+static bool
+holds_ceiling(void)
+{
+	Oid			relid = tm_mode_is_primary(tm_mode()) ? tm_own_table("clock_ceiling") : InvalidOid;
+	Relation	table = OidIsValid(relid) ? RelationIdGetRelation(relid) : NULL;
+	bool		holds;
+
+	if (table == NULL)
+		return false;
+	holds = CheckRelationLockedByMe(table, RowExclusiveLock, true);
+	RelationClose(table);
+	return holds;
+}
+
 /*
  * A transaction with an xid is fenced unless we know what it was for, because
  * workers and other extensions write without running a statement.
@@ -321,10 +337,11 @@ before_commit(void)
 		need = TM_NEED_OPEN;
 
 	/*
-	 * Whoever mends a stalled keeper must be able to commit.  Our own sessions
+	 * Whoever mends a stalled keeper must be able to commit, and so must whoever
+	 * holds the row in which the keeper would raise the ceiling.  Our own sessions
 	 * write no replicated row on a primary, and this timestamp is not shown.
 	 */
-	if (need == TM_NEED_NOTHING && tm_is_stalled())
+	if (!local && need == TM_NEED_NOTHING && (tm_is_stalled() || holds_ceiling()))
 		local = true;
 	if (need == TM_NEED_OPEN)
 	{
