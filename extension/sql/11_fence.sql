@@ -39,6 +39,8 @@ CREATE FUNCTION tidemark.void_lease(arm boolean) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_void_lease';
 CREATE FUNCTION tidemark.seal_epoch(epoch bigint) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_seal';
+CREATE FUNCTION tidemark.pause_epoch(epoch bigint) RETURNS void
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_pause_epoch';
 CREATE FUNCTION tidemark.commits_in_flight() RETURNS integer
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_commits_in_flight';
 CREATE FUNCTION tidemark.await_commit(wait_ms integer, grace_ms integer) RETURNS boolean
@@ -183,7 +185,7 @@ END $$;
 
 REVOKE ALL ON FUNCTION
     tidemark.state, tidemark.begin_lease, tidemark.lock_node, tidemark.publish_node, tidemark.redeem_token,
-    tidemark.void_lease, tidemark.seal_epoch, tidemark.commits_in_flight, tidemark.require_durable,
+    tidemark.void_lease, tidemark.seal_epoch, tidemark.pause_epoch, tidemark.commits_in_flight, tidemark.require_durable,
     tidemark.enrolled_node, tidemark.enrol, tidemark.take_side, tidemark.grant_lease,
     tidemark.drain, tidemark.lease_wall_ms, tidemark.await_commit, tidemark.hearing, tidemark.handed_back_by
 FROM PUBLIC;

@@ -126,7 +126,9 @@ applies(void)
 static bool
 is_fenced(void)
 {
-	return !tm_internal && tm_fence_verdict(TM_NEED_OPEN, tm_stated_epoch) != TM_ALLOWED;
+	TmVerdict	verdict = tm_internal ? TM_ALLOWED : tm_fence_verdict(TM_NEED_OPEN, tm_stated_epoch);
+
+	return verdict != TM_ALLOWED && !(verdict == TM_SEALED && tm_fence_is_paused());
 }
 
 void

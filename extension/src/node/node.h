@@ -189,6 +189,7 @@ typedef struct TmShared
 	pg_atomic_uint64 released_reign;	/* un-enrolled while it held a lease */
 	pg_atomic_uint64 epoch;
 	pg_atomic_uint64 sealed_epoch;
+	volatile int64 paused_epoch;	/* sealed, but the next is about to open here */
 	pg_atomic_uint64 lease_wall_until;	/* a TimestampTz; see lease.c */
 	pg_atomic_uint64 lease_raw_until;	/* on the clock that is not slewed */
 	pg_atomic_uint64 lease_until;	/* on the monotonic clock */
@@ -350,6 +351,7 @@ extern int64 tm_ask_partner(int64 *patience);
 extern TmToken *tm_find_token(int64 value);
 extern TmVerdict tm_fence_verdict(TmNeed need, int stated_epoch);
 extern int64 tm_lease_left(void);
+extern bool tm_fence_is_paused(void);
 extern bool tm_lease_is_in_doubt(void);
 extern TmVerdict tm_fence_await_verdict(TmNeed need, int stated_epoch);
 extern void tm_fence_check(TmNeed need);
