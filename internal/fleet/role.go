@@ -65,6 +65,8 @@ type Role struct {
 	Diverged bool `json:"diverged,omitempty"`
 	// LostUntil is when that failover ended the reign before, whose commits beyond Base it gave up.
 	LostUntil Timestamp `json:"lost_until,omitempty"`
+	// Reversals counts the failovers since Base that turned back from a primary before it had a sync point. See Unsampled.
+	Reversals int `json:"reversals,omitempty"`
 	// EarlierLoss is the last failover before this reign. See LastLoss.
 	EarlierLoss Loss `json:"earlier_loss,omitzero"`
 	// CatchingUp is set in phase Revoked between a failover's two fences. The primary gets no more leases, but the standby
