@@ -84,6 +84,7 @@ type Way struct {
 	// keysNeeded are those of its rows and secrets in the archive. archiveErr says why those could not be looked up.
 	keysNeeded     []string
 	leaderLacksKey bool
+	keysUnknown    bool // the agent of its leader did not answer
 	archiveErr     error
 }
 
