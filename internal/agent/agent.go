@@ -192,6 +192,7 @@ func (a *Agent) Run(ctx context.Context) error {
 				}
 				if ctx.Err() == nil {
 					a.tenure.End()
+					a.renewal.set(nil) // no later attempt would replace its last failure
 					a.admitted = store.Leader{}
 					a.standing.set(err)
 				}
