@@ -165,6 +165,10 @@ func (c serverCheck) checkScope() {
 }
 
 func (c serverCheck) checkSettings() {
+	if len(c.Asynchronous) > 0 {
+		c.warn(Settings, "an enrolled primary's commits wait for the disk and any replica, although synchronous_commit is set lower for "+some(c.Asynchronous, 3),
+			"Have the programs that rely on it commit in larger batches.")
+	}
 	if have := c.Settings["wal_level"]; have != "logical" {
 		c.fail(Settings, fmt.Sprintf("wal_level is %s, so changes cannot be decoded", have), set("wal_level", "logical", "restart"))
 	}
