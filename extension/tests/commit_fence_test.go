@@ -172,7 +172,7 @@ func TestWritesWaitBetweenTheEpochsOfAnAbortedSwitchover(t *testing.T) {
 		return call
 	}
 	commitExpect(t, app, `BEGIN; `+payment, "")
-	commitExpect(t, admin, `SELECT tidemark.lease_end(1)`, "")
+	commitExpect(t, admin, `SET tidemark.internal = on`, "", `SELECT tidemark.lease_end(1)`, "")
 	open, fresh := waiting(app, `COMMIT`), waiting(s.Connect("app"), `INSERT INTO t VALUES (nextval('q'))`)
 	stale := waiting(s.Connect("app"), `SET tidemark.epoch = 1; `+payment)
 	commitExpect(t, admin, `SELECT count(*) FROM t`, "0", fmt.Sprintf(commitGrant, 2, 600_000), "t")

@@ -3,12 +3,11 @@ package promote
 import (
 	"log/slog"
 	"testing"
+	"time"
 
-	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/lease"
-	"github.com/tidemark-db/tidemark/internal/truetime"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
@@ -18,8 +17,8 @@ func TestEachPrimaryThatStartsFromOneBaseGoesBeyondTheOneBefore(t *testing.T) {
 	contents := n.sawOnly(1, 1)
 	n.run(`SET search_path = pg_catalog`)
 	pgtest.Must(t, history.TrySequences(t.Context(), n.conn))
-	env := lease.Env{Log: slog.New(slog.DiscardHandler), Time: truetime.New(&config.Config{}, nil)}
-	role := fleet.Role{Reign: 1, Base: fleet.Marker{Number: 7, Epoch: 1}, Diverged: true}.Upgrade()
+	env := lease.Env{Log: slog.New(slog.DiscardHandler)}
+	role := fleet.Role{Reign: 1, Base: fleet.Marker{Number: 7, Epoch: 1}, Diverged: true, Lease: 6 * time.Second}.Upgrade()
 	var lastValue, lastXid int64
 	for range 4 {
 		role.Reversals = role.ReversalsAfter(role.Base, fleet.Across)
