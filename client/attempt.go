@@ -50,9 +50,10 @@ func (c *Client) run(ctx context.Context, shards []string, work func(*attempt) e
 		case lost:
 			retry = sleep(ctx, probeEvery)
 		case isOvertaken(err): // it has waited a second already
+		case errors.Is(err, errMoved):
 		case isMissing(err):
 			retry = c.haveMoved(ctx, t)
-		case isFenced(err) || isStalePlan(err):
+		case isFenced(err) || isStalePlan(err) || isOutdated(err):
 			if servers := t.servers(); servers != rebuffedBy {
 				rebuffs, rebuffedBy = 0, servers
 			}
@@ -117,12 +118,10 @@ func (t *attempt) connect(ctx context.Context, deadline time.Time) error {
 	}
 	t.home = t.legOf[0]
 	t.receipt.Node = t.home.node.name
-	if len(t.legs) > 1 {
-		// A node without a primary must not keep the others' connections from their other users.
-		for _, l := range t.legs {
-			if _, err := l.node.primary(ctx, deadline); err != nil {
-				return err
-			}
+	// A node without a primary must not keep the others' connections from their other users.
+	for i, l := range t.legOf {
+		if err := t.client.awaitOwner(ctx, deadline, l.node, t.shards[i]); err != nil {
+			return err
 		}
 	}
 	for _, l := range t.legs {

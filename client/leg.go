@@ -35,7 +35,9 @@ func (l *leg) connect(ctx context.Context, deadline time.Time) (err error) {
 		return err
 	}
 	l.unwatch = l.node.watch()
-	l.conn, err = l.route.pool.Acquire(ctx)
+	if l.conn, err = l.route.pool.Acquire(ctx); err == nil {
+		preparedOn(l.conn.Conn()).forgetBefore(l.node.generation.Load())
+	}
 	return err
 }
 
@@ -86,12 +88,15 @@ func (l *leg) release(ctx context.Context, err error) (lost bool) {
 	} else {
 		conn := l.conn.Conn()
 		lost = conn.IsClosed() && !isArgumentError(err)
+		if isOutdated(err) {
+			l.node.generation.Add(1)
+		}
 		p := preparedOn(conn)
 		if len(p.untold) > 0 {
 			l.node.repertoire.learn(p.untold)
 			p.untold = nil
 		}
-		if !conn.IsClosed() && (isStalePlan(err) || len(p.statements) > maxPrepared) {
+		if !conn.IsClosed() && (isStalePlan(err) || len(p.statements)+len(p.forgotten) > maxPrepared) {
 			conn.Close(ctx)
 		}
 		l.conn.Release()
