@@ -71,3 +71,7 @@ func TestAClientThatDoesNotReadItsRefusalHoldsNoMarkBack(t *testing.T) {
 	commitAwait(t, admin, `resolved > `+commitAsk(t, admin, `SELECT tidemark.clock()`)+` FROM tidemark.state()`)
 	callOnWire(t, app, &pgproto3.Flush{}).expect(t, "42704")
 }
+
+func TestAWriteThatIsRefusedAtItsCommitLeavesNoTimestamp(t *testing.T) {
+	commitExpect(t, startLossServer(t).session(anyLoss), payment, "", noLoss, "", payment, "TM001", `SELECT tidemark.last_commit_ts() IS NULL`, "t")
+}

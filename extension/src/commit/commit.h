@@ -158,6 +158,8 @@ extern void tm_note_write(void);
 extern void tm_statement_init(void);
 extern TmWrites tm_writes(void);
 extern void tm_forget_writes(void);
+extern bool tm_holds_lasting(char relkind);
+extern bool tm_has_written_unseen(void);
 extern bool tm_reign_has_changed(void);
 extern void tm_check_reign(void);
 extern void tm_withhold_report(const char *setting);

@@ -27,6 +27,7 @@
 #include "executor/spi.h"
 #include "libpq/libpq-be.h"
 #include "miscadmin.h"
+#include "replication/logicalworker.h"
 #include "utils/wait_event.h"
 
 #include "commit/secured.h"
@@ -136,7 +137,7 @@ refuse(const char *why, const char *other_way)
 	CHECK_FOR_INTERRUPTS();
 	ereport(ERROR,
 			(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
-			 errmsg("cannot confirm what a volatile function or a procedure has found on this server"),
+			 errmsg("cannot confirm what a volatile function, a procedure or a subscription has found on this server"),
 			 errdetail_internal("%s", why),
 			 errhint("Nothing was written. Retry on the primary. If the transaction only reads, begin it with READ ONLY%s.", other_way)));
 }
@@ -189,11 +190,28 @@ tm_serves_application(void)
 		(RecoveryInProgress() ? strcmp(MyProcPort->database_name, tm_database) == 0 : tm_node_here());
 }
 
+/*
+ * A subscription's worker tells its publisher how far its predecessor had come, and that one
+ * may have been ended amid its wait.  So the transactions with which a worker starts are a finding.
+ */
+static bool
+resumes_subscription(void)
+{
+	static bool has_resumed;
+
+	if (has_resumed || !IsLogicalWorker() || !IsNormalProcessingMode() || !OidIsValid(MyDatabaseId))
+		return false;
+	has_resumed = true;			/* a refusal ends the worker */
+	return tm_max_loss_ms != TM_ANY_LOSS && tm_node_here();
+}
+
 /* A transaction is about to commit that has written nothing under the fence. */
 void
 tm_finding_before_commit(void)
 {
-	if (!finding.possible || !tm_serves_application())
+	if (resumes_subscription())
+		finding.began_on_primary = true;	/* that is where its predecessor committed */
+	else if (!finding.possible || !tm_serves_application())
 		return;
 	if (!await_replica())
 		refuse("It may show a commit that its synchronous replica lacks.", "");

@@ -321,7 +321,7 @@ before_commit(void)
 	changes_node = tm_node_before_commit();
 
 	tm_nextval_check();
-	if (!tm_writes().fenced && tm_nextval_has_written())
+	if (!tm_writes().fenced && (tm_nextval_has_written() || (had_xid && tm_has_written_unseen())))
 		tm_note_write();
 	writes = tm_writes();
 	if (!writes.fenced)
@@ -501,7 +501,7 @@ on_transaction_event(XactEvent event, void *arg)
 	 * COMMIT follows it.  Nor does one follow a write that fails.  Neither may
 	 * seem to have the timestamp of the connection's previous commit.
 	 */
-	if (commit.ts == 0 && (tm_writes().possible || tm_writes().fenced))
+	if ((commit.ts == 0 || event == XACT_EVENT_ABORT) && (tm_writes().possible || tm_writes().fenced))
 		tm_forget_last_commit();
 	tm_prepared_after_transaction(event == XACT_EVENT_PREPARE);
 	tm_receipt_give(event != XACT_EVENT_ABORT, commit.ts, commit.floor);

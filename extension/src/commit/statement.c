@@ -25,6 +25,7 @@
 #include "libpq/pqformat.h"
 #include "miscadmin.h"
 #include "replication/walsender.h"
+#include "storage/lock.h"
 #include "tcop/pquery.h"
 #include "tcop/tcopprot.h"
 #include "tcop/utility.h"
@@ -58,6 +59,7 @@ static object_access_hook_type next_object_access;
 
 static TmWrites writes;			/* of this transaction */
 static int64 began_in_reign;	/* likewise, or 0 if it has seen none */
+static bool ran_volatile_c;		/* likewise: a function that is not built in */
 static bool forced_read_only;	/* by us, and not by the client */
 static Kind running = READS;	/* the innermost utility statement */
 static bool in_procedure;		/* or in a DO block, either of which can begin new transactions */
@@ -77,6 +79,7 @@ tm_forget_writes(void)
 {
 	memset(&writes, 0, sizeof(writes));
 	began_in_reign = 0;
+	ran_volatile_c = false;
 	forced_read_only = false;
 	tm_nextval_forget();
 	tm_finding_forget();
@@ -144,6 +147,40 @@ tm_note_write(void)
 		tm_withhold_watch();
 		tm_max_loss_ask(tm_max_loss_ms);
 	}
+}
+
+/* Does this transaction hold a writer's lock on a relation of this kind that is not temporary?  This reads every lock of the server. */
+bool
+tm_holds_lasting(char relkind)
+{
+	LockData   *locks = GetLockStatusData();
+	bool		found = false;
+
+	for (int i = 0; i < locks->nelements && !found; i++)
+	{
+		LockInstanceData *lock = &locks->locks[i];
+
+		found = lock->pid == MyProcPid && lock->locktag.locktag_type == LOCKTAG_RELATION &&
+			(lock->holdMask & LOCKBIT_ON(RowExclusiveLock)) != 0 &&
+			get_rel_relkind(lock->locktag.locktag_field2) == relkind &&
+			get_rel_persistence(lock->locktag.locktag_field2) != RELPERSISTENCE_TEMP;
+	}
+	pfree(locks->locks);
+	pfree(locks);
+	return found;
+}
+
+/*
+ * A subscription, another worker or a function in C can store rows without running a statement.
+ * Its xid alone has it fenced.  But if it has also written a temporary table, as in a trigger,
+ * that explains the xid, and only its locks still show the other rows.
+ */
+bool
+tm_has_written_unseen(void)
+{
+	bool		runs_own_code = MyBackendType == B_BG_WORKER || ran_volatile_c;
+
+	return runs_own_code && writes.local && !tm_internal && applies() && tm_holds_lasting(RELKIND_RELATION);
 }
 
 /* On a replica every transaction is read-only, and only the setting's stack shows that the client has said so too. */
@@ -495,27 +532,33 @@ on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, 
 		tm_nextval_check();		/* PL/pgSQL evaluates a simple expression without the executor */
 }
 
-/* Could this function run statements that write?  Those in C, such as tidemark.clock(), are taken not to. */
-static bool
-may_write(Oid function)
+/* A volatile function could write.  One in C, such as tidemark.clock(), is taken not to look for its work first. */
+static void
+note_function(Oid function)
 {
 	HeapTuple	row = function >= FirstNormalObjectId ? SearchSysCache1(PROCOID, ObjectIdGetDatum(function)) : NULL;
 	Form_pg_proc definition;
-	bool		may;
 
 	if (row == NULL)
-		return false;
+		return;
 	definition = (Form_pg_proc) GETSTRUCT(row);
-	may = definition->provolatile == PROVOLATILE_VOLATILE && definition->prolang != ClanguageId;
+	if (definition->provolatile == PROVOLATILE_VOLATILE)
+	{
+		bool		is_ours = definition->pronamespace == get_namespace_oid("tidemark", true);
+
+		if (definition->prolang == ClanguageId)
+			ran_volatile_c |= !is_ours;
+		else
+			note_possible_write(is_ours);
+	}
 	ReleaseSysCache(row);
-	return may;
 }
 
 static void
 before_function(Oid function)
 {
-	if (!tm_finding_is_possible() && !writes.fenced && !tm_internal && may_write(function))
-		note_possible_write(get_func_namespace(function) == get_namespace_oid("tidemark", true));
+	if (!writes.fenced && !tm_internal)
+		note_function(function);
 	switch (function)
 	{
 		case F_NEXTVAL:

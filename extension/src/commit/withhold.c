@@ -89,7 +89,8 @@ put_notice(const char *severity, const char *code, const char *text)
 	char		notice[256];
 	int			length = snprintf(notice, sizeof(notice), "S%s%cV%s%cC%s%cM%s%c", severity, 0, severity, 0, code, 0, text, 0);
 
-	(void) pass_on('N', notice, length + 1, false);
+	if (socket_methods != NULL)
+		(void) pass_on('N', notice, length + 1, false);
 }
 
 /* Passes the messages on if they may go, and says whether nothing is withheld any more. */
@@ -297,11 +298,16 @@ tm_withhold_watch(void)
  * The watermark cannot pass a transaction across nodes while its other parts are
  * prepared.  Agents commit those after an interval.  A client that takes receipts is
  * told "decided_at" first, if that is not 0, so that it can commit them at once.
+ *
+ * A background worker has ways of its own to tell of a commit, as a subscription confirms
+ * it to its publisher.  So the worker itself waits here, and is ended if the wait fails.
  */
 void
 tm_withhold(int64 reign, int64 goal, int64 decided_at, int timeout_ms)
 {
-	if (socket_methods == NULL || whereToSendOutput != DestRemote || tm_secured_through(reign) >= goal)
+	bool		is_worker = MyBackendType == B_BG_WORKER;
+
+	if ((!is_worker && (socket_methods == NULL || whereToSendOutput != DestRemote)) || tm_secured_through(reign) >= goal)
 		return;
 	if (!try_release())
 	{
@@ -322,4 +328,6 @@ tm_withhold(int64 reign, int64 goal, int64 decided_at, int timeout_ms)
 	held.goal = goal;
 	held.timeout_ms = timeout_ms;
 	held.used = 0;
+	if (is_worker)
+		await_release();
 }
