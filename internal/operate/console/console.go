@@ -46,7 +46,7 @@ type state struct {
 	StaleMillis int64 `json:"stale_ms"`
 	finished    time.Time
 	// Overtaken says that the report is healthy, and sync points have stopped since. A look at a region that has just died takes a whole lease.
-	Overtaken bool `json:"overtaken"`
+	Overtaken   bool  `json:"overtaken"`
 	LeaseMillis int64 `json:"lease_ms"`
 	LateMillis  int64 `json:"late_ms"`
 	// Rates has the row changes a second that each node applied, in the order of its shards.
