@@ -325,6 +325,7 @@ try_round_trip(Relation rel, TmColumn *column, Datum value)
 	MemoryContext memory = CurrentMemoryContext;
 	const char *volatile failure = NULL;
 	bool		runs_code = OidIsValid(column->checked_in);
+	const char *volatile path = runs_code ? tm_path_for_trial(rel) : NULL;
 
 	PG_TRY();
 	{
@@ -333,13 +334,16 @@ try_round_trip(Relation rel, TmColumn *column, Datum value)
 		(void) tm_fix_settings();
 		if (runs_code)
 			tm_begin_lacking();
+		tm_lend_path(path);
 		if (!tm_value_reads_back(column, value))
 			failure = "it reads back as another value";
+		tm_lend_path(NULL);
 		tm_end_lacking();
 		tm_gate_leave(gate);
 	}
 	PG_CATCH();
 	{
+		tm_lend_path(NULL);
 		tm_end_lacking();
 		failure = tm_take_error(memory);
 	}

@@ -109,6 +109,9 @@ extern void tm_check_numbered_objects(TmStatement *statement, const ObjectAddres
 extern bool tm_is_name_type(Oid type);
 extern void tm_check_partition_keys(Oid relid);
 
+/* paths.c */
+extern const char *tm_path_for_trial(Relation rel);
+
 /* strays.c */
 extern void tm_note_new_relation(Oid relid, bool in_statement);
 extern bool tm_is_stray(Relation rel);

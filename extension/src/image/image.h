@@ -183,6 +183,7 @@ extern List *tm_types_within(Oid type);
  * table's indexes.  Pass the result to tm_gate_leave.
  */
 extern int	tm_enter_code_of(Relation rel);
+extern void tm_lend_path(const char *path);
 extern int	tm_enter_keys_of(Relation partition);
 extern void tm_check_rights_to_code(Relation rel);
 
