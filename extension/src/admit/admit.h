@@ -78,7 +78,7 @@ extern void tm_admit_logged_since(List *relids, XLogRecPtr earliest, XLogRecPtr 
 extern void tm_copied_init(void);
 
 /* entries.c */
-extern void tm_admit_maintained_indexes(void);
+extern List *tm_admit_maintained_indexes(CommandId since);
 
 /* lacking.c */
 extern bool tm_standby_lacks(Oid class, Oid object);

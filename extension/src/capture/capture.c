@@ -30,6 +30,7 @@
 #include "nodes/makefuncs.h"
 #include "storage/ipc.h"
 #include "storage/lmgr.h"
+#include "storage/proc.h"
 #include "tcop/utility.h"
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
@@ -79,9 +80,13 @@ is_filling_table(TmStatement *outer)
 static void
 run(Utility *utility)
 {
+	bool		changes_schema = tm_is_schema_change(utility->plan->utilityStmt);
+
 	(next_utility ? next_utility : standard_ProcessUtility)
 		(utility->plan, utility->source, utility->read_only_tree, utility->context,
 		 utility->params, utility->environment, utility->dest, utility->completion);
+	if (changes_schema)
+		tm_forget_changed_code();
 }
 
 static bool
@@ -248,6 +253,8 @@ object_access(ObjectAccessType access, Oid class, Oid object, int column, void *
 	if (next_access != NULL)
 		next_access(access, class, object, column, arg);
 
+	if (access == OAT_POST_CREATE || access == OAT_POST_ALTER || access == OAT_DROP)
+		tm_note_code_change(class);
 	if ((access == OAT_POST_CREATE && class == LargeObjectRelationId) ||
 		(access == OAT_FUNCTION_EXECUTE &&
 		 (object == F_LO_PUT || object == F_LOWRITE || object == F_LO_TRUNCATE || object == F_LO_TRUNCATE64)))
@@ -444,7 +451,7 @@ log_maintenance_so_far(void)
 {
 	TmChange	part = {.memory = tm_change->memory,.invalid_indexes = tm_change->invalid_indexes};
 
-	tm_admit_maintained_indexes();
+	tm_record_rebuilds(&part, tm_admit_maintained_indexes(FirstCommandId));
 	tm_log_change(&part);
 	tm_change->invalid_indexes = 0;
 	tm_note_invalid_indexes(tm_change);
@@ -616,11 +623,13 @@ static void
 follow_maintenance(Utility *utility)
 {
 	Node	   *tree = utility->plan->utilityStmt;
+	LocalTransactionId transaction = tm_local_xid(MyProc);
+	CommandId	command = GetCurrentCommandId(false);
 
 	tm_statement = NULL;
 	tm_note_invalid_indexes(tm_change);
 	run(utility);
-	tm_admit_maintained_indexes();
+	tm_record_rebuilds(tm_change, tm_admit_maintained_indexes(tm_local_xid(MyProc) == transaction ? command : FirstCommandId));
 	if (IsA(tree, ClusterStmt) && ((ClusterStmt *) tree)->indexname != NULL)
 		tm_record_clustering(tm_change, (ClusterStmt *) tree);
 }

@@ -101,6 +101,7 @@ extern void tm_note_table_from_query(TmStatement *statement);
 extern void tm_note_concurrent_build(TmStatement *statement);
 extern void tm_note_invalid_indexes(TmChange *change);
 extern void tm_record_statement(TmChange *change, TmStatement *statement);
+extern void tm_record_rebuilds(TmChange *change, List *indexes);
 extern void tm_record_clustering(TmChange *change, ClusterStmt *cluster);
 extern char *tm_note_of_role_change(TmStatement *statement);
 extern void tm_log_change(TmChange *change);

@@ -41,6 +41,7 @@
 #include "commit/commit.h"
 #include "ddl/ddl.h"
 #include "image/image.h"
+#include "node/node.h"
 #include "replay/replay.h"
 #include "tables/tables.h"
 
@@ -726,6 +727,37 @@ add_revived_indexes(TmChange *change)
 		if (tm_object_scope(RelationRelationId, relid) == TM_REPLICATED)
 			add_derived(change, record_index(lfirst_oid(cell), role_for(relid)), relid);
 	}
+}
+
+/*
+ * Whoever changes what an index's function computes must build the index again, and so
+ * must the standby.  Nothing says whether the code has changed since the last build, so
+ * every build of such an index is repeated.  One that was invalid is created instead.
+ *
+ * Like TRUNCATE, this takes no lock for schema changes, whose holder may be waiting for
+ * the table.  The locks of the build keep the index and its schema from being renamed.
+ */
+void
+tm_record_rebuilds(TmChange *change, List *indexes)
+{
+	MemoryContext caller = MemoryContextSwitchTo(change->memory);
+	List	   *revived = indexes != NIL && change->invalid_indexes != 0 ? revived_indexes(change) : NIL;
+	ListCell   *cell;
+
+	foreach(cell, list_difference_oid(indexes, revived))
+	{
+		Oid			index = lfirst_oid(cell);
+		StringInfo	record;
+
+		/* A standby of format 2 cannot replay REINDEX. */
+		if (!tm_index_uses_code(index) || !tm_catalog_updated())
+			continue;
+		record = record_derived(psprintf("REINDEX INDEX %s", quote_qualified_identifier(get_namespace_name(get_rel_namespace(index)), get_rel_name(index))),
+								BOOTSTRAP_SUPERUSERID);
+		put_member(record, "builds_index", "true");
+		add_derived(change, record, IndexGetRelation(index, false));
+	}
+	MemoryContextSwitchTo(caller);
 }
 
 /* CLUSTER ... USING marks the index, and for a partitioned table that of each partition. */

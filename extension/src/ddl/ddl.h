@@ -142,6 +142,11 @@ extern List *tm_set_clauses(Node *tree);
 extern List *tm_clauses_from_current(Node *tree);
 extern void tm_give_value(VariableSetStmt *clause, char *value);
 
+/* recoded.c */
+extern bool tm_index_uses_code(Oid index);
+extern void tm_note_code_change(Oid class);
+extern void tm_forget_changed_code(void);
+
 /* refusal.c */
 extern void tm_check_foreign_key(Oid referring, Oid referred);
 pg_noreturn extern void tm_refuse(const char *what, const char *detail, const char *hint);

@@ -14,6 +14,7 @@
 #include "access/xact.h"
 #include "catalog/catalog.h"
 #include "catalog/dependency.h"
+#include "catalog/index.h"
 #include "catalog/indexing.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_authid.h"
@@ -46,6 +47,7 @@
 #include "apply/apply.h"
 #include "ddl/ddl.h"
 #include "image/image.h"
+#include "gate/gate.h"
 #include "replay/replay.h"
 
 /* Values are compressed anew: those of a former primary may be larger than its twin's, and too large for an index. */
@@ -98,8 +100,34 @@ rewrite_live_rows(Oid relid)
 }
 
 static Oid
+rebuilt_index(ReindexStmt *reindex)
+{
+	if (reindex->kind != REINDEX_OBJECT_INDEX)
+		ereport(ERROR, (errcode(ERRCODE_INVALID_PARAMETER_VALUE), errmsg("cannot replay a REINDEX of more than one index")));
+	return RangeVarGetRelid(reindex->relation, NoLock, false);
+}
+
+/* See tm_record_rebuilds.  That the entries are unique is the primary's word. */
+void
+tm_repeat_rebuild(ReindexStmt *reindex)
+{
+	Oid			index = rebuilt_index(reindex);
+	Relation	rel = table_open(IndexGetRelation(index, false), ShareLock);
+	int			gate = tm_enter_code_of(rel);
+
+	PushActiveSnapshot(GetTransactionSnapshot());
+	tm_rebuild_index(index, true, rel->rd_rel->relpersistence);
+	PopActiveSnapshot();
+	CommandCounterIncrement();
+	tm_gate_leave(gate);
+	table_close(rel, NoLock);
+}
+
+static Oid
 target_of(Node *tree)
 {
+	if (IsA(tree, ReindexStmt))
+		return IndexGetRelation(rebuilt_index((ReindexStmt *) tree), false);
 	if (IsA(tree, IndexStmt))
 		return RangeVarGetRelid(((IndexStmt *) tree)->relation, NoLock, true);
 	if (IsA(tree, AlterTableStmt))

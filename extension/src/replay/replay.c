@@ -229,6 +229,13 @@ run_adapted(JsonbContainer *record, Node *tree, const char *sql, bool second_try
 	bool		trusts_domain = false;
 	ListCell   *cell;
 
+	/* A restore builds every index after its last statement. */
+	if (IsA(tree, ReindexStmt))
+	{
+		if (!restoring)
+			tm_repeat_rebuild((ReindexStmt *) tree);
+		return NIL;
+	}
 	if (member(record, "from_query") != NULL)
 		tm_look_up_column_types(tree);
 	if (member(record, "from_index") != NULL)

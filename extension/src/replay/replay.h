@@ -24,6 +24,7 @@ extern List *tm_postpone_merges(Node *tree, List *suspended);
 extern void tm_resume_checks(List *suspended);
 extern bool tm_family_has_rows(Oid relid);
 extern void tm_check_local_values(Oid relid, int column);
+extern void tm_repeat_rebuild(ReindexStmt *reindex);
 extern void tm_purge_dead_rows(Node *tree);
 
 /* adoption.c */
