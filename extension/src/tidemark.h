@@ -28,6 +28,9 @@
 
 /* The levels of what we store: release.Format, FormerFormat and FileFormat in the programs. */
 #define TM_FORMAT 3
+
+/* With a table's former id, this names the table in our schema that holds its files.  See past/aside.c. */
+#define TM_HOLDER_PREFIX "set_aside_"
 #define TM_FORMER_FORMAT 2
 #define TM_CHANGE_FORMAT 2
 

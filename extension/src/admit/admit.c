@@ -164,10 +164,10 @@ tm_stores_names(Oid relid)
 
 	for (int i = 0; layout != NULL && i < layout->ncolumns; i++)
 	{
-		List	   *types = tm_types_within(layout->columns[i].type);
+		ListCell   *cell;
 
-		for (int j = 0; j < lengthof(naming_types); j++)
-			stores |= list_member_oid(types, naming_types[j][0]);
+		foreach(cell, tm_types_within(layout->columns[i].type))
+			stores |= tm_is_name_type(lfirst_oid(cell));
 	}
 	relation_close(rel, AccessShareLock);
 	return stores;

@@ -74,7 +74,7 @@ extern void tm_show_dropped_columns(TmScan *scan, int64 u);
  * none is hidden any more, and a reader that would return them is then refused.
  */
 extern void tm_doubt_saved_values(Relation rel);
-extern void tm_require_dropped_values(TmScan *scan, int64 u);
+extern void tm_require_dropped_values(int64 table_id, Relation rel, int64 u, Snapshot snapshot);
 
 /* For whoever deletes or replaces rows, under the fixed settings.  The first gives NULL if the table hides no values. */
 typedef struct TmSaver TmSaver;

@@ -39,6 +39,13 @@ has_invalid_index(Relation rel)
 		any |= !index->rd_index->indisvalid;
 		index_close(index, AccessShareLock);
 	}
+	if (OidIsValid(rel->rd_rel->reltoastrelid))
+	{
+		Relation	toast = table_open(rel->rd_rel->reltoastrelid, AccessShareLock);
+
+		any |= has_invalid_index(toast);
+		table_close(toast, AccessShareLock);
+	}
 	return any;
 }
 

@@ -24,7 +24,6 @@
 #include "catalog/pg_authid.h"
 #include "catalog/pg_collation.h"
 #include "catalog/pg_constraint.h"
-#include "catalog/pg_depend.h"
 #include "catalog/pg_inherits.h"
 #include "catalog/pg_namespace.h"
 #include "catalog/pg_operator.h"
@@ -607,11 +606,20 @@ has_altered_column(TmChange *change, Oid relid, AttrNumber attnum)
 	return false;
 }
 
+static bool
+has_birth_value(Oid relid, AttrNumber attnum)
+{
+	TmIdentity *identity = tm_identity_of(relid);
+
+	return identity != NULL && attnum <= identity->natts && identity->births[attnum - 1] != NULL;
+}
+
 /*
  * The standby can set a column to NULL ahead of its drop, unless something
  * there forbids or computes that value.  All such things are dropped first.
  * It does so before any part of the change, so it still has what an earlier
- * subcommand has lifted here.
+ * subcommand has lifted here.  And if the column has a birth value, an image
+ * without it stands for that value, which its present type may be unable to hold.
  */
 static void
 before_column_drop(TmChange *change, Oid relid, AttrNumber attnum)
@@ -622,7 +630,7 @@ before_column_drop(TmChange *change, Oid relid, AttrNumber attnum)
 	if (has_logged_rows(change, relid) && tm_drop_unlogged(change, relid, attnum))
 		change->newest_subxact = GetCurrentSubTransactionId();
 	else if (column->attnotnull || column->attgenerated || list_member_oid(change->constrained, relid) ||
-			 has_altered_column(change, relid, attnum) || tm_form_before_drops(change, relid) != NULL)
+			 has_altered_column(change, relid, attnum) || has_birth_value(relid, attnum) || tm_form_before_drops(change, relid) != NULL)
 		empty_table(change, relid);
 	else if (has_logged_rows(change, relid))
 	{
@@ -631,30 +639,13 @@ before_column_drop(TmChange *change, Oid relid, AttrNumber attnum)
 	}
 }
 
-/*
- * A type and the functions that read and print it depend on each other.  A cascade
- * breaks that circle anywhere, and may drop the functions before a column of the type.
- * So the tables that store it are emptied before the first of them goes.
- */
 static void
 before_function_drop(TmChange *change, Oid function)
 {
-	Oid		   *arguments;
-	int			count;
-	List	   *types = list_make1_oid(get_func_signature(function, &arguments, &count));
-	ListCell   *type;
 	ListCell   *cell;
 
-	if (count > 0)
-		types = list_append_unique_oid(types, arguments[0]);
-	foreach(type, types)
-		foreach(cell, tm_dependencies_of(TypeRelationId, lfirst_oid(type)))
-		{
-			Form_pg_depend link = lfirst(cell);
-
-			if (link->refclassid == ProcedureRelationId && link->refobjid == function)
-				empty_users(change, lfirst_oid(type));
-		}
+	foreach(cell, tm_types_needing(function))
+		empty_users(change, lfirst_oid(cell));
 }
 
 void

@@ -177,6 +177,7 @@ extern Oid	tm_owner_of(Oid class, Oid object, Oid *owner_class);
 extern Oid	tm_schema_of(Oid class, Oid object);
 extern int	tm_name_scope(RangeVar *name);
 extern List *tm_dependencies_of(Oid class, Oid object);
+extern List *tm_types_needing(Oid function);
 extern bool tm_is_serial(TypeName *type);
 
 /* scripts.c */

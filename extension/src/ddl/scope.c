@@ -128,6 +128,34 @@ tm_dependencies_of(Oid class, Oid object)
 	return found;
 }
 
+/*
+ * A type and the functions that read and print it depend on each other.  A cascade breaks
+ * that circle anywhere, and may drop such a function long before the type and its columns.
+ * This gives the types whose values cannot be read once the function has gone.
+ */
+List *
+tm_types_needing(Oid function)
+{
+	Oid		   *arguments;
+	int			count;
+	List	   *candidates = list_make1_oid(get_func_signature(function, &arguments, &count));
+	List	   *types = NIL;
+	ListCell   *type;
+	ListCell   *cell;
+
+	if (count > 0)
+		candidates = lappend_oid(candidates, arguments[0]);
+	foreach(type, candidates)
+		foreach(cell, tm_dependencies_of(TypeRelationId, lfirst_oid(type)))
+		{
+			Form_pg_depend link = lfirst(cell);
+
+			if (link->refclassid == ProcedureRelationId && link->refobjid == function)
+				types = list_append_unique_oid(types, lfirst_oid(type));
+		}
+	return types;
+}
+
 /* The object that this one is a part of, such as a trigger's table. */
 Oid
 tm_owner_of(Oid class, Oid object, Oid *owner_class)

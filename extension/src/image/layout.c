@@ -289,7 +289,7 @@ tm_form_of(Relation rel)
 	return form;
 }
 
-/* The types in a table's values, and their output functions, which a cascade may drop before the type. */
+/* The types in a table's values. */
 Datum
 tm_needs_of(TmLayout *layout)
 {
@@ -298,14 +298,7 @@ tm_needs_of(TmLayout *layout)
 
 	for (int i = 0; i < layout->ncolumns; i++)
 		foreach(cell, tm_types_within(layout->columns[i].type))
-		{
-			Oid			output;
-			bool		is_varlena;
-
-			getTypeOutputInfo(lfirst_oid(cell), &output, &is_varlena);
 			accumArrayResult(needs, ObjectIdGetDatum(lfirst_oid(cell)), false, OIDOID, CurrentMemoryContext);
-			accumArrayResult(needs, ObjectIdGetDatum(output), false, OIDOID, CurrentMemoryContext);
-		}
 	return makeArrayResult(needs, CurrentMemoryContext);
 }
 

@@ -150,11 +150,9 @@ tidemark_former_rows(PG_FUNCTION_ARGS)
 	deconstruct_array(PG_GETARG_ARRAYTYPE_P(3), TEXTOID, -1, false, TYPALIGN_INT, &names, NULL, &nnames);
 	births = texts_of(PG_GETARG_ARRAYTYPE_P(4), nids);
 	InitMaterializedSRF(fcinfo, MAT_SRF_USE_EXPECTED_DESC);
+	tm_require_dropped_values(PG_GETARG_INT64(0), rel, PG_GETARG_INT64(1), snapshot);
 	if (live != NULL)
-	{
-		tm_require_dropped_values(live, PG_GETARG_INT64(1));
 		tm_show_dropped_columns(live, PG_GETARG_INT64(1));
-	}
 	past = tm_past_begin(live, exact_net(PG_GETARG_INT64(0), PG_GETARG_INT64(1), snapshot, false));
 
 	caller = MemoryContextSwitchTo(per_row);

@@ -50,3 +50,26 @@ func TestDamageThatNoScanFoundBeforeATruncateIsFoundAfterIt(t *testing.T) {
 	}
 	s.expect(at(after))
 }
+
+// The values of a column that is dropped without its rows being sent stay in the table, and so does their damage.
+func TestDamageInAColumnOutlivesItsDrop(t *testing.T) {
+	s := startSite(t, rig.Options{})
+	for _, isKnown := range []bool{true, false} {
+		s.write(`ALTER TABLE shard_0000.cold ADD payee text; UPDATE shard_0000.cold SET payee = id`)
+		before := s.fresh()
+		s.tamper(`UPDATE shard_0000.cold SET payee = 'x' WHERE id = 7`)
+		if isKnown {
+			s.expect("", "standby shard_0000.cold")
+		}
+		s.write(`SET tidemark.small_table_size = 0; ALTER TABLE shard_0000.cold DROP payee`)
+		after := s.fresh()
+		pgtest.Eventually(t, "the present can be read", func() bool { return !s.refusesCold(after) })
+		if isKnown && !s.refusesCold(before) {
+			t.Error("the drop has ended the quarantine of the past")
+		}
+		s.expect("--deep", "history shard_0000.cold")
+		if !s.refusesCold(before) || s.refusesCold(after) {
+			t.Fatal("the wrong sync points are refused")
+		}
+	}
+}

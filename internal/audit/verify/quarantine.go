@@ -236,7 +236,7 @@ func (a *audit) examineOnce(ctx context.Context, tables []int64) (damaged []int6
 			if a.quarantine.judged[table] = began; slices.Contains(damaged, id) {
 				a.queueQuarantine(statements, inTable(contents.Definitions[table], InStandby, ""), math.MaxInt64)
 			} else {
-				statements.Queue(`DELETE FROM tidemark.quarantine WHERE table_id = $1 AND damaged = $2`, id, InStandby)
+				queueRelease(statements, table)
 			}
 			if !contents.Definitions[table].IsTable() {
 				a.queueQuarantineOfPast(statements, table)
@@ -273,6 +273,16 @@ func (a *audit) queueQuarantine(statements *pgx.Batch, m Mismatch, below fleet.T
 		SELECT $1, reign, $2, $3, $4, $5 FROM tidemark.node WHERE side = 'standby' AND reign = $6
 		ON CONFLICT (table_id, damaged) DO UPDATE SET below_u = greatest(quarantine.below_u, excluded.below_u), shard = excluded.shard, name = excluded.name`,
 		int64(m.TableID), int64(below), m.In, m.Shard, m.Table, int64(a.role.Reign))
+}
+
+// queueRelease lets a table out whose present columns are right. If it has lost a column, the damage may have gone with that, and be
+// hidden in its rows. So the time before the drop stays refused.
+func queueRelease(statements *pgx.Batch, table change.TableID) {
+	statements.Queue(`
+		WITH released AS (DELETE FROM tidemark.quarantine WHERE table_id = $1 AND damaged = $2 RETURNING *)
+		INSERT INTO tidemark.quarantine (table_id, reign, below_u, damaged, shard, name)
+		SELECT table_id, reign, max(u), $3, shard, name FROM released JOIN `+keptColumns+` k USING (table_id) GROUP BY table_id, reign, shard, name
+		ON CONFLICT (table_id, damaged) DO UPDATE SET below_u = greatest(quarantine.below_u, excluded.below_u)`, int64(table), InStandby, InHistory)
 }
 
 // queueQuarantineOfPast is for a table under suspicion whose id has ended. If its files were set aside, nobody can mend them any more.
