@@ -254,7 +254,7 @@ object_access(ObjectAccessType access, Oid class, Oid object, int column, void *
 		next_access(access, class, object, column, arg);
 
 	if (access == OAT_POST_CREATE || access == OAT_POST_ALTER || access == OAT_DROP)
-		tm_note_code_change(class);
+		tm_note_code_change(class, object, access == OAT_POST_CREATE);
 	if ((access == OAT_POST_CREATE && class == LargeObjectRelationId) ||
 		(access == OAT_FUNCTION_EXECUTE &&
 		 (object == F_LO_PUT || object == F_LOWRITE || object == F_LO_TRUNCATE || object == F_LO_TRUNCATE64)))

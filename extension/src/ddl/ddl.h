@@ -144,7 +144,7 @@ extern void tm_give_value(VariableSetStmt *clause, char *value);
 
 /* recoded.c */
 extern bool tm_index_uses_code(Oid index);
-extern void tm_note_code_change(Oid class);
+extern void tm_note_code_change(Oid class, Oid object, bool is_new);
 extern void tm_forget_changed_code(void);
 
 /* refusal.c */

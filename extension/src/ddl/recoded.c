@@ -19,6 +19,7 @@
 #include "access/transam.h"
 #include "access/xact.h"
 #include "catalog/dependency.h"
+#include "catalog/namespace.h"
 #include "catalog/pg_cast.h"
 #include "catalog/pg_constraint.h"
 #include "catalog/pg_db_role_setting.h"
@@ -50,6 +51,9 @@ static const Oid code_classes[] = {ProcedureRelationId, OperatorRelationId, TSCo
 /* After an error this stays set, which costs one needless invalidation. */
 static bool code_has_changed;
 
+/* One that the statement has created or replaced.  Its schema cannot be seen until that has ended. */
+static Oid	new_function;
+
 static bool
 is_code(Oid class)
 {
@@ -77,11 +81,23 @@ tm_index_uses_code(Oid index)
 	return false;
 }
 
+/* Applications make these all the time.  No search path finds one, and nothing that is replicated may use one. */
+static bool
+is_temporary_function(Oid function)
+{
+	return isTempNamespace(get_func_namespace(function));
+}
+
 /* For each object that is created, altered or dropped.  The names in a body are looked up in the search path of a role. */
 void
-tm_note_code_change(Oid class)
+tm_note_code_change(Oid class, Oid object, bool is_new)
 {
-	code_has_changed |= is_code(class) || class == CastRelationId || class == NamespaceRelationId || class == DbRoleSettingRelationId;
+	if (class == ProcedureRelationId && is_new && !OidIsValid(new_function))
+		new_function = object;
+	else if (class == ProcedureRelationId)
+		code_has_changed |= !is_temporary_function(object);
+	else
+		code_has_changed |= is_code(class) || class == CastRelationId || class == DbRoleSettingRelationId || (class == NamespaceRelationId && !is_new);
 }
 
 /*
@@ -134,12 +150,16 @@ void
 tm_forget_changed_code(void)
 {
 	List	   *users = NIL;
+	bool		matters;
 	ListCell   *cell;
 
-	if (!code_has_changed || creating_extension || !IsTransactionState())
+	if (!(code_has_changed || OidIsValid(new_function)) || creating_extension || !IsTransactionState())
 		return;
+	CommandCounterIncrement();
+	matters = code_has_changed || !is_temporary_function(new_function);
 	code_has_changed = false;
-	if (!tm_has_registry())
+	new_function = InvalidOid;
+	if (!matters || !tm_has_registry())
 		return;
 	for (int i = 0; i < lengthof(code_classes); i++)
 		users = add_users_of(users, code_classes[i]);
@@ -156,7 +176,6 @@ tm_forget_changed_code(void)
 	/* The type cache loads every domain's checks again when it hears this. */
 	CacheInvalidateCatalog(ConstraintRelationId);
 
-	/* The first call does nothing unless the command has written, and this session must hear too. */
-	CommandCounterIncrement();
+	/* This session must hear too, and CommandCounterIncrement does nothing for a command that has not written. */
 	CommandEndInvalidationMessages();
 }
