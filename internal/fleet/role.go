@@ -83,6 +83,9 @@ type Role struct {
 	Added []NodeName `json:"added,omitempty"`
 	// AddedAfter has, for each of those, the revision of the last record that lacked it.
 	AddedAfter map[NodeName]int64 `json:"added_after,omitempty"`
+	// AddedAt has, for each of those, its clock just before it joined. It has had no share in any transaction of the fleet up to then.
+	// Unlike a revision, that outlives a rebuild. It is stored from format 3 on.
+	AddedAt map[NodeName]Timestamp `json:"added_at,omitempty"`
 	// Retired are the former members. They commit nothing more, and their names are not used again.
 	Retired []NodeName `json:"retired,omitempty"`
 	// Dropped are those of them that the reign's failover retired while they were being added. Their servers in Standby still hold
@@ -137,6 +140,20 @@ func (r Role) Covering() []NodeName {
 	return slices.DeleteFunc(slices.Clone(r.Nodes), func(n NodeName) bool { return slices.Contains(r.Aim.Without, n) })
 }
 
+// NoteJoining gives the record with the clocks of nodes that it adds, if its format has a place for those.
+func (r Role) NoteJoining(nodes []NodeName, clocks []Timestamp) Role {
+	if !r.Upgraded() {
+		return r
+	}
+	at := map[NodeName]Timestamp{}
+	maps.Copy(at, r.AddedAt)
+	for i, node := range nodes {
+		at[node] = clocks[i]
+	}
+	r.AddedAt = at
+	return r
+}
+
 // Add gives the record that is to replace this one, with further members.
 func (r Role) Add(nodes ...NodeName) Role {
 	r.Nodes = slices.Sorted(slices.Values(slices.Concat(r.Nodes, nodes)))
@@ -166,6 +183,8 @@ func (r Role) Abandon(node NodeName) Role {
 	r.Nodes, r.Added = slices.DeleteFunc(slices.Clone(r.Nodes), is), slices.DeleteFunc(slices.Clone(r.Added), is)
 	r.Retired, r.AddedAfter = append(slices.Clone(r.Retired), node), maps.Clone(r.AddedAfter)
 	delete(r.AddedAfter, node)
+	r.AddedAt = maps.Clone(r.AddedAt)
+	delete(r.AddedAt, node)
 	return r
 }
 

@@ -78,9 +78,14 @@ func Deployment(ctx context.Context, cfg *config.Config, s *store.Store, primary
 		stored, err := s.Install(ctx, 0, contents)
 		return stored, added, err
 	}
-	if err := each(added, func(_ int, node fleet.NodeName) error { return arm(ctx, cfg.Cluster(role.Primary).Node(node)) }); err != nil {
+	clocks := make([]fleet.Timestamp, len(added))
+	if err := each(added, func(i int, node fleet.NodeName) (err error) {
+		clocks[i], err = arm(ctx, cfg.Cluster(role.Primary).Node(node))
+		return err
+	}); err != nil {
 		return role, nil, err
 	}
+	role = role.NoteJoining(added, clocks)
 	stored, err := s.SwapRole(ctx, role)
 	if err == nil && (stored.Primary != role.Primary || !slices.Equal(stored.Nodes, role.Nodes)) {
 		err = problem.New(problem.Superseded, "could not record the nodes: the role record changed meanwhile").WithHint(`Run "tidemark init" again.`)
@@ -90,14 +95,18 @@ func Deployment(ctx context.Context, cfg *config.Config, s *store.Store, primary
 
 // arm makes a node that joins a running deployment need a lease from now on. A failover can do without such a node, and stops the old
 // primary only by letting its leases run out. The first nodes need no such step, since no failover comes before their first sync point.
-func arm(ctx context.Context, node config.Node) error {
+// It gives the node's clock, which every later commit of the node is above.
+func arm(ctx context.Context, node config.Node) (fleet.Timestamp, error) {
 	conn, _, err := database.ConnectLeader(ctx, node, "init")
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer database.Close(conn)
-	_, err = conn.Exec(ctx, `UPDATE tidemark.node SET armed = true WHERE NOT armed`)
-	return err
+	if _, err = conn.Exec(ctx, `UPDATE tidemark.node SET armed = true WHERE NOT armed`); err != nil {
+		return 0, err
+	}
+	state, err := database.ReadState(ctx, conn)
+	return state.Clock, err
 }
 
 // checkTwinsAlike refuses a pair of twins that differ in encoding, locale or major version. The copy would too, but by then the primary needs leases.

@@ -150,3 +150,19 @@ func TestAnAgentThatHasLostItsSpoolReceivesWithoutACoordinator(t *testing.T) {
 		return json.Unmarshal(out, &report) == nil && len(report.Nodes) == 1 && int64(report.Nodes[0].Secured) > clock
 	})
 }
+
+func TestUnappliedIsNotContentWithOneOfANodesReports(t *testing.T) {
+	o := startAlone(t, rig.Options{Nodes: 1, Shards: 1, Replicas: 1})
+	o.awaitPoint("east")
+	pgtest.Must(t, o.Kill(t.Context(), "east"))
+	o.expect("west", 2, "failover --yes --to west --accept-loss --accept-unarchived --deadline 2m")
+	report := filepath.Join(t.TempDir(), "unapplied")
+	pgtest.Eventually(t, "there is a report", func() bool {
+		_, err := o.Output(t.Context(), "unapplied", "--out", report)
+		return err == nil
+	})
+	pgtest.Must(t, o.Kill(t.Context(), "agent:west-n0-b"))
+	if _, err := o.Output(t.Context(), "unapplied", "--out", report); err == nil || !strings.Contains(err.Error(), "west-n0-b") {
+		t.Errorf("without an agent that may have received more, it gave %v", err)
+	}
+}
