@@ -111,7 +111,7 @@ extern void tm_prepared_attach(void *memory, bool found);
 extern int	tm_gid_home_length(const char *gid);
 extern void tm_prepared_load(void);
 extern void tm_prepared_note_statement(const TransactionStmt *statement);
-extern void tm_prepared_check_replica(const TransactionStmt *statement);
+extern void tm_prepared_refuse_commit(const TransactionStmt *statement, const char *why);
 extern void tm_prepared_before_prepare(int64 floor, bool holds_marks);
 extern void tm_prepared_after_transaction(bool prepared);
 extern PlannedStmt *tm_prepared_begin_finish(PlannedStmt *statement);

@@ -479,7 +479,9 @@ on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, 
 		if (statement->kind == TRANS_STMT_COMMIT && IsTransactionBlock())
 			tm_forget_last_commit();
 		tm_prepared_note_statement(statement);
-		tm_prepared_check_replica(statement);
+		/* PostgreSQL would refuse that with the fence's SQLSTATE. */
+		if (RecoveryInProgress())
+			tm_prepared_refuse_commit(statement, "This server is a replica.");
 		finishing = (statement->kind == TRANS_STMT_COMMIT_PREPARED ||
 					 statement->kind == TRANS_STMT_ROLLBACK_PREPARED) && applies();
 		if (finishing && (planned = tm_prepared_begin_finish(planned)) == NULL)
