@@ -10,6 +10,6 @@
 
 **What else was tried or considered.** Keeping the epoch would break the promise that each handoff begins a new one, by which `after_open` runs.
 
-**The cost.** A commit that waits there holds sync points back for those few round trips.
+**The cost.** A commit that waits there holds sync points back for those few round trips. A transaction across nodes that was prepared in the old epoch, and is decided in the new, still gets 25006.
 
 **The test.** `TestWritesWaitBetweenTheEpochsOfAnAbortedSwitchover`, in `extension/tests/commit_fence_test.go`.
