@@ -209,7 +209,8 @@ func TestNoChangeOfKeysLeavesAnObjectThatNobodyOpens(t *testing.T) {
 		t.Error("a revoked auditor was given the new key")
 	}
 
-	anew := d.handOut("operator.pem")
+	anew := d.handOut("operator.pem", identity.TrustFile, identity.RevokedFile)
+	must(t, identity.ReplaceLost(anew.config.TLS.Dir, anew.config.Deployment))
 	anew.provide(true)
 	expectAllOpen("the loss of ca.key and of every agent's file", anew)
 }

@@ -102,6 +102,9 @@ type Voucher struct {
 // Vouch adds to identity.VouchedFile what those keys have signed in the objects that this Voucher has not read yet. It gives the names of
 // the objects that were not believed before. A damaged object is vouched for up to its damage.
 func (v *Voucher) Vouch(ctx context.Context) (objects []string, err error) {
+	if err := v.Archive.RequireSignpost(ctx, v.Node); err != nil {
+		return nil, err
+	}
 	keys, err := v.Archive.objectsUnder(ctx, nodeKey(v.Node))
 	if err != nil {
 		return nil, err
