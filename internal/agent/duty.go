@@ -12,7 +12,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/archive/restore"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
@@ -208,16 +207,8 @@ func (d duty) takeSide(ctx context.Context, conn *pgx.Conn, side fleet.Side) err
 	return promote.Settle(ctx, d.leaseEnv(), conn, d.role)
 }
 
-// preserveHistory keeps for the archive all the history of a node that is about to be filled anew. It fails only for lack of room,
-// since that can be made. Such a node may be too damaged for anything else to pass.
-func (d duty) preserveHistory(ctx context.Context) error {
-	err := d.archiver.Preserve(ctx, d.role, 0)
-	if err == nil || problem.Has(err, archive.NoOutbox) || ctx.Err() != nil {
-		return err
-	}
-	d.log.Error("the sync points that are not archived yet are lost with the history that is replaced", "error", err)
-	return nil
-}
+// preserveHistory keeps for the archive all the history of a node that is about to be filled anew.
+func (d duty) preserveHistory(ctx context.Context) error { return d.archiver.Preserve(ctx, d.role, 0) }
 
 // finish runs work until it has succeeded once, without ending the duty when it fails.
 func (d duty) finish(ctx context.Context, group *errgroup.Group, what string, work func(context.Context, lease.Env, fleet.Role) error) {

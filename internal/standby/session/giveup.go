@@ -17,11 +17,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// Sync points that a salvage or a rewind gives up never come back. So that takes evidence that their data is gone or wrong. After any
-// other failure the node tries again, until it succeeds or an operator ends the wait.
-
-// salvageAttempts is how often an agent must find the data missing or wrong, since one read may have gone astray.
-const salvageAttempts = 3
+// Sync points that a salvage or a rewind gives up never come back. So the node does that by itself only when everybody who could have
+// their changes has answered that they are gone. After any other failure it tries again, until it succeeds or an operator ends the wait.
+// An object that is missing, damaged or not trusted can often be put back, and a copy would destroy the second spools that lead on from it.
 
 const giveUpHint = `To give those sync points up and copy the node now, run "tidemark recopy --node %s --accept-unarchived".`
 
@@ -35,30 +33,30 @@ func isFinal(err error) bool {
 	return errors.Is(err, errUnsalvageable) || problem.Has(err, problem.StreamGap) || problem.Has(err, ship.Forked)
 }
 
-// blamesData reports whether a failure says that rows or changes are missing, or do not fit together.
-func blamesData(err error) bool {
+// isGone reports whether a failure says that those who were asked do not have the changes.
+func isGone(err error) bool { return isFinal(err) || errors.Is(err, errNoSource) }
+
+// doesNotFit reports whether a failure says that a copy's rows and the changes before it do not fit together.
+func doesNotFit(err error) bool {
 	state := database.ServerError(err).Code
-	return isFinal(err) || errors.Is(err, errNoSource) ||
-		problem.Has(err, problem.Corrupt) || problem.Has(err, problem.Diverged) || problem.Has(err, problem.NoSuchPoint) ||
-		problem.Has(err, archive.Damaged) || problem.Has(err, archive.Gap) || problem.Has(err, sealing.Unreadable) ||
-		state == database.RowDiverged || state == database.BrokenStream ||
+	return problem.Has(err, problem.Corrupt) || problem.Has(err, problem.Diverged) || state == database.RowDiverged || state == database.BrokenStream ||
 		strings.HasPrefix(state, "22") || strings.HasPrefix(state, "23") // a bad value, or a broken constraint
 }
 
 // whyTryAgain gives nil if a failure means that the sync points are to be given up, and else the error that ends the session.
 func (s *session) whyTryAgain(ctx context.Context, failure error) error {
 	switch {
-	case s.silentKeeper != "" && (problem.Has(failure, problem.StreamGap) || errors.Is(failure, errNoSource)):
+	case s.silentKeeper != "" && isGone(failure):
 		return s.awaitKeeper() // the twin's slot passes what a partner has
 	case problem.Has(failure, archive.Unavailable) && !isFinal(failure):
 		return archiver.AwaitedBySalvage(s.Server.Node, failure)
 	case ctx.Err() != nil || s.role.CatchingUp:
 		return failure
-	case blamesData(failure):
-		if s.Monitor.noteFailedSalvage(isFinal(failure)) >= salvageAttempts {
-			return nil
-		}
-		return fmt.Errorf("could not salvage the sync points that the archive lacks: %w", failure)
+	case isGone(failure):
+		return nil
+	case doesNotFit(failure) || problem.Has(failure, problem.NoSuchPoint) ||
+		problem.Has(failure, archive.Damaged) || problem.Has(failure, archive.Gap) || problem.Has(failure, sealing.Unreadable):
+		return s.awaited(failure, `"tidemark archive check" says whether an object must be put back. The node keeps trying.`)
 	case problem.From(failure) != nil || wire.Unanswered(failure):
 		return failure // it says itself what is needed
 	}
@@ -67,7 +65,7 @@ func (s *session) whyTryAgain(ctx context.Context, failure error) error {
 
 // lastChance is for a failure after which another attempt costs another copy. Evidence against the data then counts at once.
 func lastChance(err error) error {
-	if blamesData(err) && !isFinal(err) {
+	if doesNotFit(err) && !isFinal(err) {
 		return fmt.Errorf("%w: %v", errUnsalvageable, err)
 	}
 	return err

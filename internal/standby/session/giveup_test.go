@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/standby/spool"
 )
@@ -28,12 +29,16 @@ func TestSyncPointsAreGivenUpOnlyOnEvidenceAgainstTheirData(t *testing.T) {
 		{failure: errNoSource, silentKeeper: "west-n1-a"},
 		{failure: gap, givenUp: true},
 		{failure: errNoSource, givenUp: true},
-		{failure: problem.New(problem.Corrupt, "a part is damaged"), givenUp: true},
+		{failure: problem.New(problem.Corrupt, "a part is damaged")},
+		{failure: problem.New(archive.Damaged, "its signer is not known")},
+		{failure: problem.New(archive.Gap, "an object is missing")},
+		{failure: &pgconn.PgError{Code: "23505"}},
+		{failure: errUnsalvageable, silentKeeper: "west-n1-a"},
 		{failure: lastChance(problem.New(problem.Diverged, "another checksum")), givenUp: true},
 	} {
 		s := &session{Env: Env{Monitor: &Monitor{}}, silentKeeper: c.silentKeeper}
 		givenUp := false
-		for range 2 * salvageAttempts {
+		for range 6 {
 			givenUp = givenUp || s.whyTryAgain(t.Context(), c.failure) == nil
 		}
 		if givenUp != c.givenUp {

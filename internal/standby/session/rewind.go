@@ -87,7 +87,7 @@ func (s *session) rewindIfPlanned(ctx context.Context) error {
 			return again
 		}
 	}
-	s.Monitor.update(func(p *Progress) { p.failedSalvages = 0 })
+	s.Monitor.update(func(p *Progress) { p.gaveUp = false })
 	if err := os.Remove(s.rewindFile()); err != nil {
 		return err
 	}

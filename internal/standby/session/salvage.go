@@ -32,8 +32,7 @@ import (
 //
 // It then follows as before. It is copied only if the salvage fails, or if the archive lacked its secrets, as one from before version 2.0 does.
 //
-// The whole fleet's sync points wait for the node meanwhile, so a salvage that cannot succeed is given up. One that only lacks the archive
-// or a partner waits for that, since the copy would destroy what it needs. An operator can end the wait.
+// The whole fleet's sync points wait for the node meanwhile, but a copy would destroy what the salvage needs. giveup.go says when it ends.
 
 const (
 	// missedTimeout bounds the search in other servers' tables for the markers that etcd no longer has.
@@ -46,7 +45,7 @@ const (
 // if it should be tried again. The Receiver must be paused.
 func (s *session) salvage(ctx context.Context) (salvaged bool, err error) {
 	s.Receiver.setRefilling(true)
-	if s.Monitor.failedSalvages() < salvageAttempts {
+	if !s.Monitor.hasGivenUp() {
 		err = s.trySalvage(ctx)
 	}
 	if err != nil {
@@ -54,11 +53,12 @@ func (s *session) salvage(ctx context.Context) (salvaged bool, err error) {
 			return false, again
 		}
 		s.Log.Error("the sync points that this node had not archived can never be restored", "error", err)
+		s.Monitor.update(func(p *Progress) { p.gaveUp = true })
 		if err := s.renewTerm(ctx); err != nil {
 			return false, err
 		}
 	}
-	salvaged, requested, err := initcopy.EndSalvage(ctx, s.conn, s.term, s.Monitor.failedSalvages() < salvageAttempts)
+	salvaged, requested, err := initcopy.EndSalvage(ctx, s.conn, s.term, !s.Monitor.hasGivenUp())
 	if err != nil {
 		return false, err
 	}
@@ -66,7 +66,7 @@ func (s *session) salvage(ctx context.Context) (salvaged bool, err error) {
 		return true, s.copyAsRequested(ctx)
 	}
 	if salvaged {
-		s.Monitor.update(func(p *Progress) { p.failedSalvages = 0 })
+		s.Monitor.update(func(p *Progress) { p.gaveUp = false })
 	}
 	return salvaged, nil
 }

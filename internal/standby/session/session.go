@@ -17,7 +17,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/archive/archiver"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
@@ -304,9 +303,8 @@ func (s *session) copyAsRequested(ctx context.Context) error {
 			return err
 		}
 	}
-	// An operator may have ordered this copy because the node is damaged, so only a lack of room holds it back.
 	err = s.Archive.Preserve(ctx, s.role, 0)
-	if problem.Has(err, archive.NoOutbox) && !accepted {
+	if err != nil && !accepted {
 		return err
 	}
 	if err != nil && ctx.Err() == nil {
@@ -345,7 +343,7 @@ func (s *session) copy(ctx context.Context, mayReplace func(context.Context) err
 	if err == nil {
 		s.Monitor.update(func(m *Progress) {
 			m.CopyErr = nil
-			m.failedSalvages = 0
+			m.gaveUp = false
 		})
 	}
 	return err
