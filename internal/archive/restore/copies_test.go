@@ -1,7 +1,9 @@
 package restore_test
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -80,5 +82,32 @@ func TestWhatAPromotedNodeOwesTheArchiveOutlivesItsMachine(t *testing.T) {
 	pgtest.Must(t, s.Kill(t.Context(), "agent:west", "server:west"))
 	bucket.Set(objectstore.Well)
 	s.awaitRestorable(owed)
+	s.expect(owed)
+}
+
+// While no partner takes a node's changes, their second copy is the primary's log, which a switchover gives up.
+func TestASwitchoverLeavesNoSyncPointOnOneMachine(t *testing.T) {
+	bucket := objectstore.Start(t)
+	s := startSite(t, rig.Options{Tune: func(c *config.Config) { c.Archive.URL = bucket.URL }}, createNotes)
+	ctx := t.Context()
+	s.archived()
+	s.withoutOutbox(s.Leaders("east")[0])
+	pgtest.Must(t, s.Kill(ctx, "agent:west-n0"))
+	bucket.Set(objectstore.ReadOnly)
+	spools := filepath.Join(s.Dir, "state", s.Leaders("west")[0].Name, "second")
+	pgtest.Must(t, errors.Join(os.RemoveAll(spools), os.WriteFile(spools, nil, 0o600)))
+	pgtest.Must(t, s.Start(ctx, "agent:west-n0"))
+	owed := s.note("on the standby's disk, and in the primary's log")
+
+	pgtest.Eventually(t, "the switchover is refused for that", func() bool {
+		code, said := s.try(nil, "switchover --yes --deadline 20s")
+		if code == 0 {
+			t.Fatal("the switchover left sync points on one machine")
+		}
+		return strings.Contains(said, "only its own machine")
+	})
+	bucket.Set(objectstore.Well)
+	s.awaitRestorable(owed)
+	s.switchToWest()
 	s.expect(owed)
 }
