@@ -20,6 +20,7 @@ import io
 import json
 import os
 import re
+import ssl
 import struct
 import subprocess
 import sys
@@ -103,7 +104,7 @@ def secret_of(key_file: str, label: str, id: bytes) -> bytes:
 
 
 def unpacked(block: bytes, node: str, key_file: str | None) -> Message:
-    """Neither the block's hash nor its signature is checked. All that is taken from it must agree with the markers."""
+    """Neither the block's hash nor its signature is checked here. What is taken from it must agree with the markers."""
     if block.startswith(SIGNATURE):
         block = block[8 + int.from_bytes(block[4:8], "little"):]
     if block.startswith(ENCRYPTED):
@@ -150,18 +151,52 @@ class Segment:
             half = len(candidates) // 2
             reaches = self.read(candidates[half - 1][1]).each(BOOKS_BATCHES)[-1].integer(BATCH_U) >= end
             candidates = candidates[:half] if reaches else candidates[half:]
-        _, books, *self.changes = candidates[0]
-        self.batches = self.read(books).each(BOOKS_BATCHES)
+        self.index, self.books, *self.changes = candidates[0]
+        self.batches = self.read(self.books).each(BOOKS_BATCHES)
+
+    def bytes_at(self, offset: int, length: int) -> bytes:
+        self.file.seek(offset)
+        return exactly(self.file, length)
 
     def read(self, block: tuple[int, int]) -> Message:
-        self.file.seek(block[0])
-        return unpacked(exactly(self.file, block[1]), self.node, self.key_file)
+        return unpacked(self.bytes_at(*block), self.node, self.key_file)
 
     def pages(self) -> Iterator[bytes]:
         for block in self.changes:
             for change in self.read(block).each(BLOCK_CHANGES):
                 if change.integer(CHANGE_TABLE) == PAGES and self.start < change.integer(CHANGE_U) <= self.end:
                     yield change.data(CHANGE_DELTA)
+
+
+def signed_parts(block: bytes) -> tuple[bytes, bytes, bytes]:
+    """Gives a block's signature, its certificate if it is an object's first, and its data."""
+    if not block.startswith(SIGNATURE):
+        raise ValueError("its segment is not signed")
+    end = 8 + int.from_bytes(block[4:8], "little")
+    return block[9:9 + block[8]], block[9 + block[8]:end], block[end:]
+
+
+def check_signature_of_books(segment: Segment, authorities: str) -> None:
+    """Commits name a table by its id, and only the books say which name has which id. No marker covers that, so an agent's signature must."""
+    certificate = signed_parts(segment.bytes_at(*segment.index))[1]
+    signature, _, data = signed_parts(segment.bytes_at(*segment.books))
+    previous = segment.bytes_at(segment.books[0] - 36, 32)
+    with open(authorities) as file:
+        trusted = re.sub(r"(?m)^# retired: (.*)\n", lambda line: ssl.DER_cert_to_PEM_cert(base64.b64decode(line[1])), file.read())
+    with tempfile.TemporaryDirectory() as folder:
+        for name, content in (("trusted", trusted.encode()), ("agent", ssl.DER_cert_to_PEM_cert(certificate).encode()), ("signature", signature),
+                              ("signed", f"tidemark archive block 1\0{previous.hex()}\0{hashlib.sha256(data).hexdigest()}".encode())):
+            with open(os.path.join(folder, name), "wb") as file:
+                file.write(content)
+        said = ""
+        for command in ("verify -no_check_time -trusted trusted agent", "x509 -in agent -noout -pubkey -out key",
+                        "dgst -sha256 -verify key -signature signature signed", "x509 -in agent -noout -ext subjectAltName"):
+            done = subprocess.run(["openssl", *command.split()], cwd=folder, capture_output=True, text=True)
+            if done.returncode != 0:
+                raise ValueError(f"its books are not signed under the authority in {authorities}")
+            said = done.stdout
+    if not re.search(rf"://[^/]+/agent/[^/]+/[^/]+/{re.escape(segment.node)}$", said):
+        raise ValueError(f"its books are not signed by an agent of {segment.node}")
 
 
 class Joined(io.RawIOBase):
@@ -260,6 +295,27 @@ def books_at(segment: Segment, u: int, digest: str) -> Books:
     if shard.roll_up("node", [(name, shard.roll_up("schema", tables)) for name, tables in schemas.items()]) != digest:
         raise ValueError(f"its tables at {u} do not add up to that sync point")
     return books
+
+
+def headings_of(definitions: dict[int, dict]) -> dict[int, tuple[str, str, str]]:
+    return {id: (d["schema"], d["name"], shard.entry(d, 0, "")) for id, d in definitions.items() if d["kind"] == "table"}
+
+
+def check_ids(segment: Segment, before: Books, after: Books) -> None:
+    """A table keeps its id, its name and its key, unless one of the commits says otherwise. And every changed row is of some table."""
+    if headings_of(follow_schema(segment, segment.end, before)[0]) != headings_of(after.definitions):
+        raise ValueError("its commits do not lead from the tables' ids at the one sync point to those at the other")
+    tables = headings_of(before.definitions)
+    if len({heading[:2] for heading in tables.values()}) != len(tables) or not before.sums.keys() <= tables.keys():
+        raise ValueError("its books do not give each table one id")
+    known, changed = set(tables), set()
+    for record in records_of(segment):
+        if record.schema_change is None:
+            changed.add(record.table)
+        else:
+            known.update(int(d["id"]) for d in record.schema_change.get("defined") or [])
+    if changed - known:
+        raise ValueError(f"its commits change the table with the id {min(changed - known)}, which its books lack")
 
 
 def follow_schema(segment: Segment, at: int, before: Books) -> tuple[dict[int, dict], set[tuple[int, bool]]]:
@@ -390,6 +446,7 @@ class Replay:
 def check_rows(segment: Segment, at: int, claimed: dict, checked: shard.Checked, library: str | None, before: str | None) -> bool:
     """Takes the commits up to the instant out of the restored rows, and adds the later ones. That must give the one sync point, and the other."""
     sides = {False: books_at(segment, segment.start, claimed["before"]["digest"]), True: books_at(segment, segment.end, claimed["after"]["digest"])}
+    check_ids(segment, sides[False], sides[True])
     definitions, unlogged = follow_schema(segment, at, sides[False])
     ids = {(d["schema"], d["name"]): id for id, d in definitions.items() if d["kind"] == "table"}
     headings = {(s["name"], table["name"]): shard.entry(table, 0, "") for s in checked.node["shards"] for table in s["tables"]}
@@ -430,6 +487,7 @@ def main() -> int:
     parser = shard.arguments(__doc__)
     parser.add_argument("archive", help="the archive's folder, or a copy that has the node's segment of that time")
     parser.add_argument("--key", help="an auditor's NAME.pem, unless the archive is not encrypted")
+    parser.add_argument("--authority", help="the deployment's ca.crt, if it is not beside the file of --key")
     parser.add_argument("--before", metavar="CONNINFO", help="a restore of the sync point before the instant, if the script has asked for one")
     parser.set_defaults(restored=True)
     args = parser.parse_args()
@@ -444,6 +502,11 @@ def main() -> int:
                 segment = Segment(os.path.join(args.archive, statement["deployment"]), name, args.key, int(statement["marker"]["u"]), int(statement["chain"][0]["u"]))
                 check_chain(segment, at, claimed)
                 ok = check_rows(segment, at, claimed, checked, library, args.before)
+                beside_key = os.path.join(os.path.dirname(args.key or ""), "ca.crt")
+                if args.authority or args.key and os.path.exists(beside_key):
+                    check_signature_of_books(segment, args.authority or beside_key)
+                elif ok:
+                    print("Without --authority, commits that undo each other before the next sync point could be passed off as another table's.")
             except (ValueError, LookupError, OSError) as failure:
                 print(f"DIFFERS the archive: {failure}")
                 ok = False
