@@ -3,6 +3,7 @@ package restore_test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -185,4 +186,18 @@ func TestANodeThatTheArchiveCannotRefillSaysWhy(t *testing.T) {
 	if writable, _ := trial.Ask[bool](ctx, s.Leaders("west")[0].AdminConninfo, `SELECT enrolled AND writable FROM tidemark.state()`); writable {
 		t.Error("the empty node has been opened")
 	}
+}
+
+func TestASegmentMayBeLargerThanTheRoomInStateDir(t *testing.T) {
+	s := startSite(t, rig.Options{}, createNotes)
+	s.archived()
+	scratch := filepath.Join(s.Dir, "state", s.Leaders("west")[0].Name, "archive")
+	if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", scratch).CombinedOutput(); err != nil {
+		t.Skipf("a small disk cannot be mounted: %s", out)
+	}
+	t.Cleanup(func() { _ = exec.Command("umount", "-l", scratch).Run() })
+	s.write(`INSERT INTO shard_0000.notes (note) SELECT sha512(n::text::bytea) FROM generate_series(1, 30000) n`)
+	large := s.note("after 2 MB of noise")
+	s.awaitRestorable(large)
+	s.expect(large)
 }
