@@ -38,10 +38,13 @@ const readRoles = `
 
 // adoptRoles ends the claim of this server to a role that the primary has too, such as an application's. The roles that
 // run the server keep their own passwords, whatever the other region's are.
-const adoptRoles = `
-	DELETE FROM tidemark.local_roles USING pg_authid r
-	WHERE r.oid = role AND NOT rolsuper AND NOT rolreplication AND NOT $1::jsonb -> 'own' ? rolname
-	  AND $1::jsonb -> 'roles' @> jsonb_build_array(jsonb_build_object('rolname', rolname))`
+var adoptRoles = `DELETE FROM tidemark.local_roles USING pg_authid r WHERE r.oid = role AND ` + isAdopted(`$1`)
+
+// isAdopted is a condition on a role. roles is SQL for the result of readRoles.
+func isAdopted(roles string) string {
+	return `NOT rolsuper AND NOT rolreplication AND NOT ` + roles + `::jsonb -> 'own' ? rolname
+		AND ` + roles + `::jsonb -> 'roles' @> jsonb_build_array(jsonb_build_object('rolname', rolname))`
+}
 
 // keptRoles are those that a copy leaves as they are: the ones that either twin calls its own, if they exist here.
 const keptRoles = `

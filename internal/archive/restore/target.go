@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/release"
 )
@@ -95,6 +96,11 @@ func (n *node) inspect(ctx context.Context, shard string) error {
 			WithHint("Add tidemark to shared_preload_libraries, set tidemark.database to this database's name, and restart the server.")
 	default:
 		n.record = record{}
+		if why, err := initcopy.InstallWouldHarm(ctx, n.conn, n.Manifest.Schema, n.Manifest.ExcludedSchemas); err != nil {
+			return err
+		} else if why != "" {
+			return refusal.WithDetail("%s", why).WithHint("Name an empty database with --into, on a server that has no other.")
+		}
 	}
 	if n.archive != nil && n.archive.Format0 {
 		return n.requireEncoding(ctx, refusal)
