@@ -95,6 +95,25 @@ func keepDepartures(ctx context.Context, q database.Querier, dump *script) error
 	return err
 }
 
+// quoteNotNulls mends a flaw in the pg_dump of 18.6. Where a child has made an inherited NOT NULL its own, it does not quote the constraint's name.
+func quoteNotNulls(ctx context.Context, q database.Querier, dump *script) error {
+	table := address{class: pgClass}
+	var bare, quoted string
+	rows, _ := q.Query(ctx, `
+		SELECT conrelid, format('    CONSTRAINT %s NOT NULL %I', conname, attname), format('    CONSTRAINT %I NOT NULL %I', conname, attname)
+		FROM pg_constraint JOIN pg_attribute ON (attrelid, attnum) = (conrelid, conkey[1])
+		WHERE contype = 'n' AND conislocal AND NOT attislocal AND quote_ident(conname) <> conname`)
+	_, err := pgx.ForEachRow(rows, []any{&table.oid, &bare, &quoted}, func() error {
+		if step := dump.of[table]; step != nil {
+			if at := clauseAt(step.Sql, bare); at >= 0 {
+				step.Sql = step.Sql[:at] + quoted + step.Sql[at+len(bare):]
+			}
+		}
+		return nil
+	})
+	return err
+}
+
 // keepAccessMethods names the access method in the step of each table that has an unusual one. pg_dump sets it between steps.
 func keepAccessMethods(ctx context.Context, q database.Querier, dump *script) error {
 	table := address{class: pgClass}

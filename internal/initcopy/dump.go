@@ -117,7 +117,7 @@ func plainScript(ctx context.Context, server config.Server, q database.Querier, 
 		err = keepExtensions(ctx, q, split.steps)
 	}
 	if err == nil {
-		err = split.amend(ctx, q, keepAccessMethods, keepMembers)
+		err = split.amend(ctx, q, quoteNotNulls, keepAccessMethods, keepMembers)
 	}
 	if err != nil {
 		return nil, err

@@ -109,3 +109,11 @@ func TestACopyTellsTablesApartWhoseNamesJoinAlike(t *testing.T) {
 	w.finish()
 	w.mustHaveTheSameCatalog()
 }
+
+// The constraint has a name from PostgreSQL 18 on.
+func TestACopyTakesANotNullWhoseNameNeedsQuotes(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `CREATE TABLE parent ("A note" text NOT NULL); CREATE TABLE child () INHERITS (parent); ALTER TABLE child ALTER "A note" SET NOT NULL`)
+	w.finish()
+	w.mustHaveTheSameCatalog()
+}
