@@ -76,6 +76,7 @@ static void (*const parts[]) (void) = {
 	tm_announce_init,			/* shmem_request, shmem_startup, Xact */
 	tm_trusted_init,			/* ExecutorRun */
 	tm_vacated_init,			/* object_access */
+	tm_by_hand_init,			/* ProcessUtility */
 	tm_restored_init,			/* ProcessUtility */
 	tm_made_init,				/* object_access */
 

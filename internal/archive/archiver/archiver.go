@@ -78,6 +78,7 @@ type Archiver struct {
 
 	runsUnder  atomic.Pointer[fleet.Role] // nil unless Run is archiving
 	notedUnder atomic.Value               // the identity of the etcd that is known to have the note on the archive
+	handDump   atomic.Pointer[handDump]   // nil unless a base snapshot is due for it
 	relist     atomic.Bool                // the archive may have got a base snapshot or segments that the shift does not know of
 
 	mu        sync.Mutex

@@ -51,7 +51,8 @@ type shift struct {
 	expiredAt              time.Time
 	justBased              bool // the last chore was a base snapshot, whether or not it was stored
 	gapSince               time.Time
-	merging                bool // keepMerged has been started
+	changedByHandAt        archive.Point // see lookForHandChanges
+	merging                bool          // keepMerged has been started
 
 	examinedBase, unsealedBase archive.Base // see findUnsealedBase
 	examinedBytes              int64
@@ -117,6 +118,9 @@ func (s *shift) step(ctx context.Context, flush bool) error {
 		if err := s.survey(ctx); err != nil {
 			return err
 		}
+	}
+	if err := s.lookForHandChanges(ctx); err != nil {
+		return err
 	}
 	if s.cursor.Number == 0 && newest.U >= s.catalog.Horizon {
 		if s.cursor, err = firstStop(ctx, s.conn, s.catalog.Horizon); err != nil {
@@ -275,6 +279,7 @@ func (s *shift) review(ctx context.Context) {
 		expiryDue := time.Since(s.expiredAt) >= s.surveyEvery() && s.expiryPause.isOver()
 		// A base snapshot that fails, or takes longer than the period, is due again at once, and must leave expiry a turn.
 		outdated := s.cursor.U.Sub(base.At.U) >= period || base == s.unsealedBase && s.cursor.Number > base.At.Number
+		outdated = outdated || s.changedByHandAt.Number != 0 && s.cursor.Number > max(s.changedByHandAt.Number, base.At.Number)
 		baseDue := outdated && !(s.justBased && expiryDue)
 		switch {
 		case !s.gapSince.IsZero() && !twinOwes:
@@ -298,6 +303,9 @@ func (s *shift) review(ctx context.Context) {
 		prunable = 0 // a first base snapshot needs every schema change since the copy
 	case s.baseAt.Number != 0:
 		prunable = min(prunable, s.baseAt.U)
+	}
+	if kept := s.handDump.Load(); kept != nil && standby {
+		prunable = min(prunable, kept.u)
 	}
 	restore := s.restoreTime(base)
 	s.update(func(p *Progress) {
