@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -23,6 +24,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/sealing"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -40,7 +42,10 @@ const (
 	maxOutlines = 32
 )
 
-var outlineContext = []byte("outlines")
+// Version 2.0 kept one outline, under formerOutlineContext.
+var outlineContext, formerOutlineContext = []byte("outlines"), []byte("outline")
+
+var errUnopened = errors.New("the outline that the twin keeps does not open")
 
 // leaveOutline is for a node that needs a base snapshot from a U on. The batch that ends at u began above after. Sync points do not
 // depend on the twin's state_dir, so a failure there is only logged.
@@ -112,6 +117,9 @@ func (a *Archiver) addOutline(ctx context.Context, role fleet.Role, outline *wir
 		var first atomic.Pointer[[]*wire.BaseManifest]
 		if err := a.withAnyTwin(ctx, role, func(ctx context.Context, twin wire.ArrearsClient) error {
 			kept, err := a.outlinesOf(ctx, twin)
+			if errors.Is(err, errUnopened) {
+				err = nil // it is replaced: a new outline that opens serves for more than none
+			}
 			if err == nil {
 				first.CompareAndSwap(nil, &kept)
 			}
@@ -269,8 +277,23 @@ func (a *Archiver) outlinesOf(ctx context.Context, twin wire.ArrearsClient) ([]*
 		return nil, err
 	}
 	sealed, err := receiveOutline(stream.Recv)
-	plain, _ := keys.Open(sealed, outlineContext) // a file that does not open is as good as none
-	return decodeOutlines(plain), err
+	if err != nil || len(sealed) == 0 {
+		return nil, err
+	}
+	return openOutlines(keys, sealed)
+}
+
+// openOutlines fails for a file that does not open, since only a key may be missing.
+func openOutlines(keys sealing.Ring, sealed []byte) ([]*wire.BaseManifest, error) {
+	plain, err := keys.Open(sealed, outlineContext)
+	if err == nil {
+		return decodeOutlines(plain), nil
+	}
+	only := &wire.BaseManifest{}
+	if plain, err := keys.Open(sealed, formerOutlineContext); err == nil && proto.Unmarshal(plain, only) == nil && only.Batch != nil {
+		return []*wire.BaseManifest{only}, nil
+	}
+	return nil, fmt.Errorf("%w: %w", errUnopened, err)
 }
 
 func (a *Archiver) outlineFile() string {
