@@ -86,6 +86,8 @@ type Way struct {
 	leaderLacksKey bool
 	keysUnknown    bool // the agent of its leader did not answer
 	archiveErr     error
+	// locksWanted is the max_locks_per_transaction that its refill needs, if its server has less.
+	locksWanted int
 }
 
 // Ways has a Way for each node.
