@@ -115,7 +115,7 @@ func (t *baseTaker) describe(ctx context.Context, earliest fleet.Timestamp) erro
 	if !hand.ever || t.closesGap {
 		described, err = t.describeByCopy(ctx, earliest)
 	} else {
-		described, err = t.describeByHandDump(ctx)
+		described, err = t.describeByHandDump(ctx, earliest)
 	}
 	if err != nil || described {
 		return err

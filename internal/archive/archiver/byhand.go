@@ -7,7 +7,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
@@ -16,7 +15,8 @@ import (
 )
 
 // An operator may change a standby's schema by hand, so that a statement which has failed there can pass. No history has that change, so a
-// restore would fail where the standby did. Each such change therefore makes a base snapshot due, whose schema comes from a dump.
+// restore would fail where the standby did. A base snapshot is therefore due, with its schema from a dump, once the stream may have come to rest on such a
+// change: when it was made for a node that had stopped at a failure, or when a statement has been replayed since.
 
 // handChanges is what tidemark.hand_changes says.
 type handChanges struct {
@@ -50,7 +50,7 @@ type handDump struct {
 	schema *wire.CopySchema
 }
 
-// KeepHandChanges dumps the schema if it has been changed by hand. A session calls it before it applies anything.
+// KeepHandChanges dumps the schema if it has been changed by hand. A session calls it before it tries a batch again that has failed.
 //
 // The statements that have waited behind a failed one come in quick succession. A dump that the base snapshot made later would serve only
 // for the sync points after the last of them.
@@ -84,7 +84,7 @@ func (a *Archiver) KeepHandChanges(ctx context.Context, q database.Querier) erro
 
 // describeByHandDump is describe for the first sync point after the dump that KeepHandChanges has made. The result is false if there is none
 // to which the node's history leads.
-func (t *baseTaker) describeByHandDump(ctx context.Context) (bool, error) {
+func (t *baseTaker) describeByHandDump(ctx context.Context, earliest fleet.Timestamp) (bool, error) {
 	kept := t.handDump.Load()
 	if kept == nil {
 		return false, nil
@@ -100,7 +100,7 @@ func (t *baseTaker) describeByHandDump(ctx context.Context) (bool, error) {
 	return true, readHistory(ctx, t.conn, func(tx pgx.Tx) error {
 		then, err := history.ContentsAt(ctx, tx, kept.u)
 		if err == nil {
-			err = t.settleOn(ctx, tx, kept.u+1, schema)
+			err = t.settleOn(ctx, tx, max(kept.u+1, earliest), schema)
 		}
 		if err == nil {
 			t.manifest.SchemaChanges, err = schemaChanges(ctx, tx, kept.u, t.base.At.U)
@@ -113,7 +113,7 @@ func (t *baseTaker) describeByHandDump(ctx context.Context) (bool, error) {
 	})
 }
 
-// lookForHandChanges notes the node's newest sync point when it first finds some. Any later one can have their base snapshot.
+// lookForHandChanges sets handBaseAfter if a base snapshot is due for some.
 func (s *shift) lookForHandChanges(ctx context.Context) error {
 	kept := s.handDump.Load()
 	hand, err := readHandChanges(ctx, s.conn)
@@ -123,10 +123,18 @@ func (s *shift) lookForHandChanges(ctx context.Context) error {
 	if kept != nil && !slices.Contains(hand.pending, kept.covers[len(kept.covers)-1]) {
 		s.handDump.CompareAndSwap(kept, nil)
 	}
-	if len(hand.pending) == 0 {
-		s.changedByHandAt = archive.Point{}
-	} else if s.changedByHandAt.Number == 0 {
-		s.changedByHandAt = s.newest
+	switch kept := s.handDump.Load(); {
+	case len(hand.pending) == 0:
+		s.handBaseAfter = 0
+	case kept != nil:
+		s.handBaseAfter = kept.u
+	case s.handBaseAfter == 0:
+		// A new shift cannot tell which came first, so any statement in the node's history counts then.
+		err := s.conn.QueryRow(ctx, `SELECT coalesce(min(u) - 1, 0) FROM tidemark.history WHERE u > $1 AND table_id = 0`, int64(s.handLookedAt)).Scan(&s.handBaseAfter)
+		if err != nil {
+			return err
+		}
 	}
+	s.handLookedAt = s.newest.U
 	return nil
 }

@@ -47,12 +47,12 @@ type shift struct {
 	choreDone chan error    // nil while none runs
 	baseAt    archive.Point // the earliest that a running base snapshot can be at
 	// Each kind of chore has its own, so that a store which refuses deletion delays no base snapshot.
-	basePause, expiryPause backoff
-	expiredAt              time.Time
-	justBased              bool // the last chore was a base snapshot, whether or not it was stored
-	gapSince               time.Time
-	changedByHandAt        archive.Point // see lookForHandChanges
-	merging                bool          // keepMerged has been started
+	basePause, expiryPause      backoff
+	expiredAt                   time.Time
+	justBased                   bool // the last chore was a base snapshot, whether or not it was stored
+	gapSince                    time.Time
+	handBaseAfter, handLookedAt fleet.Timestamp // see lookForHandChanges
+	merging                     bool            // keepMerged has been started
 
 	examinedBase, unsealedBase archive.Base // see findUnsealedBase
 	examinedBytes              int64
@@ -279,11 +279,12 @@ func (s *shift) review(ctx context.Context) {
 		expiryDue := time.Since(s.expiredAt) >= s.surveyEvery() && s.expiryPause.isOver()
 		// A base snapshot that fails, or takes longer than the period, is due again at once, and must leave expiry a turn.
 		outdated := s.cursor.U.Sub(base.At.U) >= period || base == s.unsealedBase && s.cursor.Number > base.At.Number
-		outdated = outdated || s.changedByHandAt.Number != 0 && s.cursor.Number > max(s.changedByHandAt.Number, base.At.Number)
 		baseDue := outdated && !(s.justBased && expiryDue)
 		switch {
 		case !s.gapSince.IsZero() && !twinOwes:
 			s.startBase(ctx, run.From)
+		case standby && anchored && s.handBaseAfter != 0 && s.cursor.U > max(s.handBaseAfter, base.At.U):
+			s.startBase(ctx, archive.Point{Number: base.At.Number + 1, U: max(s.handBaseAfter, base.At.U) + 1}) // as early as it can be
 		case standby && anchored && baseDue:
 			s.startBase(ctx, s.cursor)
 		case standby && anchored && expiryDue:

@@ -32,7 +32,7 @@ func TestWhatAnOperatorSuppliesToAFailedStatementIsRestored(t *testing.T) {
 	s.locally("east", function)
 	s.write(`CREATE TABLE shard_0000.refunds (reference text DEFAULT public.reference())`)
 	s.awaitStatus("schema_change_failed")
-	s.locally("west", function)
+	pgtest.Must(t, trial.Exec(t.Context(), s.Leaders("west")[0].AdminConninfo, `SET tidemark.internal = on`, function))
 	first := s.note("just after the statement")
 	s.write(`ALTER TABLE shard_0000.notes ADD amount int DEFAULT 7`)
 	second := s.note("after the next one")

@@ -136,7 +136,7 @@ func Run(ctx context.Context, env Env, role fleet.Role) (err error) {
 	if err := s.primeSpool(ctx); err != nil {
 		return err
 	}
-	if !role.CatchingUp {
+	if !role.CatchingUp && env.Monitor.lastFailure().line != 0 {
 		// The base snapshot makes a dump of its own if this fails, so the stream need not wait.
 		if err := env.Archive.KeepHandChanges(ctx, s.conn); err != nil && ctx.Err() == nil {
 			env.Log.Warn("could not dump the schema after a change by hand", "error", err)
