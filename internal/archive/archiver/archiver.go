@@ -85,7 +85,11 @@ type Archiver struct {
 	progress  Progress
 	prunable  fleet.Timestamp
 	hurriedAt time.Time
-	flushes   []chan struct{} // at most one for each session that is waiting
+	// See RequireHandChangesKept.
+	handSeen       []uint64
+	handDumpWanted bool
+
+	flushes []chan struct{} // at most one for each session that is waiting
 }
 
 // Progress is what an Archiver has done.

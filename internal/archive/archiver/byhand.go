@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -50,15 +51,33 @@ type handDump struct {
 	schema *wire.CopySchema
 }
 
-// KeepHandChanges dumps the schema if it has been changed by hand. A session calls it before it tries a batch again that has failed.
-//
-// The statements that have waited behind a failed one come in quick succession. A dump that the base snapshot made later would serve only
-// for the sync points after the last of them.
-func (a *Archiver) KeepHandChanges(ctx context.Context, q database.Querier) error {
+// RequireHandChangesKept fails, once, if the schema has been changed by hand since KeepHandChanges last looked. A batch that replays a
+// statement calls it before it is sealed, and is then applied again by the next session.
+func (a *Archiver) RequireHandChangesKept(ctx context.Context, q database.Querier) error {
 	if !a.Enabled() {
 		return nil
 	}
 	hand, err := readHandChanges(ctx, q)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if err != nil || !slices.ContainsFunc(hand.pending, func(id uint64) bool { return !slices.Contains(a.handSeen, id) }) {
+		return err
+	}
+	a.handSeen, a.handDumpWanted = hand.pending, true
+	return errors.New("the schema has been changed by hand, and is dumped for the archive before the next statement")
+}
+
+// KeepHandChanges dumps the schema if RequireHandChangesKept has asked for that, or if it has been changed by hand for a batch that has
+// failed. A session calls it before it applies anything.
+//
+// Statements often come in quick succession. A dump that the base snapshot made later would serve only for the sync points after the last.
+func (a *Archiver) KeepHandChanges(ctx context.Context, q database.Querier, hasFailed bool) error {
+	var wanted bool
+	if a.update(func(*Progress) { wanted, a.handDumpWanted = a.handDumpWanted, false }); !a.Enabled() || !wanted && !hasFailed {
+		return nil
+	}
+	hand, err := readHandChanges(ctx, q)
+	a.update(func(*Progress) { a.handSeen = hand.pending })
 	kept := a.handDump.Load()
 	if err != nil || len(hand.pending) == 0 || kept != nil && slices.Equal(kept.covers, hand.pending) {
 		return err

@@ -93,7 +93,7 @@ func TestTheVerifierDoesNotTakeTheSignersWordForAnInstant(t *testing.T) {
 		    books = books_at(segment, u, digest)
 		    return books if u == segment.end else instant.Books(*({id + 999: x for id, x in part.items()} for part in books))
 		instant.books_at = renumbered
-		instant.main()`)
+		sys.exit(instant.main())`)
 
 	t.Log("the signer hides a shard from the list of a node that is not the one being checked")
 	hidden := after

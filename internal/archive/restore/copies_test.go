@@ -97,7 +97,7 @@ func TestASwitchoverLeavesNoSyncPointOnOneMachine(t *testing.T) {
 	spools := filepath.Join(s.Dir, "state", s.Leaders("west")[0].Name, "second")
 	pgtest.Must(t, errors.Join(os.RemoveAll(spools), os.WriteFile(spools, nil, 0o600)))
 	pgtest.Must(t, s.Start(ctx, "agent:west-n0"))
-	owed := s.note("on the standby's disk, and in the primary's log")
+	owed := s.note("on one disk, and in the log of the primary")
 
 	pgtest.Eventually(t, "the switchover is refused for that", func() bool {
 		code, said := s.try(nil, "switchover --yes --deadline 20s")

@@ -19,6 +19,11 @@ import (
 // come back with an older disk seals one at each sync point that it has missed, since the archive may not have them yet.
 func (s *session) applyAll(ctx context.Context, applier *apply.Applier, frames *spool.Reader, seat *seat, books *books, missed []fleet.Marker) error {
 	applier.BeforeHolding = func(ctx context.Context, conn *pgx.Conn, after, u fleet.Timestamp) error {
+		if !s.role.CatchingUp {
+			if err := s.Archive.RequireHandChangesKept(ctx, conn); err != nil {
+				return err
+			}
+		}
 		return s.Archive.OutlineBatch(ctx, conn, s.role, after, u)
 	}
 	for m, approve := range s.withChecks(ctx, missed) {

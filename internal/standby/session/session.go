@@ -69,8 +69,10 @@ type Archive interface {
 	Outlines(ctx context.Context, role fleet.Role) ([]*wire.BaseManifest, error)
 	OutlineBatch(ctx context.Context, conn *pgx.Conn, role fleet.Role, after, u fleet.Timestamp) error
 	RestoreOutline(ctx context.Context, conn *pgx.Conn, term history.Term, outline *wire.BaseManifest, contents history.Contents, near fleet.Marker) error
-	// KeepHandChanges notes the schema for the next base snapshot, if an operator has changed it by hand.
-	KeepHandChanges(ctx context.Context, q database.Querier) error
+	// KeepHandChanges notes the schema for the next base snapshot, if an operator has changed it by hand. RequireHandChangesKept fails if
+	// that is due.
+	KeepHandChanges(ctx context.Context, q database.Querier, hasFailed bool) error
+	RequireHandChangesKept(ctx context.Context, q database.Querier) error
 	// InOutbox reports whether a segment with this sync point waits on this machine for the archive.
 	InOutbox(ctx context.Context, number uint64) bool
 	// Flush waits a little for all that is published to be archived.
@@ -136,9 +138,9 @@ func Run(ctx context.Context, env Env, role fleet.Role) (err error) {
 	if err := s.primeSpool(ctx); err != nil {
 		return err
 	}
-	if !role.CatchingUp && env.Monitor.lastFailure().line != 0 {
+	if !role.CatchingUp {
 		// The base snapshot makes a dump of its own if this fails, so the stream need not wait.
-		if err := env.Archive.KeepHandChanges(ctx, s.conn); err != nil && ctx.Err() == nil {
+		if err := env.Archive.KeepHandChanges(ctx, s.conn, env.Monitor.lastFailure().line != 0); err != nil && ctx.Err() == nil {
 			env.Log.Warn("could not dump the schema after a change by hand", "error", err)
 		}
 	}
