@@ -2,6 +2,8 @@ package restore_test
 
 import (
 	"crypto/ed25519"
+	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -99,8 +101,10 @@ func TestTheVerifierDoesNotTakeTheSignersWordForAnInstant(t *testing.T) {
 	hidden := after
 	hidden.Nodes = slices.Clone(after.Nodes)
 	hidden.Nodes[1].Shards = hidden.Nodes[1].Shards[:0]
-	signed, err := proof.Sign(hidden, key)
+	text, err := json.Marshal(hidden) // proof.Sign would refuse it
 	pgtest.Must(t, err)
+	signed := fmt.Appendf(nil, "{\"key\": \"%x\", \"signature\": %q, \"statement\":\n%s\n}\n",
+		key.Public(), base64.StdEncoding.EncodeToString(ed25519.Sign(key, text)), text)
 	pgtest.Must(t, os.WriteFile(s.bundlePath(), signed, 0o644))
 	s.verifierSays("That is NOT")
 
