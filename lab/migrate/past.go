@@ -88,7 +88,7 @@ func (m Memory) Check(ctx context.Context, conn *pgx.Conn, d int64) (answers int
 			continue
 		}
 		found, err := readRows(ctx, conn, fmt.Sprintf("tidemark.at(NULL::%s, %d)", s.Is, d), slices.Collect(maps.Keys(s.Columns)))
-		if pg := new(pgconn.PgError); errors.As(err, &pg) && (pg.Code == "55000" || strings.HasPrefix(pg.Code, "22")) {
+		if IsRefusalOfThePast(err) {
 			continue
 		} else if err != nil {
 			return 0, fmt.Errorf("cannot read %s at %d: %w", s.Is, d, err)
@@ -107,6 +107,14 @@ func (m Memory) Check(ctx context.Context, conn *pgx.Conn, d int64) (answers int
 		answers++
 	}
 	return answers, nil
+}
+
+// IsRefusalOfThePast reports whether tidemark.at has said that a table's present shape cannot show its earlier rows. A regrole says
+// that in its own way, if a value is not the name of a role any more.
+func IsRefusalOfThePast(err error) bool {
+	pg := new(pgconn.PgError)
+	return errors.As(err, &pg) && (pg.Code == "55000" || strings.HasPrefix(pg.Code, "22") ||
+		(pg.Code == "42704" || pg.Code == "42602") && strings.Contains(pg.Where, "fitting the past rows"))
 }
 
 // survivor is a childless table that existed at a sync point, under its names then and now.
