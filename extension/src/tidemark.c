@@ -70,7 +70,7 @@ static void (*const parts[]) (void) = {
 	tm_departed_init,			/* syscache, Xact */
 	tm_size_init,				/* settings */
 	tm_strays_init,				/* Xact */
-	tm_subscription_init,		/* Xact */
+	tm_truncations_init,		/* Xact */
 	tm_nested_init,				/* fmgr */
 	tm_elsewhere_init,			/* Xact */
 	tm_announce_init,			/* shmem_request, shmem_startup, Xact */

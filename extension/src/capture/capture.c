@@ -272,10 +272,15 @@ object_access(ObjectAccessType access, Oid class, Oid object, int column, void *
 	if (access == OAT_POST_CREATE && class == RelationRelationId && column == 0 && tm_is_captured())
 		tm_note_new_relation(object, tm_statement != NULL);
 	if (tm_statement == NULL || tm_in_helper || (tm_change != NULL && tm_change->logged))
+	{
+		if (access == OAT_TRUNCATE)
+			tm_log_bare_truncation(object);
 		return;
+	}
 
 	if (tm_change != NULL && !list_member_ptr(tm_change->statements, tm_statement) &&
-		((access == OAT_DROP && IsA(tm_statement->tree, DropStmt)) || (access == OAT_TRUNCATE && tm_object_scope(class, object) == TM_REPLICATED)))
+		((access == OAT_DROP && IsA(tm_statement->tree, DropStmt)) ||
+		 (access == OAT_TRUNCATE && IsA(tm_statement->tree, TruncateStmt) && tm_object_scope(class, object) == TM_REPLICATED)))
 		reconsider_names();
 	if (access == OAT_POST_CREATE)
 		note(class == RelationRelationId && column != 0 ? &tm_statement->altered : &tm_statement->created,

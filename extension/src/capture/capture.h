@@ -78,6 +78,7 @@ extern void tm_images_before_script_write(TmChange *change, Oid relid);
 extern void tm_touch(TmChange *change, Oid relid);
 extern void tm_images_before(TmChange *change, Node *tree);
 extern void tm_images_before_drop(TmChange *change, Oid class, Oid object, int column);
+extern bool tm_may_truncate(Oid relid);
 extern void tm_images_before_truncate(TmChange *change, Oid relid);
 extern void tm_check_names_of_dropped(TmChange *change, List *checked);
 extern void tm_images_after(TmChange *change, TmStatement *statement);
@@ -117,7 +118,8 @@ extern bool tm_may_have_secret_values(Node *tree, const char *sql);
 extern char *tm_hide_secret_values(const char *sql, bool standard_strings);
 extern char *tm_with_password(Node *tree, const char *sql, int location, const char *clause);
 
-/* subscription.c */
-extern void tm_subscription_init(void);
+/* truncations.c */
+extern void tm_log_bare_truncation(Oid relid);
+extern void tm_truncations_init(void);
 
 #endif							/* TIDEMARK_CAPTURE_H */

@@ -560,11 +560,16 @@ tm_images_before(TmChange *change, Node *tree)
  * For a table that TRUNCATE names, the hook runs before the table is locked
  * and before the privilege is checked.  For its children, it runs after.
  */
+bool
+tm_may_truncate(Oid relid)
+{
+	return CheckRelationOidLockedByMe(relid, AccessExclusiveLock, true) || pg_class_aclcheck(relid, GetUserId(), ACL_TRUNCATE) == ACLCHECK_OK;
+}
+
 void
 tm_images_before_truncate(TmChange *change, Oid relid)
 {
-	if (CheckRelationOidLockedByMe(relid, AccessExclusiveLock, true) ||
-		pg_class_aclcheck(relid, GetUserId(), ACL_TRUNCATE) == ACLCHECK_OK)
+	if (tm_may_truncate(relid))
 		empty_table(change, relid);
 }
 
