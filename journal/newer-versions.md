@@ -77,5 +77,5 @@ Asynchronous I/O ran only with 18's default, `io_method = worker`.
 
 ## An independent review
 
-Open: a role with `CREATEROLE` can create a role whose name only the standby has, and so gain its rights there, such as `pg_read_server_files` (P16b).
+[Mended since](bugs/P16b-a-creator-gained-a-standbys-role.md): a role with `CREATEROLE` could create a role whose name only the standby has, and so gain its rights there, such as `pg_read_server_files` (P16b).
 Also [open](../docs/known-issues.md): a copy on 18 stops at a child's `NOT NULL` whose name has a space (P18b), and some statements act differently on twins of two versions (P18c).

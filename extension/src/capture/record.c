@@ -266,6 +266,9 @@ record_index(Oid index, Oid role)
 	StringInfo	json = record_in_tablespace(sql, role, get_rel_tablespace(index));
 	ListCell   *cell;
 
+	if (((Form_pg_index) GETSTRUCT(SearchSysCacheCopy1(INDEXRELID, ObjectIdGetDatum(index))))->indisprimary && !OidIsValid(get_index_constraint(index)))
+		tm_refuse("a primary key that is copied from a system catalog", "It has no constraint, so no statement could make it on the standby, and pg_dump would lose it.",
+				  "Use EXCLUDING INDEXES, and declare the key yourself.");
 	require_open_schema(index, role, tree->relation->schemaname);
 	foreach(cell, tree->indexParams)
 	{

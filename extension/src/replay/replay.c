@@ -252,7 +252,7 @@ run_adapted(JsonbContainer *record, Node *tree, const char *sql, bool second_try
 		return created;
 	if (!is_replacement)
 		suspended = tm_suspend_checks(tree);
-	postponed = list_concat(postponed, tm_postpone_merges(tree, suspended));
+	postponed = tm_postpone_new_owner(tree, list_concat(postponed, tm_postpone_merges(tree, suspended)));
 	trust = tm_begin_trust(tree, !is_replacement);
 	foreach(cell, tm_adapt_statement(tree, optional_string(record, "bound")))
 		created = list_concat(created, run_tree(lfirst(cell), sql, optional_string(record, "dropped_constraints")));
@@ -261,7 +261,8 @@ run_adapted(JsonbContainer *record, Node *tree, const char *sql, bool second_try
 	if (trusts_domain)
 		tm_mark_new_checks_valid(created);
 	foreach(cell, postponed)
-		created = list_concat(created, run_tree(lfirst(cell), sql, NULL));
+		if (tm_is_still_due(lfirst(cell)))
+			created = list_concat(created, run_tree(lfirst(cell), sql, NULL));
 	return created;
 }
 

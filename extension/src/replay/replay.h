@@ -21,6 +21,7 @@ extern Node *tm_trust_checks(Node *tree, bool *mark_afterwards);
 extern void tm_mark_new_checks_valid(List *created);
 extern List *tm_suspend_checks(Node *tree);
 extern List *tm_postpone_merges(Node *tree, List *suspended);
+extern List *tm_postpone_new_owner(Node *tree, List *postponed);
 extern void tm_resume_checks(List *suspended);
 extern bool tm_family_has_rows(Oid relid);
 extern void tm_check_local_values(Oid relid, int column);
@@ -43,6 +44,8 @@ extern int64 tm_replayed_batch(void);
 
 /* restoring.c */
 extern Node *tm_keep_passwords(Node *tree, bool opened, List *own_roles);
+extern bool tm_is_passed_over(AlterTableStmt *alter, Oid relid, ColumnDef *column);
+extern bool tm_is_still_due(AlterTableStmt *postponed);
 extern List *tm_postpone_defaults(Node *tree, JsonbContainer *births);
 
 /* temporary.c */
