@@ -93,3 +93,14 @@ func TestRebuildingAnIndexThatUsesCodeIsRepeated(t *testing.T) {
 	w.logs("REINDEX INDEX CONCURRENTLY by_kind", 1, 0)
 	w.logs("REINDEX INDEX by_kind; REINDEX INDEX by_word; REINDEX INDEX plain", 2, 0)
 }
+
+func TestAnIndexThatTheTransactionBuiltFollowsItsFunctionToo(t *testing.T) {
+	w, kind := startCodeTwins(t)
+	w.exec(w.app, "BEGIN;"+kind("(v = 'old')::int")+"CREATE TABLE t (v text); CREATE INDEX by_kind ON t (kind(v)); INSERT INTO t VALUES ('old')",
+		kind("1")+"INSERT INTO t VALUES ('new')",
+		"SAVEPOINT p;"+kind("2")+"INSERT INTO t VALUES ('undone'); ROLLBACK TO p; INSERT INTO t VALUES ('later'); COMMIT")
+	w.ship()
+	w.checkIndex("s.by_kind")
+	w.replicates("REINDEX INDEX by_kind;" + kind("3") + "REINDEX INDEX by_kind")
+	w.checkIndex("s.by_kind")
+}

@@ -10,7 +10,7 @@
 A spare index that uses a text search configuration or a function in C is now retired by such a change too.
 
 **What else was tried or considered.** Following `pg_depend` from the changed function misses calls inside bodies. `InvalidateSystemCaches` reaches only one session. An invalidation alone was not enough either: PostgreSQL keeps the expressions of an index
-that the same transaction has built, and a batch is one transaction for many of the primary's. So replay clears those by hand. The first version left its own session's messages unprocessed, which the random migrations found at once.
+that the same transaction has built, and a batch is one transaction for many of the primary's. So those are cleared by hand. At first only replay did that, until the test of all shortcuts showed that a primary's own index then goes wrong, as it does in PostgreSQL alone. The first version left its own session's messages unprocessed, which the random migrations found at once.
 
 **The cost.** One index scan of `pg_depend` for each such statement. With more than 32 such indexes, every session loads its relations again. A statement that has the index open at that moment on the primary can still keep the old body, as in PostgreSQL alone.
 

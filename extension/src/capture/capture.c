@@ -82,6 +82,7 @@ run(Utility *utility)
 {
 	bool		changes_schema = tm_is_schema_change(utility->plan->utilityStmt);
 
+	tm_renew_own_indexes();
 	(next_utility ? next_utility : standard_ProcessUtility)
 		(utility->plan, utility->source, utility->read_only_tree, utility->context,
 		 utility->params, utility->environment, utility->dest, utility->completion);
@@ -378,6 +379,7 @@ check_permissions(List *range_table, bool complain)
 {
 	ListCell   *cell;
 
+	tm_renew_own_indexes();
 	if (tm_statement != NULL && !tm_in_helper)
 		foreach(cell, range_table)
 		{

@@ -146,6 +146,8 @@ extern void tm_give_value(VariableSetStmt *clause, char *value);
 extern bool tm_index_uses_code(Oid index);
 extern void tm_note_code_change(Oid class, Oid object, bool is_new);
 extern void tm_forget_changed_code(void);
+extern void tm_renew_own_indexes(void);
+extern void tm_recoded_init(void);
 
 /* refusal.c */
 extern void tm_check_foreign_key(Oid referring, Oid referred);

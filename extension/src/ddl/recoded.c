@@ -35,6 +35,7 @@
 #include "utils/fmgroids.h"
 #include "utils/inval.h"
 #include "utils/lsyscache.h"
+#include "utils/memutils.h"
 #include "utils/rel.h"
 #include "utils/syscache.h"
 
@@ -53,6 +54,14 @@ static bool code_has_changed;
 
 /* One that the statement has created or replaced.  Its schema cannot be seen until that has ended. */
 static Oid	new_function;
+
+/*
+ * An invalidation spares the expressions of an index that the transaction itself has built,
+ * and a batch is one transaction for many of the primary's.  So we clear those by hand, and
+ * again after each rollback to a savepoint, which may have brought the old code back.
+ */
+static List *own_indexes;
+static bool own_indexes_are_stale;
 
 static bool
 is_code(Oid class)
@@ -100,20 +109,29 @@ tm_note_code_change(Oid class, Oid object, bool is_new)
 		code_has_changed |= is_code(class) || class == CastRelationId || class == DbRoleSettingRelationId || (class == NamespaceRelationId && !is_new);
 }
 
-/*
- * An invalidation spares the expressions of an index that the transaction itself has
- * built.  A batch is one transaction for many of the primary's, so there they must go too.
- */
-static void
-forget_own_index(Oid relid)
+static bool
+may_be_own_index(Oid relid)
 {
-	if (tm_in_gate() && CheckRelationOidLockedByMe(relid, AccessExclusiveLock, false) && get_rel_relkind(relid) == RELKIND_INDEX)
-	{
-		Relation	index = index_open(relid, NoLock);
+	return CheckRelationOidLockedByMe(relid, AccessExclusiveLock, false) && get_rel_relkind(relid) == RELKIND_INDEX;
+}
 
-		index->rd_indexprs = index->rd_indpred = NIL;
-		index_close(index, NoLock);
-	}
+/* Call this before a query or a statement runs.  It does nothing unless code has changed, or changed back, since the last call. */
+void
+tm_renew_own_indexes(void)
+{
+	ListCell   *cell;
+
+	if (!own_indexes_are_stale || !IsTransactionState())
+		return;
+	foreach(cell, own_indexes)
+		if (may_be_own_index(lfirst_oid(cell)))
+		{
+			Relation	index = index_open(lfirst_oid(cell), NoLock);
+
+			index->rd_indexprs = index->rd_indpred = NIL;
+			index_close(index, NoLock);
+		}
+	own_indexes_are_stale = false;
 }
 
 static void
@@ -169,13 +187,43 @@ tm_forget_changed_code(void)
 	{
 		if (list_length(users) <= MAX_NAMED)
 			invalidate_relation(lfirst_oid(cell));
-		forget_own_index(lfirst_oid(cell));
+		if (may_be_own_index(lfirst_oid(cell)))
+		{
+			MemoryContext caller = MemoryContextSwitchTo(TopTransactionContext);
+
+			own_indexes = lappend_oid(own_indexes, lfirst_oid(cell));
+			MemoryContextSwitchTo(caller);
+		}
 	}
 	list_free(users);
+	list_sort(own_indexes, list_oid_cmp);
+	list_deduplicate_oid(own_indexes);
+	own_indexes_are_stale = true;
+	tm_renew_own_indexes();
 
 	/* The type cache loads every domain's checks again when it hears this. */
 	CacheInvalidateCatalog(ConstraintRelationId);
 
 	/* This session must hear too, and CommandCounterIncrement does nothing for a command that has not written. */
 	CommandEndInvalidationMessages();
+}
+
+static void
+on_transaction_event(XactEvent event, void *arg)
+{
+	if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT || event == XACT_EVENT_PREPARE)
+		own_indexes = NIL;
+}
+
+static void
+on_subtransaction_event(SubXactEvent event, SubTransactionId subxact, SubTransactionId parent, void *arg)
+{
+	own_indexes_are_stale |= event == SUBXACT_EVENT_ABORT_SUB && own_indexes != NIL;
+}
+
+void
+tm_recoded_init(void)
+{
+	RegisterXactCallback(on_transaction_event, NULL);
+	RegisterSubXactCallback(on_subtransaction_event, NULL);
 }
