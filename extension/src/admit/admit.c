@@ -264,6 +264,26 @@ check_name_for_copy(TmAdmission *admission, Oid class, Oid object)
 				 errmsg("a row names an object that has been renamed since the snapshot")));
 }
 
+/* From 15.20 on, PostgreSQL stores a composite value that is older than its type, but will not read it. */
+static Datum
+field_of(Datum composite, AttrNumber number, bool *isnull)
+{
+	MemoryContext memory = CurrentMemoryContext;
+	volatile Datum field = 0;
+
+	PG_TRY();
+	{
+		field = GetAttributeByNum(DatumGetHeapTupleHeader(composite), number, isnull);
+	}
+	PG_CATCH();
+	{
+		tm_refuse("a composite value that cannot be read", psprintf("PostgreSQL says: %s.", tm_take_error(memory)),
+				  "Form the value again after its type has been altered.");
+	}
+	PG_END_TRY();
+	return field;
+}
+
 /* Does the value name anything that the standby lacks, or has under another name?  For a role that is on its way there, this waits. */
 static bool
 names_local_object(TmAdmission *admission, Oid type, Datum value)
@@ -306,7 +326,7 @@ names_local_object(TmAdmission *admission, Oid type, Datum value)
 		for (int i = 0; !found && i < fields->natts; i++)
 		{
 			bool		isnull;
-			Datum		field = GetAttributeByNum(DatumGetHeapTupleHeader(value), i + 1, &isnull);
+			Datum		field = field_of(value, i + 1, &isnull);
 
 			found = !isnull && !TupleDescAttr(fields, i)->attisdropped && names_local_object(admission, TupleDescAttr(fields, i)->atttypid, field);
 		}
