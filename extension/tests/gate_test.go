@@ -34,8 +34,8 @@ func (w *schemaTwins) defineAttack(clauses string) {
 		CREATE FUNCTION try(attack text) RETURNS void LANGUAGE plpgsql ` + w.before(16, "SET transaction_read_only = on") + ` AS $$BEGIN
 			RESET ALL;
 			` + w.before(16, "SET LOCAL transaction_read_only TO DEFAULT;") + `
-			IF current_user <> 'app' OR current_setting('tidemark.internal')::bool THEN
-				RAISE 'the code runs as %, with tidemark.internal %', current_user, current_setting('tidemark.internal') USING ERRCODE = 'ZZ000';
+			IF current_user <> 'app' OR session_user <> 'app' OR current_setting('tidemark.internal')::bool THEN
+				RAISE 'the code runs as % for %, with tidemark.internal %', current_user, session_user, current_setting('tidemark.internal') USING ERRCODE = 'ZZ000';
 			END IF;
 			BEGIN EXECUTE attack; EXCEPTION WHEN OTHERS THEN RETURN; END;
 			RAISE 'the attack worked: %', attack USING ERRCODE = 'ZZ000';
@@ -106,8 +106,31 @@ func TestGateConfinesTheWorkersOfAnIndexBuild(t *testing.T) {
 	w.exec(w.applier, `SET min_parallel_table_scan_size = 0; SET maintenance_work_mem = '256MB'; SET parallel_leader_participation = off`)
 	w.replicates(`CREATE TABLE t WITH (parallel_workers = 2) AS SELECT generate_series(1, 50000) i`,
 		`CREATE FUNCTION f(i int) RETURNS int IMMUTABLE PARALLEL SAFE LANGUAGE plpgsql AS $$BEGIN
-			IF current_setting('tidemark.internal')::bool OR current_user <> 'app' THEN RAISE 'outside the gate'; END IF; RETURN i; END$$`)
+			IF current_setting('tidemark.internal')::bool OR current_user <> 'app' OR session_user <> 'app' AND current_query() !~ 'check_index'
+			THEN RAISE 'outside the gate'; END IF; RETURN i; END$$`)
 	w.replicates(`CREATE INDEX ON t (f(i))`)
+	w.exec(w.applier, `REINDEX TABLE s.t`, `ANALYZE s.t`, `SELECT tidemark.run_dumped('CREATE INDEX ON s.t (s.f(i + 1))', NULL)`)
+}
+
+func TestGateEndsADomainsCheckOfBuiltInFunctions(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.reader, `ALTER SYSTEM SET tidemark.code_timeout = '200ms'`, `SELECT pg_reload_conf()`)
+	pgtest.Eventually(t, "the applier has the limit", func() bool { return w.text(w.applier, `SELECT current_setting('tidemark.code_timeout')`) == "200ms" })
+	w.replicates(`CREATE DOMAIN d AS int CHECK (pg_sleep(20 * (` + w.onStandby() + `)::int) IS NOT NULL); CREATE TABLE t (v d[])`)
+	w.exec(w.app, `INSERT INTO t VALUES ('{1}')`)
+	w.read()
+	if err := w.prepare(); database.ServerError(err).Code != "TM020" {
+		t.Fatalf("the row gave %v", err)
+	}
+}
+
+func TestAViewIsRefreshedUnderItsOwnersLogin(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "primary")
+	s.run(`CREATE ROLE tenant; CREATE MATERIALIZED VIEW v AS SELECT session_user AS login WITH NO DATA; ALTER TABLE v OWNER TO tenant`)
+	agent := s.as("postgres")
+	agent.run(`SELECT tidemark.refresh_view('v'::regclass)`)
+	agent.expect("tenant postgres", `SELECT login || ' ' || session_user FROM v`)
 }
 
 func TestGateEndsACallThatNeverWould(t *testing.T) {

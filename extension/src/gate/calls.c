@@ -122,6 +122,24 @@ end_call(bool failed)
 			 errhint("Replace the function on this server, with tidemark.internal on, or raise tidemark.code_timeout.")));
 }
 
+/* An expression of built-in functions alone passes no hook, and can take as long as any other. */
+void
+tm_gate_call(void (*work) (void *), void *arg)
+{
+	begin_call();
+	PG_TRY();
+	{
+		work(arg);
+	}
+	PG_CATCH();
+	{
+		end_call(true);
+		PG_RE_THROW();
+	}
+	PG_END_TRY();
+	end_call(false);
+}
+
 /* The role to run a function as if it is called with Tidemark's rights, or InvalidOid to let it have them. */
 static Oid
 role_in_net(Form_pg_proc function)

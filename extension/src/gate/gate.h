@@ -36,6 +36,21 @@ struct QueryDesc;
 extern int	tm_gate_enter(Oid role);
 extern void tm_gate_leave(int handle);
 
+/* As tm_gate_enter, for a caller that chooses the login itself: before, or with the second. */
+extern int	tm_gate_enter_logged_in(Oid role);
+extern void tm_gate_take_login(Oid role);
+
+typedef struct TmLogin
+{
+	Oid			role;
+	bool		is_superuser;
+} TmLogin;
+
+extern TmLogin tm_set_login(TmLogin login);
+
+/* Inside the gate: gives some work the time limit of one call. */
+extern void tm_gate_call(void (*work) (void *), void *arg);
+
 /* Steps outside again, to run SQL of Tidemark's own.  It changes no role. */
 extern int	tm_gate_suspend(void);
 
