@@ -12,3 +12,4 @@
 -- @changes
 
 -- By hand: changes to rows.
+SELECT tidemark.hide_own_tables();

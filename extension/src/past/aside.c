@@ -172,6 +172,9 @@ tm_set_aside(Relation rel, int64 u)
 			 (TmArgument[]) {id, {INT8OID, Int64GetDatum(u)}, {OIDOID, ObjectIdGetDatum(RelationGetRelid(rel))}});
 	tm_query("SELECT tidemark.note_set_aside($1, $2, $3)", false, 3,
 			 (TmArgument[]) {id, {OIDOID, ObjectIdGetDatum(holder)}, {OIDARRAYOID, tm_needs_of(layout)}});
+	/* The table's row security does not cover the holder, so pg_stats must have no sample of its rows. */
+	tm_query("WITH hidden AS (UPDATE pg_attribute SET attstattarget = 0 WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped) SELECT NULL::text",
+			 false, 1, &(TmArgument) {OIDOID, ObjectIdGetDatum(holder)});
 	unlock_new_relation(holder);
 	tm_build_indexes(rel);
 	pgstat_count_truncate(rel);

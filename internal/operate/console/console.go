@@ -78,7 +78,7 @@ func (c *Console) Run(ctx context.Context) error {
 		redactSurvey(survey)
 		next := c.state() // the ledger and the handoffs stay on the page while etcd is away
 		next.Report = status.Diagnose(survey)
-		redactObjections(next.Report)
+		redactReport(next.Report)
 		next.Culprits = nil
 		for _, holdup := range next.Report.HoldingBack {
 			next.Culprits = append(next.Culprits, holdup.Who())
