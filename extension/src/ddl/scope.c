@@ -39,6 +39,7 @@
 #include "libpq/pqformat.h"
 #include "miscadmin.h"
 #include "nodes/makefuncs.h"
+#include "parser/parse_func.h"
 #include "parser/parse_type.h"
 #include "storage/lmgr.h"
 #include "tcop/utility.h"
@@ -50,6 +51,7 @@
 #include "utils/syscache.h"
 
 #include "ddl/ddl.h"
+#include "gate/gate.h"
 #include "tables/tables.h"
 
 static AlterTableCmd *
@@ -457,6 +459,34 @@ move_scope(AlterObjectSchemaStmt *move)
 		address_scope(move->objectType, move->relation ? (Node *) move->relation : move->object);
 }
 
+/* Is it our schema, or one of our relations or functions? */
+static bool
+is_our_own(ObjectType type, Node *object)
+{
+	Oid			schema = InvalidOid;
+
+	if (type == OBJECT_SCHEMA)
+		schema = get_namespace_oid(strVal(object), true);
+	else if (IsA(object, RangeVar))
+		schema = get_rel_namespace(RangeVarGetRelid((RangeVar *) object, NoLock, true));
+	else if (IsA(object, ObjectWithArgs))
+		schema = get_func_namespace(LookupFuncWithArgs(type, (ObjectWithArgs *) object, true));
+	return OidIsValid(schema) && schema == tm_own_schema();
+}
+
+/* Our own objects are local, but every server has them, and a copy carries their privileges.  So the stream does too. */
+static int
+grant_scope(GrantStmt *grant)
+{
+	ObjectType	type = grant->targtype == ACL_TARGET_ALL_IN_SCHEMA ? OBJECT_SCHEMA : grant->objtype;
+	int			scope = 0;
+	ListCell   *cell;
+
+	foreach(cell, grant->objects)
+		scope |= is_our_own(type, lfirst(cell)) ? TM_REPLICATED : address_scope(type, lfirst(cell));
+	return scope;
+}
+
 /* The scope of what a statement names.  If 0, what it touches decides. */
 int
 tm_statement_scope(Node *tree)
@@ -472,9 +502,7 @@ tm_statement_scope(Node *tree)
 				return TM_LOCAL;
 			return relations_scope(tree);
 		case T_GrantStmt:
-			return addresses_scope(((GrantStmt *) tree)->targtype == ACL_TARGET_ALL_IN_SCHEMA ?
-								   OBJECT_SCHEMA : ((GrantStmt *) tree)->objtype,
-								   ((GrantStmt *) tree)->objects);
+			return grant_scope((GrantStmt *) tree);
 		case T_AlterDefaultPrivilegesStmt:
 			foreach(cell, ((AlterDefaultPrivilegesStmt *) tree)->options)
 				if (strcmp(lfirst_node(DefElem, cell)->defname, "schemas") == 0)

@@ -68,6 +68,12 @@ const readRoles = `
 	UNION ALL
 	SELECT 'OWNER', 'of the database', pg_get_userbyid(datdba) FROM here`
 
+// readSQLUsers says who may use the language sql, whose OID is 14, unless everybody may. A peer from before format 3 would not, so it needs $2.
+const readSQLUsers = `
+	SELECT 'PRIVILEGE', 'USAGE on the language sql', ARRAY(
+		SELECT DISTINCT rolname FROM aclexplode(lanacl) JOIN pg_authid r ON r.oid = grantee WHERE rolname <> ALL ($1) ORDER BY 1)::text
+	FROM pg_language WHERE $2 AND oid = 14 AND NOT has_language_privilege('public', oid, 'USAGE')`
+
 // readMembers describes the objects of the replicated extensions, which pg_dump leaves to their scripts. A
 // superuser may have changed one before enrolment, or the twins' packages may differ. The same goes for text search in
 // pg_catalog, and for functions that were put there. Nor does pg_dump show the triggers of foreign keys.
@@ -205,7 +211,11 @@ func readInventory(ctx context.Context, server config.Server, conn *pgx.Conn, ow
 		}
 		var o object
 		var text string
-		rows, _ := tx.Query(ctx, readRoles+` UNION ALL (`+readMembers+`)`, found.ownRoles)
+		updated, err := database.Updated(ctx, tx)
+		if err != nil {
+			return err
+		}
+		rows, _ := tx.Query(ctx, readRoles+` UNION ALL `+readSQLUsers+` UNION ALL (`+readMembers+`)`, found.ownRoles, updated)
 		if _, err := pgx.ForEachRow(rows, []any{&o.kind, &o.name, &text}, func() error {
 			texts[o] = []string{text}
 			return nil
