@@ -253,8 +253,7 @@ func (f *fleet) expectNoPointChosen() {
 // more schema changes while it is being asked.
 func (f *fleet) expectPlanFromTables() {
 	f.t.Helper()
-	// The random migrations can leave a sequence whose room is only a guess, and a dry run then asks for that consent as the real one would.
-	out, err := f.Output(f.t.Context(), "-c", f.SiteConfigPath(f.primary), "failover", "--to", f.standby, "--dry-run", "--accept-short-gaps", "--json")
+	out, err := f.Output(f.t.Context(), "-c", f.SiteConfigPath(f.primary), "failover", "--to", f.standby, "--dry-run", "--json")
 	pgtest.Must(f.t, err)
 	var plan struct{ Forecast *struct{} }
 	pgtest.Must(f.t, json.Unmarshal(out, &plan))
