@@ -99,6 +99,21 @@ BEGIN
     END IF;
 END $$;
 
+-- Ends the sessions that use this server as the primary, and that the fence would not stop in time.
+--
+-- An open writer can never commit, and its locks would hold up the applier. It may have no xid yet, as after LOCK TABLE or amid a COPY, but it has
+-- locked a table. An advisory lock would exclude nobody any more, and a listener would hear nothing: see src/commit/listen.c for its lock.
+CREATE FUNCTION tidemark.end_primarys_sessions() RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
+     WHERE datname = current_database() AND backend_type = 'client backend' AND pid <> pg_backend_pid() AND (
+           backend_xid IS NOT NULL OR
+           NOT (application_name LIKE 'tidemark %' AND usename IN (session_user, 'tidemark_peer', 'tidemark_lease')) AND pid IN (
+               SELECT pid FROM pg_locks LEFT JOIN pg_class c ON c.oid = relation
+                WHERE locktype IN ('advisory', 'userlock')
+                   OR locktype = 'relation' AND relkind IN ('r', 'p') AND relpersistence <> 't' AND relnamespace <> 'pg_catalog'::regnamespace
+                      AND mode NOT IN ('AccessShareLock', 'SIReadLock', 'ShareUpdateExclusiveLock')))
+$$;
+
 -- Records the side for a reign, and voids the lease.
 CREATE FUNCTION tidemark.take_side(side text, reign bigint) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET tidemark.internal = on AS $$
@@ -121,14 +136,14 @@ BEGIN
     PERFORM tidemark.void_lease(changes);
 
     IF changes AND n.side = 'primary' THEN
-        -- Open writers can never commit, and their locks would hold up the applier. A commit that is already past the
-        -- fence must be in the log before anyone reads what this reign wrote.
-        PERFORM pg_terminate_backend(pid) FROM pg_stat_activity
-          WHERE datname = current_database() AND backend_type = 'client backend'
-            AND backend_xid IS NOT NULL AND pid <> pg_backend_pid();
+        PERFORM tidemark.end_primarys_sessions();
+        -- A commit that is already past the fence must be in the log before anyone reads what this reign wrote.
         WHILE tidemark.commits_in_flight() > 0 LOOP
             PERFORM pg_sleep(0.002);
         END LOOP;
+    END IF;
+    IF changes AND side = 'standby' THEN
+        PERFORM tidemark.retire_publications();
     END IF;
     IF side = 'primary' THEN
         -- In the same commit, so that a crash cannot leave a primary whose clock is below what it was advanced to.
@@ -186,6 +201,6 @@ END $$;
 REVOKE ALL ON FUNCTION
     tidemark.state, tidemark.begin_lease, tidemark.lock_node, tidemark.publish_node, tidemark.redeem_token,
     tidemark.void_lease, tidemark.seal_epoch, tidemark.pause_epoch, tidemark.commits_in_flight, tidemark.require_durable,
-    tidemark.enrolled_node, tidemark.enrol, tidemark.take_side, tidemark.grant_lease,
+    tidemark.enrolled_node, tidemark.enrol, tidemark.end_primarys_sessions, tidemark.take_side, tidemark.grant_lease,
     tidemark.drain, tidemark.lease_wall_ms, tidemark.await_commit, tidemark.hearing, tidemark.handed_back_by
 FROM PUBLIC;

@@ -251,20 +251,23 @@ func TestASnapshotThatWasReadWithOnThePrimaryIsNotMovedOnTheStandby(t *testing.T
 	t.Parallel()
 	const debits, credits = `shard_1.total('shard_1.debits')`, `shard_1.total('shard_1.credits')`
 	for name, sql := range map[string]string{
-		"repeatable read":  `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT ` + debits + `; SELECT pg_advisory_lock(1); SELECT sum(v) FROM shard_1.credits`,
-		"stable functions": `SELECT ` + debits + ` + length(pg_advisory_lock(1)::text) + ` + credits,
+		"repeatable read":  `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT ` + debits + `; TABLE excluded.gate; SELECT sum(v) FROM shard_1.credits`,
+		"stable functions": `SELECT ` + debits + ` + shard_1.total('excluded.gate') + ` + credits,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s, finish := wholeStart(t)
 			s.run(`SELECT tidemark.undo($1, 100, 1000000)`, s.term)
-			s.run(`SELECT tidemark.take_side('primary', 2), pg_advisory_lock(1); UPDATE tidemark.pins SET follows_ledger = true`)
+			s.run(`SELECT tidemark.take_side('primary', 2); UPDATE tidemark.pins SET follows_ledger = true;
+				CREATE SCHEMA excluded; CREATE MATERIALIZED VIEW excluded.gate AS SELECT 0 AS v`)
+			s.run(`BEGIN; REFRESH MATERIALIZED VIEW excluded.gate; PREPARE TRANSACTION 'gate'`)
 			result := rowsBlocked(t, s, sql)
 			s.run(`SELECT tidemark.take_side('standby', 3)`)
 			s.term = rowsValue[int64](s.rowsConn, `SELECT tidemark.take_term()`)
 			s.apply(200, "shard_1.debits", change.Pair{Old: rowsImage(1, 0), New: rowsImage(1, -5)})
 			finish()
-			s.run(`SELECT tidemark.admit_readers(200, true), pg_advisory_unlock(1)`)
+			s.run(`SELECT tidemark.admit_readers(200, true)`)
+			s.run(`ROLLBACK PREPARED 'gate'`)
 			if got, err := result(); got != "0" && database.ServerError(err).Code != "40001" {
 				t.Fatalf("the read gave %q, error %v", got, err)
 			}

@@ -92,6 +92,7 @@ extern void tm_save_all_dropped_values(Relation rel, TmForm *form);
 
 /* Empties the table and its indexes if it holds exactly the delta's old rows.  If false, nothing has changed. */
 extern bool tm_discard_old_rows(Relation rel, TmBytes delta);
+extern void tm_log_truncation(Relation rel);
 
 /* Builds each index anew from the table. */
 extern void tm_build_indexes(Relation rel);

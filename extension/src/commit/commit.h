@@ -66,6 +66,9 @@ extern void tm_finding_before_commit(void);
 extern bool tm_finding_before_conflict(void);
 extern void tm_finding_forget(void);
 
+/* listen.c */
+extern void tm_listen_note(Node *statement);
+
 /* max_loss.c */
 extern int	tm_max_loss_ms;
 extern void tm_max_loss_init(void);

@@ -432,6 +432,8 @@ kind_of(Node *node)
 		case T_CopyStmt:
 			return ((CopyStmt *) node)->is_from ? changing(((CopyStmt *) node)->relation, false) : READS;
 		case T_ClusterStmt:
+			/* USING marks the index, as ALTER TABLE ... CLUSTER ON does. */
+			return ((ClusterStmt *) node)->indexname != NULL && changing(((ClusterStmt *) node)->relation, false) == WRITES ? WRITES : MAINTAINS;
 		case T_DiscardStmt:
 		case T_ReindexStmt:
 		case T_VacuumStmt:
@@ -526,6 +528,7 @@ on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, 
 		tm_effects_after_utility(node);
 	if (finishing)
 		tm_prepared_end_finish();
+	tm_listen_note(node);
 	if (IsA(node, AlterSystemStmt))
 		tm_waiver_follow(((AlterSystemStmt *) node)->setstmt);
 	if (IsA(node, LockStmt))

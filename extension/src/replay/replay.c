@@ -250,6 +250,7 @@ run_adapted(JsonbContainer *record, Node *tree, const char *sql, bool second_try
 		tree = tm_trust_checks(tree, &trusts_domain);
 	if (tree == NULL || tm_create_from_spare(tree, sql, &created))
 		return created;
+	tm_clear_publications_for(tree);
 	if (!is_replacement)
 		suspended = tm_suspend_checks(tree);
 	postponed = tm_postpone_new_owner(tree, list_concat(postponed, tm_postpone_merges(tree, suspended)));
@@ -331,7 +332,7 @@ run_as_role(JsonbContainer *record, bool second_try)
 	int			gate;
 
 	take_session_user(record);
-	gate = tm_gate_enter(role);
+	gate = tm_gate_enter_logged_in(role);
 	tm_gate_take_settings(tm_settings_of_role(role, InvalidOid));
 	take_settings(record);
 	tree = read_statement(record, sql);
@@ -645,6 +646,8 @@ discard_rows(JsonbContainer *generation, int64 u)
 
 	if (u != 0)
 		tm_set_aside(rel, u);
+	if (u != 0 && next != NULL)
+		tm_log_truncation(rel);
 	table_close(rel, NoLock);
 	if (next != NULL)
 		tm_renumber(id, pg_strtoint64(next));
@@ -743,6 +746,7 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	if (history != 0)
 	{
 		tm_store_vacated_names(u);
+		tm_review_publications();
 		tm_query("SELECT tidemark.after_schema_change($1, $2)", false, lengthof(args), args);
 		tm_store_history(u, PG_GETARG_INT32(2), TM_SCHEMA_CHANGE_ID, DatumGetByteaP(history));
 	}

@@ -42,6 +42,10 @@ extern void tm_forget_index_order(void);
 /* replay.c */
 extern int64 tm_replayed_batch(void);
 
+/* publications.c */
+extern void tm_clear_publications_for(Node *tree);
+extern void tm_review_publications(void);
+
 /* restoring.c */
 extern Node *tm_keep_passwords(Node *tree, bool opened, List *own_roles);
 extern bool tm_is_passed_over(AlterTableStmt *alter, Oid relid, ColumnDef *column);
