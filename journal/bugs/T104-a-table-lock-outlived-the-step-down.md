@@ -16,4 +16,4 @@ still hold sync points back while they run, and `status` names them.
 
 **The cost.** Such a session is ended, as a writer's is.
 
-**The test.** `TestAStepDownEndsWhoeverKeepsWritersOut`.
+**The test.** `TestAStepDownEndsWhoeverUsesTheServerAsThePrimary`.

@@ -96,3 +96,8 @@ func TestAReadersTemporaryObjectsNeitherLimitNorHoldUpASequence(t *testing.T) {
 		n.expectGapNow(sql, want)
 	}
 }
+
+func TestALackOfMemoryInATrialIsNoLimit(t *testing.T) {
+	startSequenceNode(t).expectGap(`CREATE FUNCTION fits(n bigint) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN IF n > 99 THEN RAISE out_of_memory; END IF; RETURN true; END';
+		CREATE TABLE t (id bigint DEFAULT nextval('s') CHECK (fits(id)))`, history.ShortGap{Doubt: headroom.Failed})
+}
