@@ -103,15 +103,20 @@ END $$;
 --
 -- An open writer can never commit, and its locks would hold up the applier. It may have no xid yet, as after LOCK TABLE or amid a COPY, but it has
 -- locked a table. An advisory lock would exclude nobody any more, and a listener would hear nothing: see src/commit/listen.c for its lock.
+--
+-- A write that is about to be refused has its table's lock for a moment too, and its client expects an error and a connection that lasts. So that
+-- lock counts only amid a statement that may have begun before the fence closed.
 CREATE FUNCTION tidemark.end_primarys_sessions() RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
     SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
      WHERE datname = current_database() AND backend_type = 'client backend' AND pid <> pg_backend_pid() AND (
            backend_xid IS NOT NULL OR
            NOT (application_name LIKE 'tidemark %' AND usename IN (session_user, 'tidemark_peer', 'tidemark_lease')) AND pid IN (
-               SELECT pid FROM pg_locks LEFT JOIN pg_class c ON c.oid = relation
+               SELECT pid FROM pg_locks JOIN pg_stat_activity USING (pid) LEFT JOIN pg_class c ON c.oid = relation,
+                      (SELECT greatest(to_timestamp(drained_at / 1e6), now() - interval '1 s') FROM tidemark.node) fence (closed_by)
                 WHERE locktype IN ('advisory', 'userlock')
                    OR locktype = 'relation' AND relkind IN ('r', 'p') AND relpersistence <> 't' AND relnamespace <> 'pg_catalog'::regnamespace
-                      AND mode NOT IN ('AccessShareLock', 'SIReadLock', 'ShareUpdateExclusiveLock')))
+                      AND mode NOT IN ('AccessShareLock', 'SIReadLock', 'ShareUpdateExclusiveLock') AND (xact_start > closed_by) IS NOT TRUE
+                      AND (mode <> 'RowExclusiveLock' OR state <> 'idle in transaction' AND (query_start > closed_by) IS NOT TRUE)))
 $$;
 
 -- Records the side for a reign, and voids the lease.

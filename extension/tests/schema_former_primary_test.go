@@ -39,7 +39,12 @@ func TestAStepDownEndsWhoeverUsesTheServerAsThePrimary(t *testing.T) {
 	}
 	pgtest.Eventually(t, "the COPY has begun", loads)
 
-	s.run(`SELECT tidemark.take_side('standby', 2)`)
+	s.run(`SELECT tidemark.drain(1)`)
+	s.run(`BEGIN`)
+	const late = `BEGIN; PREPARE p AS TABLE t FOR UPDATE`
+	sessions[late] = s.as("postgres")
+	sessions[late].run(late)
+	s.run(`SELECT tidemark.take_side('standby', 2); COMMIT`)
 	for sql, session := range sessions {
 		if err := session.try(`SELECT`); (err != nil) != ends[sql] {
 			t.Errorf("after %s, the session gave %v", sql, err)

@@ -10,6 +10,8 @@
 
 **The fix.** The step down ends every session that has locked a table as a writer does (`tidemark.end_primarys_sessions`).
 
+**Other tries.** We first counted any such lock. But a write that is about to be refused holds one for a moment, so its statement must have begun before the fence closed.
+
 **The cost.** Such a session is ended, where it got `25006` at its commit.
 
 **The test.** `TestAStepDownEndsWhoeverUsesTheServerAsThePrimary`.
