@@ -18,4 +18,6 @@ text names. It runs as an author whose rights all the others have. If there is n
 **The cost.** A trial that joins the code of two unrelated roles fails if `PUBLIC` may not use their schemas. The failover then needs a true `MAXVALUE`, or
 `--accept-short-gaps`.
 
+That went too far, and [T3102](T3102-a-trial-could-not-use-another-roles-function.md) narrowed it.
+
 **The test.** `TestATrialLendsNoRoleAnothersRights`, with a trigger, a foreign key, a domain, a check and an operator.

@@ -241,7 +241,7 @@ func (p *place) over(col *column, sql string, columns []int16) value {
 // askAll adds a trial of some conditions, each of them with each filler. A condition that gives NULL has shown nothing. With the sample, it
 // must hold for some row, and fail for none.
 func (p *place) askAll(col *column, mayBeOver bool, conditions ...value) {
-	t := trial{authors: p.authorsAt(col), mayBeOver: mayBeOver}
+	t := trial{authors: p.authorsAt(col), upstream: p.authors, mayBeOver: mayBeOver}
 	for _, condition := range conditions {
 		for _, f := range fillers {
 			query := "SELECT WHERE " + condition(f)

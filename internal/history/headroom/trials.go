@@ -16,9 +16,10 @@ import (
 
 // trial asks how far something that the application has written takes a sequence's values.
 type trial struct {
-	// authors are the roles that have written its parts, and runner is the one as which it runs: see authors.go.
-	authors []uint32
-	runner  uint32
+	// authors are the roles that have written its parts, with the table's owner first. upstream are those of them that have had a say in the
+	// value before it came to that table. runner is the role as which it runs: see authors.go.
+	authors, upstream []uint32
+	runner            uint32
 	// Each query gives a row if the value $1 passes. They differ in what they assume, such as the other columns of the row. One that does
 	// not take the next value has assumed wrongly, and is passed over. The trial fails if all are.
 	queries []string

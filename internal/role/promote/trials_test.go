@@ -101,3 +101,9 @@ func TestALackOfMemoryInATrialIsNoLimit(t *testing.T) {
 	startSequenceNode(t).expectGap(`CREATE FUNCTION fits(n bigint) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN IF n > 99 THEN RAISE out_of_memory; END IF; RETURN true; END';
 		CREATE TABLE t (id bigint DEFAULT nextval('s') CHECK (fits(id)))`, history.ShortGap{Doubt: headroom.Failed})
 }
+
+func TestATrialMayUseWhatItsTablesOwnerHasChosenFromAnotherRole(t *testing.T) {
+	startSequenceNode(t).expectGap(`CREATE ROLE app; CREATE ROLE platform; CREATE SCHEMA util AUTHORIZATION platform; GRANT USAGE ON SCHEMA util TO app;
+		SET ROLE platform; CREATE FUNCTION util.fits(n bigint) RETURNS boolean RETURN n < 1616; CREATE DOMAIN util.id AS bigint CHECK (util.fits(VALUE));
+		SET ROLE app; CREATE TABLE t (id util.id DEFAULT nextval('s') CHECK (util.fits(id)))`, history.ShortGap{Values: 100})
+}
