@@ -13,3 +13,11 @@
 
 -- By hand: changes to rows.
 SELECT tidemark.hide_own_tables();
+
+-- Each REVOKE in a script records the object's whole list of rights as the extension's own, an operator's grants included. DROP ROLE
+-- leaves those records behind, and pg_dump then writes a statement that no copy can run. We grant only to the owner and to PUBLIC.
+UPDATE pg_catalog.pg_init_privs SET initprivs = ARRAY(
+    SELECT item FROM unnest(initprivs) item
+    WHERE EXISTS (SELECT FROM aclexplode(ARRAY[item]) WHERE grantee IN (0, grantor)))
+WHERE (classoid, objoid) IN (
+    SELECT classid, objid FROM pg_catalog.pg_depend WHERE (refclassid, refobjid) = ('pg_namespace'::regclass, 'tidemark'::regnamespace));

@@ -17,7 +17,8 @@ func TestAnUpgradeLeavesEventTriggersConsumersAndGrantsAlone(t *testing.T) {
 				s.upgradeUntil("finishing the upgrade")
 			}
 			for _, server := range []string{east, west} {
-				pgtest.Must(t, trial.Exec(t.Context(), server, `SET tidemark.internal = on`, `GRANT EXECUTE ON FUNCTION tidemark.rows_at TO PUBLIC`))
+				pgtest.Must(t, trial.Exec(t.Context(), server, `SET tidemark.internal = on`, `GRANT EXECUTE ON FUNCTION tidemark.rows_at TO PUBLIC`,
+					`GRANT EXECUTE ON FUNCTION tidemark.tables_at TO app`))
 			}
 			pgtest.Must(t, trial.Exec(t.Context(), east, `CREATE SCHEMA audit; CREATE TABLE audit.ddl (id serial PRIMARY KEY, tag text)`,
 				`CREATE FUNCTION audit.note() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audit.ddl (tag) VALUES (tg_tag); END'`,
@@ -29,6 +30,8 @@ func TestAnUpgradeLeavesEventTriggersConsumersAndGrantsAlone(t *testing.T) {
 				{east, `SELECT count(*) = 0 FROM audit.ddl`},
 				{east, `SELECT count(*) = 0 FROM pg_logical_slot_get_changes('feed', NULL, NULL) WHERE data ^@ 'table tidemark.'`},
 				{west, `SELECT has_function_privilege('app', 'tidemark.rows_at'::regproc, 'EXECUTE')`},
+				{west, `SELECT has_function_privilege('app', 'tidemark.tables_at'::regproc, 'EXECUTE')`},
+				{east, `SELECT count(*) = 0 FROM pg_init_privs, aclexplode(initprivs) WHERE grantee = 'app'::regrole`},
 			} {
 				if holds, err := trial.Ask[bool](t.Context(), check.conninfo, check.query); !holds {
 					t.Errorf("this is not true: %s (%v)", check.query, err)

@@ -50,6 +50,9 @@ func TestWritesGoOnThroughARollingUpgrade(t *testing.T) {
 				pgtest.Must(t, s.as(primary, fmt.Sprintf(`ALTER TABLE shard_0000.notes ADD c%d int DEFAULT 1`, steps),
 					fmt.Sprintf(`INSERT INTO shard_0000.notes (note) VALUES ('%d')`, steps)))
 				s.awaitNote(standby, fmt.Sprint(steps))
+				if step == "switching over to east" {
+					l.awaitLoad() // the runbook has one switchover, and "reconcile" takes a write after the way back for a stale one
+				}
 				if strings.HasPrefix(step, "switching over") {
 					primary, standby = standby, primary
 				}
@@ -92,6 +95,17 @@ func TestTheFormatRisesOnlyOnceEverythingRunsThisRelease(t *testing.T) {
 	}
 	s.refuses(s.tidemark(s.former, "witness", "--name", "witness"), "It has format 3")
 	s.awaitWrites("east")
+
+	t.Log("a rebuild of etcd keeps the format")
+	for _, leader := range append(s.lab.Leaders("east"), s.lab.Leaders("west")...) {
+		pgtest.Eventually(t, leader.Name+" has pinned the raised record", func() bool {
+			pinned, _ := trial.Ask[bool](t.Context(), leader.AdminConninfo, `SELECT pins::text ~ 'format"+: ?3' FROM tidemark.pins`)
+			return pinned
+		})
+	}
+	s.must(s.labTool(s.present, "fault", "lose-etcd"))
+	s.must(s.tidemark(s.present, "rebuild", "--yes"))
+	s.refuses(s.command(s.former, "tidemark", "-c", stale, "switchover", "--to", "west", "--yes"), "It has format 3")
 }
 
 // The primary is lost when only the standby's servers have the new library. It rejoins with the old one.

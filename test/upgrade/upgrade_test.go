@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -31,7 +32,7 @@ func (s *site) use(primary, standby string) legacy {
 	l := legacy{primary: primary, standby: standby, proof: filepath.Join(s.TempDir(), "proof.json"), transfers: filepath.Join(s.TempDir(), "transfers")}
 	load := s.labTool(s.former, "load", "--rate", "100", "--for", "20s", "--record", l.transfers)
 	pgtest.Must(s, load.Start())
-	l.awaitLoad = func() { pgtest.Must(s, load.Wait()) }
+	l.awaitLoad = sync.OnceFunc(func() { pgtest.Must(s, load.Wait()) })
 	pgtest.Eventually(s, "transfers have been made", func() bool {
 		made, _ := trial.Ask[int](s.Context(), s.lab.Leaders(primary)[0].Conninfo, `SELECT count(*) FROM shard_0000.ledger`)
 		return made > 20
