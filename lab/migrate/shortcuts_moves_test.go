@@ -16,7 +16,13 @@ var gameTables = []string{"accounts", "payments", "events"}
 // rounds are played once each, in a random order, with a sync point after each.
 var rounds = []func(*game){
 	(*game).load, (*game).buildConcurrently,
-	(*game).migration, (*game).migration,
+	func(g *game) { g.migration(g.table(), pick(g, alterations)) },
+	func(g *game) {
+		for _, table := range gameTables {
+			g.migration(table, func(g *game, table string) { g.run("ALTER TABLE %s DROP doc", table) })
+			g.catchUp()
+		}
+	},
 	(*game).transactions, (*game).transactions, (*game).transactions, (*game).transactions, (*game).backlog,
 	func(g *game) { g.teachCode(""); g.fill(g.table()) },
 	func(g *game) { g.changeKinds(""); g.touch("accounts") },
@@ -91,15 +97,13 @@ func (g *game) buildConcurrently() {
 	g.run("CREATE INDEX CONCURRENTLY %s ON %s (%s)", g.name("built"), g.table(), pick(g, []string{"n", "code, n", "kind(code), id"}))
 }
 
-// migration tries a change of a table and takes it back, fills the table, and changes it after all.
-func (g *game) migration() {
-	table := g.table()
+// migration tries a change of a table and takes it back, writes every row, and changes the table after all. The last two come in one
+// message, so that the decoder mostly reads the rows when the catalogs already have that change.
+func (g *game) migration(table string, attempt func(*game, string)) {
 	g.run("BEGIN; SAVEPOINT attempt")
-	pick(g, alterations)(g, table)
-	g.run("ROLLBACK TO attempt; COMMENT ON SCHEMA shard_1 IS '%s'", g.name("version"))
-	g.fill(table)
-	pick(g, alterations)(g, table)
-	g.run("COMMIT")
+	attempt(g, table)
+	g.run("ROLLBACK TO attempt; RELEASE attempt; CREATE TABLE %s ()", g.name("version"))
+	g.run("UPDATE %s SET n = 4 - n; ALTER TABLE %[1]s ADD %s int; COMMIT", table, g.name("extra"))
 }
 
 func (g *game) transactions() {
