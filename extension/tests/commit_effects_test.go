@@ -75,3 +75,13 @@ func TestAClientThatDoesNotReadItsRefusalHoldsNoMarkBack(t *testing.T) {
 func TestAWriteThatIsRefusedAtItsCommitLeavesNoTimestamp(t *testing.T) {
 	commitExpect(t, startLossServer(t).session(anyLoss), payment, "", noLoss, "", payment, "TM001", `SELECT tidemark.last_commit_ts() IS NULL`, "t")
 }
+
+func TestAProceduresCommitCountsUntilItsLastTransactionHasEnded(t *testing.T) {
+	s := startLossServer(t)
+	const call = `DO $$BEGIN ` + payment + `; COMMIT; ` + payment + `; SET LOCAL tidemark.epoch = %d; END$$`
+	callOnWire(t, s.session(anyLoss), extendedQueries(&pgproto3.Sync{}, fmt.Sprintf(call, 99))...).expect(t, "cut off")
+	callOnWire(t, s.session(anyLoss), extendedQueries(&pgproto3.Sync{}, fmt.Sprintf(call, 99), `SELECT`)...).expect(t, "cut off")
+	app := s.session(anyLoss)
+	callOnWire(t, app, extendedQueries(&pgproto3.Sync{}, fmt.Sprintf(call, 1))...).expect(t, "")
+	commitExpect(t, app, `SET LOCAL tidemark.epoch = 99; `+payment, "25006")
+}

@@ -114,3 +114,28 @@ func TestTheTimeoutOfATransactionOrAFunctionEndsItsWait(t *testing.T) {
 		}
 	}
 }
+
+func TestAProcedureThatRollsBackStillWaitsForWhatItFound(t *testing.T) {
+	s := startLossServer(t)
+	s.Exec(`CREATE TABLE late (a int PRIMARY KEY DEFERRABLE INITIALLY DEFERRED); GRANT ALL ON late TO app`)
+	commitAwait(t, s.admin, `clock > boot_ceiling FROM tidemark.state()`)
+	s.tell(0)
+	commitExpect(t, s.session(anyLoss), `INSERT INTO k VALUES (1); INSERT INTO late VALUES (1)`, "")
+	const insert = `DO $$BEGIN INSERT INTO k VALUES (1); EXCEPTION WHEN unique_violation THEN ROLLBACK; `
+	retries := map[string]string{
+		insert + `END$$`:        "",
+		insert + `RAISE; END$$`: "23505",
+		`DO $$BEGIN INSERT INTO late VALUES (1); COMMIT; END$$`:    "23505",
+		`DO $$BEGIN PERFORM FROM k; RAISE unique_violation; END$$`: "23505",
+	}
+	for retry := range retries {
+		s.unanswered(noLoss, retry)
+	}
+	s.unanswered(anyLoss, `DO $$BEGIN SET LOCAL tidemark.max_loss = 0; INSERT INTO k VALUES (1) ON CONFLICT DO NOTHING; ROLLBACK; END$$`)
+	commitExpect(t, s.session(noLoss+`; SET tidemark.max_loss_timeout = 1`),
+		`DO $$BEGIN CREATE TEMP TABLE mine (a int UNIQUE); INSERT INTO mine VALUES (1), (1); END$$`, "23505")
+	s.tell(0)
+	for retry, want := range retries {
+		commitExpect(t, s.session(noLoss), retry, want)
+	}
+}

@@ -54,6 +54,8 @@ extern void tm_effects_init(void);
 extern void tm_effects_note(void);
 extern bool tm_effects_exist(void);
 extern void tm_effects_forget(void);
+extern void tm_effects_after_procedure(void);
+extern void tm_effects_after_transaction(void);
 extern void tm_effects_after_utility(Node *statement);
 
 /* finding.c */
@@ -160,7 +162,8 @@ extern void tm_note_write(void);
 
 extern void tm_statement_init(void);
 extern TmWrites tm_writes(void);
-extern void tm_forget_writes(void);
+extern void tm_forget_writes(bool aborted);
+extern bool tm_in_procedure(void);
 extern bool tm_holds_lasting(char relkind);
 extern bool tm_has_written_unseen(void);
 extern bool tm_reign_has_changed(void);

@@ -29,6 +29,7 @@
 static ExecutorFinish_hook_type next_executor_finish;
 
 static bool has_effect;			/* the client's present statement */
+static bool outlasts_statement; /* that was a procedure, whose last transaction is still open */
 static bool wrote_foreign;		/* this transaction */
 
 /* Loading the extension changes nothing; enrolling does. */
@@ -44,10 +45,23 @@ tm_effects_exist(void)
 	return has_effect;
 }
 
+/* In the extended protocol a procedure's completion is sent before its last transaction commits.  A refusal of that one still speaks for all of it. */
+void
+tm_effects_after_procedure(void)
+{
+	outlasts_statement = has_effect;
+}
+
+void
+tm_effects_after_transaction(void)
+{
+	outlasts_statement = false;
+}
+
 void
 tm_effects_forget(void)
 {
-	has_effect = false;
+	has_effect = outlasts_statement;
 }
 
 static void

@@ -49,6 +49,7 @@ static struct
 void
 tm_finding_note(void)
 {
+	tm_withhold_watch();
 	finding.possible = true;
 	finding.began_on_primary |= tm_mode_is_primary(tm_mode());
 }
@@ -237,10 +238,12 @@ tm_finding_before_commit(void)
 bool
 tm_finding_before_conflict(void)
 {
-	if (!tm_writes().fenced)
-		return true;			/* the table is a temporary one, or the session is ours */
+	/* A function can raise it after a mere look, and a procedure after its write has been rolled back. */
+	if (!tm_writes().fenced && !(finding.possible && tm_serves_application()))
+		return true;
 	if (!await_replica())
 		return false;
+	tm_max_loss_ask(tm_max_loss_ms);
 	if (tm_max_loss_asked() == TM_ANY_LOSS)
 		return true;
 	tm_max_loss_before_conflict();

@@ -246,6 +246,12 @@ tm_max_loss_end(bool committed, bool top_level)
 		tm_withhold_after_abort();
 	if (!top_level)
 		return;
+	/* What a procedure has found outlives its ROLLBACK, and so does the bound that it had asked for. */
+	if (!committed && tm_in_procedure())
+	{
+		memset(&reply, 0, sizeof(reply));
+		return;
+	}
 	if (committed && reply.goal > 0)
 		tm_withhold(reply.reign, reply.goal, reply.decided_at, reply.timeout_ms);
 	function_timeout_ms = 0;

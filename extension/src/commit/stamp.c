@@ -507,7 +507,8 @@ on_transaction_event(XactEvent event, void *arg)
 	tm_receipt_give(event != XACT_EVENT_ABORT, commit.ts, commit.floor);
 	land();
 	tm_decision_forget();
-	tm_forget_writes();
+	tm_forget_writes(event == XACT_EVENT_ABORT);
+	tm_effects_after_transaction();
 	holds_marks = false;
 	durable_required = false;
 	need_required = TM_NEED_NOTHING;

@@ -74,14 +74,23 @@ tm_writes(void)
 	return writes;
 }
 
+bool
+tm_in_procedure(void)
+{
+	return in_procedure;
+}
+
 void
-tm_forget_writes(void)
+tm_forget_writes(bool aborted)
 {
 	memset(&writes, 0, sizeof(writes));
-	began_in_reign = 0;
 	ran_volatile_c = false;
 	forced_read_only = false;
 	tm_nextval_forget();
+	/* A procedure that rolls back still knows what it has seen, and may tell its client. */
+	if (aborted && in_procedure && tm_finding_is_possible())
+		return;
+	began_in_reign = 0;
 	tm_finding_forget();
 }
 
@@ -526,6 +535,8 @@ on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, 
 	writes.local |= kind == MAINTAINS || kind == WRITES_TEMPORARY;
 	if (kind == WRITES)
 		tm_effects_after_utility(node);
+	if (IsA(node, CallStmt) || IsA(node, DoStmt))
+		tm_effects_after_procedure();
 	if (finishing)
 		tm_prepared_end_finish();
 	tm_listen_note(node);

@@ -165,14 +165,28 @@ await_release(void)
 	RESUME_INTERRUPTS();
 }
 
-/* Does an error message have this field?  Each is a letter, a text and a zero. */
+/* Does an error message have a field that begins with these bytes?  Each is a letter, a text and a zero. */
+static bool
+has_field_start(const char *body, size_t length, const char *start, size_t size)
+{
+	for (const char *at = body; at < body + length; at += strlen(at) + 1)
+		if (strncmp(at, start, size) == 0)
+			return true;
+	return false;
+}
+
 static bool
 has_field(const char *body, size_t length, const char *field)
 {
-	for (const char *at = body; at < body + length; at += strlen(at) + 1)
-		if (strcmp(at, field) == 0)
-			return true;
-	return false;
+	return has_field_start(body, length, field, strlen(field) + 1);
+}
+
+/* Does this error say that a row is already there, other than in a temporary table? */
+static bool
+is_conflict(const char *body, size_t length)
+{
+	return (has_field(body, length, "C23505") || has_field(body, length, "C23P01")) &&
+		!has_field_start(body, length, "spg_temp_", strlen("spg_temp_"));
 }
 
 /* Does this error promise that nothing was written, so that clients try again by themselves?  The last is a refused decision. */
@@ -189,7 +203,7 @@ why_misleading(const char *body, size_t length)
 {
 	if (tm_effects_exist() && is_refusal(body, length))
 		return "A transaction was refused after its statement had committed another, or had committed on a foreign server.";
-	if ((has_field(body, length, "C23505") || has_field(body, length, "C23P01")) && !tm_finding_before_conflict())
+	if (is_conflict(body, length) && !tm_finding_before_conflict())
 		return "A write has met a row that this server cannot vouch for.";
 	return NULL;
 }
