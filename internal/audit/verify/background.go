@@ -135,16 +135,26 @@ func (s *Service) record(ctx context.Context, a *audit, point uint64) error {
 	return nil
 }
 
-// recordSchemas replaces what is known of the schemas and roles, and keeps all that the last deep scan found otherwise.
-func (s *Service) recordSchemas(ctx context.Context, a *audit) error {
+// recordShard keeps what a deep verification of one shard has found on the primary. Nothing else remembers that.
+func (s *Service) recordShard(ctx context.Context, a *audit, shard string) error {
+	if err := s.recordSome(ctx, a, func(m Mismatch) bool { return m.Shard == shard && (m.In == InPrimary || m.In == InBoth) }); err != nil {
+		return err
+	}
+	_ = a.amendQuarantine(ctx, func(*pgx.Batch) {}) // as in record
+	return nil
+}
+
+// recordSome replaces the findings of some kind, and keeps all that the last deep scan found otherwise.
+func (s *Service) recordSome(ctx context.Context, a *audit, isMeant func(Mismatch) bool) error {
 	return a.recording(ctx, func(conn *pgx.Conn) error {
 		if err := s.load(ctx, conn, a.role.Reign); err != nil {
 			return err
 		}
 		last := s.Scans()
-		found := slices.DeleteFunc(append([]Mismatch{}, last.Mismatches...), Mismatch.isOfObjects)
+		found := slices.DeleteFunc(append([]Mismatch{}, last.Mismatches...), isMeant)
 		for _, m := range a.found {
-			if m.isOfObjects() {
+			if isMeant(m) {
+				m.Rows = nil // as in record
 				found = append(found, m)
 			}
 		}

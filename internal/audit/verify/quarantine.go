@@ -311,11 +311,12 @@ func (a *audit) amendQuarantine(ctx context.Context, queue func(*pgx.Batch)) err
 			return err
 		}
 	}
-	statements.Queue(`SELECT $1::text, shard, name, found, false FROM tidemark.quarantine WHERE damaged = $2 ORDER BY 2, 3`, a.Server.Node, InStandby).
+	statements.Queue(`SELECT $1::text, shard, name, found, false, 0::bigint FROM tidemark.quarantine WHERE damaged = $2 ORDER BY 2, 3`, a.Server.Node, InStandby).
 		Query(collect(&tables))
 	statements.Queue(`
-		SELECT $1::text, m ->> 'shard', m ->> 'table', finished, true FROM tidemark.scans, jsonb_array_elements(mismatches) m
-		WHERE reign = $2 AND m ->> 'in' IN ($3, $4) ORDER BY 2, 3`, a.Server.Node, int64(a.role.Reign), InPrimary, InBoth).
+		SELECT $1::text, m ->> 'shard', m ->> 'table', finished, true, CASE WHEN $5 THEN coalesce((m ->> 'table_id')::bigint, 0) ELSE 0 END
+		FROM tidemark.scans, jsonb_array_elements(mismatches) m
+		WHERE reign = $2 AND m ->> 'in' IN ($3, $4) ORDER BY 2, 3`, a.Server.Node, int64(a.role.Reign), InPrimary, InBoth, a.role.Upgraded()).
 		Query(collect(&onPrimary))
 	// With no retry here: the lock is held, and the caller knows whether its verdict is still good.
 	once := a.aside()

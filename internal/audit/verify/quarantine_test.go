@@ -1,6 +1,7 @@
 package verify_test
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -178,4 +179,37 @@ func TestDamageThatABaseSnapshotFindsIsQuarantined(t *testing.T) {
 		t.Fatal("a table that is known to be wrong was read")
 	}
 	s.refuses("switchover", "--yes", "--deadline", "10m")
+}
+
+// damagePrimary changes a row on n0's primary with no word in its log, and lets a verification of that shard find it.
+func (s site) damagePrimary() {
+	s.Helper()
+	s.fresh()
+	s.spoilCold("east", func(heap []byte) { heap[bytes.Index(heap, []byte("note-12345"))] = 'N' })
+	s.expect("--deep --shard shard_0000", "primary shard_0000.cold")
+}
+
+func TestDamageOnThePrimaryIsRememberedFromOneShardAndAcrossARename(t *testing.T) {
+	s := startSite(t, rig.Options{})
+	s.damagePrimary()
+	s.write(`ALTER TABLE shard_0000.cold RENAME TO renamed`)
+	s.must("switchover", "--yes", "--deadline", "10m")
+	pgtest.Eventually(t, "the former primary's table is in quarantine", func() bool {
+		return ask[bool](s, "east", `SELECT EXISTS (SELECT FROM tidemark.quarantine WHERE name = 'renamed')`)
+	})
+}
+
+func TestKnownDamageOnThePrimaryIsNotCopiedUnasked(t *testing.T) {
+	s := startSite(t, rig.Options{})
+	s.damagePrimary()
+	pgtest.Must(t, s.Kill(t.Context(), "agent:east-n0"))
+	pgtest.Must(t, s.DropSlot(t.Context(), "server:east-n0"))
+	pgtest.Must(t, s.Start(t.Context(), "agent:east-n0"))
+	pgtest.Eventually(t, "the status says why the node is not copied", func() bool {
+		if strings.Contains(s.LogTail("agent:west-n0-a", 1<<20), "will be copied again") {
+			t.Fatal("the node has given up the good rows")
+		}
+		out, _ := s.Tidemark(t.Context(), "status", "--json").Output()
+		return strings.Contains(string(out), "damaged table shard_0000.cold")
+	})
 }
