@@ -334,22 +334,23 @@ func (s *session) missedPoints(ctx context.Context, u fleet.Timestamp) (missed [
 	if err != nil {
 		return nil, err
 	}
+	from := max(last.Number, s.role.Base.Number) + 1
 	read := func(ctx context.Context, older ledger.Source) (err error) {
-		from := max(last.Number, s.role.Base.Number) + 1
 		missed, err = firstAbove(ctx, ledger.NewCursor(s.Store, older, from).OrLater(), s.head, u, maxMissed)
 		return err
 	}
-	// A failover cannot wait for servers that do not answer.
-	if !s.role.CatchingUp {
-		everywhere, cancel := context.WithTimeout(ctx, missedTimeout)
-		defer cancel()
-		var older ledger.Source = ledger.NewTables(s.Config)
-		if last.Number > 0 && len(s.seconds) > 0 { // the other nodes prune what they have archived
-			older = ledger.NewOlder(s.Config)
-		}
-		if read(everywhere, older) == nil {
-			return missed, nil
-		}
+	// A failover waits for other servers only if etcd no longer has all the markers.
+	if s.role.CatchingUp && read(ctx, s.Store) == nil && len(missed) > 0 && s.etcdHas(ctx, from) {
+		return missed, nil
+	}
+	everywhere, cancel := context.WithTimeout(ctx, missedTimeout)
+	defer cancel()
+	var older ledger.Source = ledger.NewTables(s.Config)
+	if last.Number > 0 && len(s.seconds) > 0 { // the other nodes prune what they have archived
+		older = ledger.NewOlder(s.Config)
+	}
+	if read(everywhere, older) == nil {
+		return missed, nil
 	}
 	err = read(ctx, s.Store)
 	if problem.Has(err, problem.NoSuchPoint) || problem.Has(err, problem.Corrupt) {
@@ -357,4 +358,9 @@ func (s *session) missedPoints(ctx context.Context, u fleet.Timestamp) (missed [
 		return missed, nil
 	}
 	return missed, err
+}
+
+func (s *session) etcdHas(ctx context.Context, number uint64) bool {
+	markers, err := s.Store.Markers(ctx, number, 1)
+	return err == nil && len(markers) > 0 && markers[0].IsFirstFrom(number)
 }
