@@ -16,7 +16,7 @@ import (
 // as archived, and be pruned. A node's first agent to use an archive puts a signpost in it. That there is one at this address is
 // noted twice: in etcd, for an agent that is new to the node, and on each agent's disk, for when etcd is away or has been rebuilt.
 func (s *shift) requireSameArchive(ctx context.Context) error {
-	note := filepath.Join(s.config.StateDir, string(s.server.Name), "archive-address")
+	note := s.addressFile()
 	address := s.address()
 	noted, err := os.ReadFile(note)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -29,6 +29,15 @@ func (s *shift) requireSameArchive(ctx context.Context) error {
 		return durable.WriteFile(note, []byte(address), 0o600)
 	}
 	return s.archive.RequireSignpost(ctx, s.server.Node)
+}
+
+func (s *shift) addressFile() string {
+	return filepath.Join(s.config.StateDir, string(s.server.Name), "archive-address")
+}
+
+func (s *shift) hasUsedArchive() bool {
+	noted, _ := os.ReadFile(s.addressFile()) // requireSameArchive reports a failure
+	return string(noted) == s.address()
 }
 
 func (s *shift) address() string { return s.config.Archive.URL + " " + s.config.Deployment }

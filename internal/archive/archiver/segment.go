@@ -33,11 +33,13 @@ func readHistory(ctx context.Context, conn *pgx.Conn, work func(pgx.Tx) error) e
 // One sync point may have more changes than state_dir has room for. Only then does the transaction stay open while the store takes them.
 func (s *shift) writeSegment(ctx context.Context, from archive.Point) (archive.Segment, error) {
 	segment, err := s.writeSegmentTo(ctx, from, func(key string) (*archive.Writer, error) { return s.archive.Create(key, s.scratch) })
-	if (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && !problem.Has(err, archive.Unavailable) {
+	if isFull(err) && !problem.Has(err, archive.Unavailable) {
 		return s.writeSegmentTo(ctx, from, func(key string) (*archive.Writer, error) { return s.archive.CreateStreamed(ctx, key) })
 	}
 	return segment, err
 }
+
+func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 func (s *shift) writeSegmentTo(ctx context.Context, from archive.Point, create func(key string) (*archive.Writer, error)) (segment archive.Segment, err error) {
 	var w *archive.Writer

@@ -145,6 +145,10 @@ func (s *shift) step(ctx context.Context, flush bool) error {
 		for before := (archive.Point{}); s.cursor != before && s.cursor.Number != 0 && s.cursor.Number < newest.Number; {
 			before = s.cursor
 			if err := s.advance(ctx); err != nil {
+				if isFull(err) && problem.Has(err, archive.Unavailable) { // only expiry can end that
+					_, failure := s.archive.ExpireAsOf(ctx, s.server.Node, s.config.Retention.Archive, time.Now(), newest.U)
+					s.log.Debug("tried to make room in the archive", "error", failure)
+				}
 				return err
 			}
 			// A long backlog must not keep a base snapshot waiting, nor pruning.
@@ -181,10 +185,13 @@ func (s *shift) catchUpWithLedger(ctx context.Context) error {
 
 // survey forgets what it knew of the archive, in case that has lost something that the node still has.
 func (s *shift) survey(ctx context.Context) (err error) {
-	if err := s.requireSameArchive(ctx); err != nil {
+	err = s.requireSameArchive(ctx)
+	if s.hasUsedArchive() { // above all while the archive is gone, since an agent that is new to the node then has only this note
+		s.renewNote(ctx)
+	}
+	if err != nil {
 		return err
 	}
-	s.renewNote(ctx)
 	first := s.catalog == nil
 	if s.catalog, err = s.archive.CatalogFrom(ctx, s.server.Node, cmp.Or(s.oldest.Number, archive.Newest)); err != nil {
 		return err

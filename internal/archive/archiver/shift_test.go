@@ -164,3 +164,17 @@ clusters:
 		t.Fatal("history may be pruned although it is not archived")
 	}
 }
+
+func TestARebuiltEtcdIsToldOfAnArchiveThatIsNotMounted(t *testing.T) {
+	mount := t.TempDir()
+	leader := newShift(t, mount)
+	pgtest.Must(t, leader.survey(t.Context()))
+	pgtest.Must(t, os.RemoveAll(filepath.Join(mount, "d")))
+	successor := newShift(t, mount)
+	leader.ledger, leader.role.Identity.ID = successor.ledger, "rebuilt"
+	for _, s := range []*shift{leader, successor} {
+		if err := s.survey(t.Context()); !problem.Has(err, archive.Unavailable) {
+			t.Fatalf("with the mount gone, an agent listed it with %v", err)
+		}
+	}
+}

@@ -12,15 +12,20 @@ import (
 	"github.com/tidemark-db/tidemark/lab/trial"
 )
 
-// awaitBaseAfter waits for a base snapshot of n0 at a later sync point.
+// bases lists those of n0.
+func (s *site) bases() []archive.Point {
+	s.Helper()
+	var listing struct {
+		Nodes []struct{ Bases []archive.Point }
+	}
+	s.run(&listing, "archive list")
+	return listing.Nodes[0].Bases
+}
+
 func (s *site) awaitBaseAfter(number uint64) {
 	s.Helper()
 	pgtest.Eventually(s.T, "there is a newer base snapshot", func() bool {
-		var listing struct {
-			Nodes []struct{ Bases []archive.Point }
-		}
-		s.run(&listing, "archive list")
-		bases := listing.Nodes[0].Bases
+		bases := s.bases()
 		return bases[len(bases)-1].Number > number
 	})
 }

@@ -201,3 +201,18 @@ func TestASegmentMayBeLargerThanTheRoomInStateDir(t *testing.T) {
 	s.awaitRestorable(large)
 	s.expect(large)
 }
+
+func TestAFullArchiveStillExpires(t *testing.T) {
+	folder := t.TempDir()
+	if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", folder).CombinedOutput(); err != nil {
+		t.Skipf("a small disk cannot be mounted: %s", out)
+	}
+	t.Cleanup(func() { _ = exec.Command("umount", "-l", folder).Run() })
+	s := startSite(t, rig.Options{Tune: func(c *config.Config) {
+		c.Archive.URL, c.Archive.BaseEvery, c.Retention.History, c.Retention.Archive = "file://"+folder, 2*time.Second, time.Second, 30*time.Second
+	}})
+	first := s.archived()
+	s.awaitBaseAfter(first.Number)
+	_ = os.WriteFile(filepath.Join(folder, "filler"), make([]byte, 64<<20), 0o600) // it takes all the room that there is
+	pgtest.Eventually(t, "the first base snapshot has expired", func() bool { return s.bases()[0].Number > first.Number })
+}
