@@ -184,11 +184,14 @@ func TestARefillDuringAFailoverSealsTheSyncPointsThatEtcdHasTrimmed(t *testing.T
 	pgtest.Must(t, o.EmptyDisk(ctx, "server:west-n0"))
 	o.bucket.Set(objectstore.Well)
 	pgtest.Must(t, o.store.TrimMarkers(ctx, paid.Number+1))
-	failover := o.Tidemark(ctx, "failover", "--yes", "--to", "west", "--deadline", "10m")
-	pgtest.Must(t, failover.Start())
-	pgtest.Eventually(t, "the failover has begun", func() bool { return o.role().Phase != fleet.Open })
+	ended := make(chan error, 1)
+	go func() {
+		_, err := o.Output(ctx, "failover", "--yes", "--to", "west", "--accept-closed-nodes", "--deadline", "10m") // for the silent agent
+		ended <- err
+	}()
+	pgtest.Eventually(t, "the failover has begun", func() bool { return o.role().Phase != fleet.Open || len(ended) > 0 })
 	pgtest.Must(t, o.Start(ctx, "agent:west-n0"))
-	pgtest.Must(t, failover.Wait())
+	pgtest.Must(t, <-ended)
 	cfg, err := config.Load(o.ConfigPath())
 	pgtest.Must(t, err)
 	pgtest.Eventually(t, "the sync point can be restored", func() bool {
