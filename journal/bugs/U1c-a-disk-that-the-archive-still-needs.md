@@ -90,3 +90,6 @@ which never passes, and says nothing of the data, holds the fleet's sync points 
 **A silent partner was taken for one that had nothing,** if the archive had nothing either. The node now waits for it, if its twin has an outline from before the frames that could be found.
 
 Not tried: a second spool that fails in the middle at every attempt. The rewind may then never get past the change of source, and waits for the operator.
+
+**Still open.** A copied node could join the barrier only once its base snapshot is stored. That was read through, and not built. A base snapshot is taken at a published sync point, so it would need
+a kind without a marker. And with the archive away, a new deployment would have no sync point, and so no failover, at all.
