@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
@@ -321,7 +322,13 @@ func (a *audit) amendQuarantine(ctx context.Context, queue func(*pgx.Batch)) err
 	// With no retry here: the lock is held, and the caller knows whether its verdict is still good.
 	once := a.aside()
 	once.patience = 0
-	err := once.connected(ctx, func(conn *pgx.Conn) error { return conn.SendBatch(ctx, statements).Close() })
+	err := once.connected(ctx, func(conn *pgx.Conn) error {
+		// Nobody would see the entry while its commit waited for a replica that is down.
+		if err := database.CommitLocally(ctx, conn); err != nil {
+			return err
+		}
+		return conn.SendBatch(ctx, statements).Close()
+	})
 	q.mu.Lock()
 	if q.settled = false; err == nil {
 		if len(tables) > len(q.tables) {

@@ -213,3 +213,17 @@ func TestKnownDamageOnThePrimaryIsNotCopiedUnasked(t *testing.T) {
 		return strings.Contains(string(out), "damaged table shard_0000.cold")
 	})
 }
+
+func TestDamageIsQuarantinedWhileTheReplicaIsDown(t *testing.T) {
+	s := startSite(t, rig.Options{Replicas: 1})
+	before := s.fresh()
+	s.tamper(`UPDATE shard_0000.cold SET note = 'x' WHERE id = 7`)
+	pgtest.Must(t, s.Kill(t.Context(), "west-n0-b"))
+	scan := s.Tidemark(t.Context(), "verify", "--deep")
+	pgtest.Must(t, scan.Start())
+	t.Cleanup(func() { _ = scan.Wait() })
+	pgtest.Eventually(t, "the table is in quarantine", func() bool { return ask[bool](s, "west", `SELECT EXISTS (SELECT FROM tidemark.quarantine)`) })
+	if !s.refusesCold(before) {
+		t.Fatal("a table that is known to be wrong was read")
+	}
+}
