@@ -6,7 +6,8 @@
 
 **The cause.** The commit of the entry waited for the replica.
 
-**The fix.** It waits only for the server's own disk.
+**The fix.** It waits only for the server's own disk. A verification that has found anything but damaged rows of that server still waits for the replica
+before it ends, after the quarantine has begun.
 
 **The cost.** A replica that is promoted before it has caught up lacks the entry. It has its own disk, and its own scans.
 

@@ -83,11 +83,11 @@ func (s *Service) finishPass(ctx context.Context, a *audit, head fleet.Marker) e
 	return s.record(ctx, a, a.progress.Point)
 }
 
-// recording is connected, for a step that stores what the audit has found. Only a finding must reach the node's replica, so an audit that
-// has none ends although that is away.
+// recording is connected, for a step that stores what the audit has found. A finding must reach the node's replica, unless it is about
+// this server's own rows. An audit that has no other ends although the replica is away.
 func (a *audit) recording(ctx context.Context, step func(*pgx.Conn) error) error {
 	return a.connected(ctx, func(conn *pgx.Conn) error {
-		if len(a.found) == 0 {
+		if !slices.ContainsFunc(a.found, func(m Mismatch) bool { return m.In != InStandby }) {
 			if err := database.CommitLocally(ctx, conn); err != nil {
 				return err
 			}

@@ -221,8 +221,9 @@ func TestDamageIsQuarantinedWhileTheReplicaIsDown(t *testing.T) {
 	pgtest.Must(t, s.Kill(t.Context(), "west-n0-b"))
 	scan := s.Tidemark(t.Context(), "verify", "--deep")
 	pgtest.Must(t, scan.Start())
-	t.Cleanup(func() { _ = scan.Wait() })
-	pgtest.Eventually(t, "the table is in quarantine", func() bool { return ask[bool](s, "west", `SELECT EXISTS (SELECT FROM tidemark.quarantine)`) })
+	ended := make(chan error, 1)
+	go func() { ended <- scan.Wait() }()
+	pgtest.Eventually(t, "the verification ends", func() bool { return len(ended) > 0 })
 	if !s.refusesCold(before) {
 		t.Fatal("a table that is known to be wrong was read")
 	}
