@@ -78,8 +78,6 @@ func archiveListCommand(o *options) *cobra.Command {
 			if l.Holds, err = a.Holds(cmd.Context()); err != nil {
 				return err
 			}
-			// By the archive's time, as expiry goes, since this machine's clock may be ahead.
-			l.Holds = slices.DeleteFunc(l.Holds, func(h archive.Hold) bool { return h.Lapsed(view.Span().To.U.Time().Add(-time.Minute)) })
 			for _, c := range view.Catalogs {
 				node := archivedNode{Node: c.Node, Bases: []archive.Point{}, Segments: len(c.Segments), Through: c.Span().To}
 				for _, b := range c.Bases {

@@ -6,7 +6,7 @@
 
 **The cause.** The agent deleted by name what it had read earlier.
 
-**The fix.** Agents delete only the lapsed holds of restores. An operator's counts for nothing once it has lapsed, and is not listed, but stays until it is released.
+**The fix.** Agents delete only the lapsed holds of restores. An operator's counts for nothing once it has lapsed, but stays in the list until it is released.
 
 **The cost.** Two small objects for each.
 
