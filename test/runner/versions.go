@@ -29,6 +29,7 @@ var versions = []version{
 	}, `give "make test" its pg_config as NEWER_PG_CONFIG, or install micromamba`},
 	{"older", "15.18", map[string]*regexp.Regexp{
 		"extension/tests": regexp.MustCompile(`RowsPlugin(Streams|SendsNoPieces|Loses)|RolledBack|Subtransactions`),
+		"lab/migrate":     regexp.MustCompile(`^TestShortcutsAgreeWithPlainSQL`),
 	}, `give "make test" its pg_config as OLDER_PG_CONFIG`},
 }
 
