@@ -236,7 +236,6 @@ func (m *Memory) etcdGrounds(ctx context.Context, env Env, role fleet.Role, serv
 // Unfence gives a server of the primary one lease, on the word of the operator who calls it that the standby has not been
 // promoted. Its agent goes on from there. A standby that says otherwise still stops it.
 func Unfence(ctx context.Context, env Env, role fleet.Role) error {
-	env.ByOperator = true
 	if env.TakeDisk {
 		env.Server = leaderOrHeir(ctx, env)
 	}

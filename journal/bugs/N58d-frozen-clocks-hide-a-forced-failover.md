@@ -10,3 +10,7 @@ So it comes down to [the operator's word](../../docs/runbooks/lost-etcd.md#force
 
 The case leaves the other machines' wall clocks right, since the lab cannot set them. That does not help: an agent shares its server's clocks, and renews by itself. To it the others look like machines whose clocks were stepped
 while the standby's region is lost, and that must stop no writes. The only ways out are the hook `fence`, or stopping the primary whenever the standby is silent.
+
+## Mended
+
+2027-01-09. A failover can be forced only once the hook `fence` has stopped the old primary, which then cannot wake with its lease. See [N52](N52-a-forced-failover-on-a-false-word.md), whose test covers this.
