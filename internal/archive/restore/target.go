@@ -155,11 +155,11 @@ func (n *node) claim(ctx context.Context, shard string, memory int64) (err error
 }
 
 // release makes the target an ordinary database.
-func (n *node) release(ctx context.Context, members []config.Server) error {
+func (n *node) release(ctx context.Context, m members) error {
 	if n.drill != nil {
 		return n.endDrill(ctx)
 	}
-	opens, err := n.open(ctx, members)
+	opens, err := n.open(ctx, m)
 	if err != nil {
 		return err
 	}
