@@ -159,6 +159,8 @@ register_worker(const char *name, const char *function)
 void
 tm_shared_init(void)
 {
+	static char *only_shown;
+
 	DefineCustomStringVariable("tidemark.database",
 							   "The database that is replicated.",
 							   NULL, &tm_database, "postgres",
@@ -169,6 +171,11 @@ tm_shared_init(void)
 							 "To install the library without stopping writes, turn it off with ALTER SYSTEM. The agent turns it on again.",
 							 &tm_require_enrolment, true,
 							 PGC_SIGHUP, 0, NULL, NULL, NULL);
+
+	DefineCustomStringVariable("tidemark.missing_waiver_note",
+							   "The file that keeps an ended waiver from coming back with an old disk, if the server cannot make it.",
+							   NULL, &only_shown, "",
+							   PGC_INTERNAL, GUC_NOT_IN_SAMPLE | GUC_DISALLOW_IN_FILE | GUC_SUPERUSER_ONLY, NULL, NULL, tm_show_missing_waiver_note);
 
 	/* It is no switch for an operator: the server cannot know that it has replicas, so init and its agent tell it. */
 	DefineCustomBoolVariable("tidemark.require_replica",

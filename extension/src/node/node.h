@@ -435,6 +435,7 @@ pg_noreturn extern void tm_stall_refuse(void);
 extern struct config_generic *tm_find_setting(const char *name);
 extern void tm_waiver_follow(VariableSetStmt *change);
 extern void tm_waiver_share(void);
+extern const char *tm_show_missing_waiver_note(void);
 extern bool tm_is_waived(TmMode mode);
 
 /* xid_epoch.c */
