@@ -85,6 +85,9 @@ extern void tm_max_loss_begin(int64 ts, bool tells_decision);
 extern void tm_max_loss_begin_part(int64 ts);
 extern void tm_max_loss_end(bool committed, bool top_level);
 
+/* needed.c */
+extern void tm_require_library_for_worker(void);
+
 /* nextval.c */
 extern void tm_nextval_init(void);
 extern void tm_nextval_begin_statement(void);

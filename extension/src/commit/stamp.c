@@ -345,6 +345,7 @@ before_commit(void)
 		local = true;
 	if (need == TM_NEED_OPEN)
 	{
+		tm_require_library_for_worker();
 		tm_order_await_clock();
 		tm_max_loss_before_write();
 	}
