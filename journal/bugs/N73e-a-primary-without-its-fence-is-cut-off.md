@@ -43,3 +43,10 @@ The standby sees the same whether the primary's region was destroyed or cut off,
 ## An independent review
 
 With a folder that it may not write to, a server starts, takes writes under its lease, and warns. It then lacks the file, and `doctor` does not say so. A container loses the file unless the folder is on a volume. The proof holds.
+
+## A second look
+
+2027-01-09. Two of its forms are mended: [a file that could not be made](T1011-the-end-of-a-waiver-was-not-noted.md), and [a server that is slow to answer](T1012-a-slow-unfenced-server.md).
+
+It was proposed to give no waiver by default. The library and the packages give none already. It is one line of the guide, and without that a running database takes no writes from the restart until
+its first lease. Nor would that help against the script, in which a superuser gives the waiver. Nothing more was built, and the argument above stands.
