@@ -34,12 +34,12 @@ func TestANodeThatIsAddedIsLookedForInTheNewFile(t *testing.T) {
 	c := new(Coordinator)
 	c.Config, err = config.Load(path)
 	pgtest.Must(t, err)
-	role := fleet.Role{Primary: c.Config.Clusters[0].Name, Nodes: []fleet.NodeName{"added9"}}
+	role := fleet.Role{Primary: c.Config.Clusters[0].Name, Nodes: []fleet.NodeName{"added"}}
 	if (Overheard{}).lacksListener(c.currentConfig(), role) {
 		t.Error("sync points wait for a node that cannot be asked")
 	}
-	grown := strings.Replace(string(text), "nodes: [", "nodes: [added9, ", 1)
-	pgtest.Must(t, os.WriteFile(path, []byte(grown), 0o600))
+	renamed := strings.ReplaceAll(string(text), "name: "+string(c.Config.Clusters[0].Nodes[0].Name), "name: added")
+	pgtest.Must(t, os.WriteFile(path, []byte(renamed), 0o600))
 	if len(listeningServers(c.currentConfig(), role)) == 0 {
 		t.Error("the new node's agents are not asked")
 	}
