@@ -51,7 +51,8 @@ process_utility(PlannedStmt *statement, const char *sql, bool read_only_tree, Pr
 
 	(next_process_utility ? next_process_utility : standard_ProcessUtility)
 		(statement, sql, read_only_tree, context, params, environment, dest, completion);
-	if (by_hand)
+	/* ALTER SYSTEM changes no schema.  And it is the way to go on without a lost replica, for which a row would wait. */
+	if (by_hand && !IsA(statement->utilityStmt, AlterSystemStmt))
 		note_change();
 }
 
