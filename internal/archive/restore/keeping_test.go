@@ -189,13 +189,14 @@ func TestANodeThatTheArchiveCannotRefillSaysWhy(t *testing.T) {
 }
 
 func TestASegmentMayBeLargerThanTheRoomInStateDir(t *testing.T) {
-	small := t.TempDir() // mounted before the lab starts, so that its processes see it
+	small := t.TempDir()
 	if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", small).CombinedOutput(); err != nil {
 		t.Skipf("a small disk cannot be mounted: %s", out)
 	}
 	t.Cleanup(func() { _ = exec.Command("umount", "-l", small).Run() })
 	s := startSite(t, rig.Options{}, createNotes)
 	s.archived()
+	s.withoutOutbox(s.Leaders("east")[0]) // or the twin would fetch the segment, and deliver it
 	scratch := filepath.Join(s.Dir, "state", s.Leaders("west")[0].Name, "archive")
 	pgtest.Eventually(t, "the agent's folder is on the small disk", func() bool { return os.RemoveAll(scratch) == nil && os.Symlink(small, scratch) == nil })
 	s.write(`INSERT INTO shard_0000.notes (note) SELECT sha512(n::text::bytea) FROM generate_series(1, 30000) n`)
