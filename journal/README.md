@@ -144,6 +144,19 @@ The entries are records of their day. [docs/internals/architecture.md](../docs/i
 - [Scans under short snapshots](short-snapshots.md)
 - [Three limits that no code can lift](what-no-code-can-mend.md)
 
+## Mending format 2
+
+- [One test of all shortcuts](a-test-of-all-shortcuts.md)
+- [What the fixes of format 3 cost](cost-of-format-3.md)
+- [Every node has a partner](every-node-has-a-partner.md)
+- [Format 3, and the first rolling upgrade](format-3.md)
+- [Unknown is never "no": the archive, the copy and the checks](unknown-is-never-no-archive.md)
+- [Unknown is never "no": the commit, the client and the primary's pulse](unknown-is-never-no-commit.md)
+- [Unknown is never "no": leases, partners and the fence](unknown-is-never-no-leases.md)
+- [Unknown is never "no": reads, sequences and the plan of a handoff](unknown-is-never-no-reads.md)
+- [Unknown is never "no": the stream](unknown-is-never-no-stream.md)
+- [What was taken from 886049a4](what-was-taken-from-886049a4.md)
+
 ## Bugs
 
 Each entry says how a bug showed, its cause, its fix, its test and its cost. The ids are those of the README's known issues, for what is left of one.
@@ -524,3 +537,181 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [The console said false things in an outage](the-console-in-an-outage.md)
 - [Folders in one order](the-layout.md)
 - [One queue for the tests](one-queue-for-the-tests.md)
+- [G10: a read at a sync point with 50,000 parameters crashed the server](bugs/G10-a-long-list-crashed-the-server.md)
+- [G11: a `TRUNCATE` after an interrupted `REINDEX CONCURRENTLY` stopped the stream](bugs/G11-an-invalid-toast-index.md)
+- [G12: with a bucket 65 ms away, merging timed out](bugs/G12-merging-in-a-distant-bucket.md)
+- [G13: a cached plan showed a column's default at a sync point before the column](bugs/G13-a-cached-plan-showed-a-later-column.md)
+- [G14: a migration that rolled back one step lost rows on the standby](bugs/G14-a-rolled-back-step-lost-a-migrations-rows.md)
+- [P16b: creating a role gave its creator the rights of the standby's role of that name](bugs/P16b-a-creator-gained-a-standbys-role.md)
+- [P18b: on PostgreSQL 18 a copy stopped at an inherited `NOT NULL` whose name has a space](bugs/P18b-a-not-null-with-a-space.md)
+- [P18c: twins of different major versions diverged in silence](bugs/P18c-twins-of-different-versions.md)
+- [Q17: synchronous_commit = off was ignored in silence](bugs/Q17-asynchronous-commits-wait.md)
+- [Q20: dropping a column whose default's label was renamed stopped the stream](bugs/Q20-a-drop-of-a-retyped-column.md)
+- [Q21: a new column did not fit on the former primary](bugs/Q21-dropped-columns-filled-the-old-primary.md)
+- [Q22: `restore --at` took the year 9999 for a time that had passed](bugs/Q22-a-time-centuries-ahead.md)
+- [Q23: `DROP EXTENSION ... CASCADE` crashed the primary](bugs/Q23-dropping-an-extension-crashed-the-primary.md)
+- [Q40: a copy or a restore compared `citext` as text](bugs/Q40-an-operator-that-a-dump-cannot-name.md)
+- [Q41: an extension's operator stopped every restore](bugs/Q41-an-operator-stopped-every-restore.md)
+- [Q42: a later name made a view or a default unrestorable](bugs/Q42-a-later-name-made-a-dump-ambiguous.md)
+- [Q43: a copy changed a function's search path](bugs/Q43-a-search-path-from-current.md)
+- [Q44: two tables whose names join alike stopped a copy](bugs/Q44-dotted-names.md)
+- [T101: a short disk was admitted because Patroni promoted it](bugs/T101-a-promoted-old-disk.md)
+- [T102: a return amid a rejoin gave out values and ids again](bugs/T102-a-return-repeats-values.md)
+- [T103: another consumer of the log passed for the replica](bugs/T103-a-consumer-passed-for-the-replica.md)
+- [T104: a table lock that was open at a handoff stopped all sync points](bugs/T104-a-table-lock-outlived-the-step-down.md)
+- [T105: a replica was asked only what it had replayed](bugs/T105-a-replica-that-had-not-replayed.md)
+- [T107: the lagging one of two replicas was admitted](bugs/T107-the-lagging-replica.md)
+- [T108: the automatic failover deposed a primary that answered](bugs/T108-a-lock-taken-for-silence.md)
+- [T109: the rejoin did not ask the replica](bugs/T109-the-rejoin-did-not-ask-the-replica.md)
+- [T110: a synchronous archiver took the partner's place](bugs/T110-an-archiver-took-the-partners-place.md)
+- [T201: after a rebuild, the loss was given as 0](bugs/T201-a-loss-of-zero-after-a-rebuild.md)
+- [T202: status kept a lapse that was over](bugs/T202-a-lapse-that-was-over.md)
+- [T203: a repeatable read on a former primary saw half of a transfer](bugs/T203-a-snapshot-moved-on-a-former-primary.md)
+- [T204: a read at a sync point gave the present rows as a copy began](bugs/T204-a-read-as-a-copy-begins.md)
+- [T301: a large transaction was indexed by a function's old body](bugs/T301-early-apply-indexed-by-the-old-function.md)
+- [T302: the standby went on indexing by a function's old body](bugs/T302-apply-kept-a-replaced-function.md)
+- [T303: a `REINDEX` after a function had changed was not repeated on the standby](bugs/T303-reindex-was-not-repeated.md)
+- [T304: one call of tidemark.at that was read at two sync points lost a row](bugs/T304-one-call-at-two-sync-points.md)
+- [T305: a check's function that was replaced within a batch stopped the stream](bugs/T305-a-replaced-check-function-stopped-the-stream.md)
+- [T306: a rewind gave sync points up while its partner was down for a moment](bugs/T306-sync-points-given-up-too-soon.md)
+- [T401: `ADD COLUMN` with `OWNER TO` could not be replayed](bugs/T401-a-new-column-with-a-new-owner.md)
+- [T402: replacing a column of a partitioned table made later sync points unrestorable](bugs/T402-a-column-replaced-in-a-family.md)
+- [T403: a change to a table that was made meanwhile was replicated without its rows](bugs/T403-a-table-that-was-made-meanwhile.md)
+- [T404: dropping a retyped column stopped the stream](bugs/T404-a-birth-value-that-no-longer-fits.md)
+- [T405: dropping an enum after its large table stopped the stream](bugs/T405-a-set-aside-table-counted-as-ours.md)
+- [T406: replacing an enum column made the table's past unreadable](bugs/T406-an-enum-replaced-in-one-migration.md)
+- [T407: `DROP EXTENSION` stopped the stream if a table that was set aside had its type](bugs/T407-dropping-an-extension-after-its-table.md)
+- [T408: values that were lost read as NULL once their table was gone](bugs/T408-lost-values-read-as-null.md)
+- [T409: an earlier sync point showed a role's later name](bugs/T409-the-past-showed-a-roles-later-name.md)
+- [T501: a client that did not read held back every sync point](bugs/T501-a-client-that-does-not-read.md)
+- [T502: a retry succeeded on a former primary](bugs/T502-a-retry-on-the-rejoining-primary.md)
+- [T503: SET LOCAL tidemark.max_loss_timeout was ignored](bugs/T503-a-local-timeout.md)
+- [T505: a write through a view was lost when its shard moved](bugs/T505-a-write-through-a-view-was-lost-in-a-move.md)
+- [T506: a retry did not wait for a commit with a looser bound](bugs/T506-a-retry-that-finds-a-looser-commit.md)
+- [T507: a subscriber of the former primary silently missed a large TRUNCATE](bugs/T507-a-subscriber-of-the-former-primary.md)
+- [T508: a publication left on the former primary let a migration stop all sync points](bugs/T508-a-publication-stopped-the-stream.md)
+- [T509: a refused commit was done through postgres_fdw](bugs/T509-a-refused-commit-on-a-foreign-server.md)
+- [T510: a procedure that had committed was told that nothing was written](bugs/T510-a-procedure-that-had-committed.md)
+- [T511: the Go package took a replica's "no rows" for the answer](bugs/T511-the-client-believes-a-replica.md)
+- [T512: a deposed leader confirmed a commit that its node had lost](bugs/T512-a-deposed-leader-confirms-a-retry.md)
+- [T601: `archive check` passed without a held point's chain of markers](bugs/T601-the-chain-of-a-hold.md)
+- [T602: the auditor's verifier accepted a forged instant](bugs/T602-a-forged-instant.md)
+- [T603: the recovery from a lost `ca.key` disowned the archive](bugs/T603-a-lost-ca-key.md)
+- [T604: the runbook's step for a failed statement made later sync points unrestorable](bugs/T604-a-change-by-hand.md)
+- [T605: damage that a base snapshot had found was still read and promoted](bugs/T605-damage-that-a-base-snapshot-finds.md)
+- [T606: a drill destroyed functions and rights that were no part of a drill](bugs/T606-a-target-that-was-not-empty.md)
+- [T607: the auditor's verifier accepted a forged proof that a shard was empty](bugs/T607-a-forged-empty-shard.md)
+- [T608: a second restore on one server failed after a role was renamed](bugs/T608-a-role-in-the-way-of-a-rename.md)
+- [T609: dropping a damaged column ended the quarantine](bugs/T609-a-dropped-column-ended-the-quarantine.md)
+- [T610: no base snapshot began while a job kept changing the schema](bugs/T610-no-base-snapshot-beside-migrations.md)
+- [T611: `certs revoke` took an empty mount point for the archive](bugs/T611-revoke-beside-an-unmounted-archive.md)
+- [T701: the upgrade fired the database's event triggers](bugs/T701-the-upgrade-fired-event-triggers.md)
+- [T702: `init` and `upgrade` stopped a subscriber of all tables](bugs/T702-our-rows-reached-a-subscriber.md)
+- [T703: a number with leading zeros was read as octal](bugs/T703-a-padded-number-was-octal.md)
+- [T704: a changed `lease` or `interval` was ignored in silence](bugs/T704-a-changed-lease-was-ignored.md)
+- [T705: a configuration was read only up to `---`](bugs/T705-the-file-ended-at-three-dashes.md)
+- [T706: `archive verify` checked nothing and exited with 0](bugs/T706-archive-verify-exited-with-0.md)
+- [T707: `rows_at` crashed a server in the middle of the upgrade](bugs/T707-a-function-of-the-old-catalog-crashed-the-server.md)
+- [T708: `doctor` advised emptying the standby before an upgrade](bugs/T708-doctor-took-an-old-deployment-for-none.md)
+- [T709: `init` admitted a default that names a sequence by its OID](bugs/T709-init-admitted-an-oid.md)
+- [T710: a view stopped the upgrade after its point of no return](bugs/T710-a-view-stopped-the-upgrade-too-late.md)
+- [T711: `doctor` passed an archive that was written in plain text](bugs/T711-doctor-passed-plain-text.md)
+- [T801: a sequence's trial ran an ordinary role's function as a superuser](bugs/T801-a-trial-ran-as-a-superuser.md)
+- [T802: a sequence's trial lifted other owners' forced row security](bugs/T802-a-trial-lifted-forced-row-security.md)
+- [T803: an application's code on the standby had the superuser's login](bugs/T803-code-had-the-superusers-login.md)
+- [T804: an error from tidemark.at quoted a row that the reader could never read](bugs/T804-an-error-quoted-an-unreadable-row.md)
+- [T805: a REVOKE on tidemark.rows_at was accepted and not replicated](bugs/T805-a-revoke-of-rows-at-stayed-on-the-primary.md)
+- [T806: a copy lost the rights on the language sql](bugs/T806-a-copy-lost-the-language-sql.md)
+- [T807: a trigger hung the search for a sequence's room](bugs/T807-a-trigger-hung-the-failover.md)
+- [T808: CLUSTER ... USING changed a fenced standby's schema](bugs/T808-cluster-passed-the-fence.md)
+- [T809: the console quoted a row in an objection](bugs/T809-the-console-quoted-a-row.md)
+- [T810: a row that failed on the standby was written to its server's log](bugs/T810-a-failing-row-in-the-servers-log.md)
+- [T811: a line break in a partition's bound crashed the standby's agent](bugs/T811-a-line-break-in-a-bound.md)
+- [T812: pg_stats showed the rows in tidemark.abandoned](bugs/T812-statistics-showed-abandoned-rows.md)
+- [T813: a reader's temporary table stopped the automatic failover](bugs/T813-a-temporary-table-stopped-the-failover.md)
+- [T814: the report of lost writes called a CREATE USER MAPPING a DROP](bugs/T814-a-lost-create-was-called-a-drop.md)
+- [T815: a handoff refreshed a materialized view under the superuser's login](bugs/T815-a-refresh-under-the-superusers-login.md)
+- [T902: a schema of 1,000 tables could not be copied again](bugs/T902-a-large-schema-could-not-be-dropped.md)
+- [T903: early apply took twice the agent's memory](bugs/T903-early-apply-filled-the-agents-memory.md)
+- [T904: a dry run was content, and then the standby lacked the locks to open](bugs/T904-the-locks-of-a-rehearsal.md)
+- [T905: a segment that was larger than the room in `state_dir` ended archiving for good](bugs/T905-a-segment-larger-than-state-dir.md)
+- [T906: a spool stayed full after its disk had room again](bugs/T906-a-spool-stayed-full.md)
+- [T907: a PL/pgSQL function in an index filled the primary's memory](bugs/T907-trials-filled-the-primarys-memory.md)
+- [T1001: a check that merged with a new column's was validated again on the standby](bugs/T1001-a-merged-check-was-validated-again.md)
+- [T1002: a living primary was taken for lost](bugs/T1002-a-living-primary-taken-for-lost.md)
+- [T1003: `LIKE` a system catalog gave the twins different keys](bugs/T1003-a-key-copied-from-a-catalog.md)
+- [T1004: setval beside a temporary table was not protected](bugs/T1004-setval-beside-a-temporary-table.md)
+- [T1005: a recovery in single-user mode passed for a clean shutdown](bugs/T1005-a-recovery-in-single-user-mode.md)
+- [T1006: the rejoin did not wait for the partner](bugs/T1006-the-rejoin-did-not-wait-for-the-partner.md)
+- [T1007: a setting that only a parallel worker read was not sent](bugs/T1007-a-setting-read-by-a-worker.md)
+- [T1008: pg_sleep in a domain's check stalled every sync point](bugs/T1008-pg-sleep-in-a-domains-check.md)
+- [T1009: a background worker wrote on a server without the library](bugs/T1009-a-worker-wrote-without-the-library.md)
+- [T1010: a restore opened the standby's own server](bugs/T1010-a-restore-opened-the-standbys-server.md)
+- [T1011: nobody said that the end of a waiver could not be noted](bugs/T1011-the-end-of-a-waiver-was-not-noted.md)
+- [T1012: a failover passed over an unfenced server that was slow](bugs/T1012-a-slow-unfenced-server.md)
+- [T1013: after failover --point, an open transaction found an untouched table empty](bugs/T1013-an-old-snapshot-found-a-refilled-table-empty.md)
+- [T1015: a slow agent was taken to have its keys](bugs/T1015-a-silent-agents-keys.md)
+- [T1101: "Would lose" was false while a node of the standby was down](bugs/T1101-would-lose-was-false.md)
+- [T1102: the console stayed healthy for 7 s after the primary's region died](bugs/T1102-healthy-after-the-primary-died.md)
+- [T1103: the sync point went backwards inside an isolated primary](bugs/T1103-the-sync-point-went-backwards.md)
+- [T1201: the membership that `CREATE ROLE` gives its creator was not replayed](bugs/T1201-a-self-grant-was-not-replayed.md)
+- [T1202: an aborted switchover refused writes](bugs/T1202-an-abort-refused-writes.md)
+- [T1203: the recipe for PgBouncer killed the primary's clients](bugs/T1203-the-recipe-killed-sound-clients.md)
+- [T1204: a pooler did not follow the forced way back](bugs/T1204-the-way-back-had-a-lower-epoch.md)
+- [T1205: `CREATE ROLE` failed on a standby that had the role](bugs/T1205-a-role-was-not-adopted.md)
+- [T2001: with replicas, `recopy` left unarchived sync points on one disk](bugs/T2001-a-recopy-left-points-on-one-disk.md)
+- [T2002: after a rebuild, a new leader took an unmounted folder for the archive](bugs/T2002-a-rebuild-forgot-the-archive.md)
+- [T2003: `resume` waited for a standby's replica](bugs/T2003-resume-waited-for-a-replica.md)
+- [T2004: a full archive never expired anything](bugs/T2004-a-full-archive-never-expired.md)
+- [T2005: a failover during a node's refill left sync points unrestorable](bugs/T2005-a-refill-in-a-failover-skipped-points.md)
+- [T2006: a forced failover beside a new node dropped secured commits](bugs/T2006-a-forced-failover-beside-a-new-node.md)
+- [T2007: damage was not quarantined while the standby's replica was down](bugs/T2007-no-quarantine-while-a-replica-is-down.md)
+- [T2008: one dead replica blocks a forced failover](bugs/T2008-one-dead-replica-blocks-a-forced-failover.md)
+- [T2009: `unapplied` exited with 0 on a lagging replica's report](bugs/T2009-unapplied-took-a-short-report.md)
+- [T2010: a full disk leaves a view empty](bugs/T2010-a-full-disk-leaves-a-view-empty.md)
+- [T2101: the Go package asked a retired node for good](bugs/T2101-the-client-asked-a-retired-node.md)
+- [T2102: the Go package kept a statement through a migration](bugs/T2102-a-statement-outlived-its-column.md)
+- [T2103: behind PgBouncer, drivers keep the former primary's OIDs](bugs/T2103-type-oids-behind-a-pooler.md)
+- [T2104: a COPY that was open at a switchover stopped all sync points](bugs/T2104-a-copy-outlived-the-step-down.md)
+- [T2105: a subscription committed on the standby](bugs/T2105-a-subscription-passed-the-fence.md)
+- [T2106: a subscription confirmed rows before they were secured](bugs/T2106-a-subscription-ignored-max-loss.md)
+- [T2107: a subscriber of the former primary got a rewritten table's rows twice](bugs/T2107-a-subscriber-got-rewritten-rows-twice.md)
+- [T2109: a listener went deaf at a switchover, and an advisory lock had two holders](bugs/T2109-a-listener-went-deaf.md)
+- [T2110: a refused write showed the previous commit's timestamp](bugs/T2110-a-refused-write-kept-a-timestamp.md)
+- [T2111: a `TRUNCATE` that came through pglogical was not replicated](bugs/T2111-a-truncate-from-c.md)
+- [T2112: pglogical cannot apply a delete](bugs/T2112-pglogical-cannot-apply-a-delete.md)
+- [T2202: an agent could delete a hold that had just been renewed](bugs/T2202-a-renewed-hold-was-deleted.md)
+- [T2203: a hold that rested on a running restore had no chain of markers](bugs/T2203-a-hold-without-a-chain.md)
+- [T2204: the packages' script left a server without the library](bugs/T2204-the-packages-script-unloaded-the-library.md)
+- [T2205: a copy forgot who had granted a right on the database](bugs/T2205-a-copy-forgot-who-granted.md)
+- [T2206: a revocation that revokes nothing](bugs/T2206-a-revocation-that-revokes-nothing.md)
+- [T2207: damage on the primary was forgotten at a switchover](bugs/T2207-damage-on-the-primary-was-forgotten.md)
+- [T2208: a grant to PUBLIC on a built-in object outlived a copy or a refill](bugs/T2208-a-grant-to-public-outlived-a-refill.md)
+- [T2209: a renamed role stops a refill](bugs/T2209-a-renamed-role-stops-a-refill.md)
+- [T2210: repair reports damage that it has mended](bugs/T2210-repair-reports-damage-that-it-has-mended.md)
+- [T2211: an automatic copy replaced good rows with damaged ones](bugs/T2211-a-copy-spread-known-damage.md)
+- [T2301: the standby built a concurrent index on another table](bugs/T2301-a-concurrent-build-on-a-shadowed-table.md)
+- [T2401: a pause went unnoticed if the listener connected anew](bugs/T2401-a-leap-across-a-new-connection.md)
+- [T2402: a test of a leaping clock hung now and then](bugs/T2402-a-test-that-lost-its-replica.md)
+- [T2403: the test of held marks failed now and then](bugs/T2403-a-test-of-held-marks-raced.md)
+- [T2404: a test of an emptied node failed on a slow machine](bugs/T2404-a-test-outlasted-the-vigil.md)
+- [T2405: `ALTER SYSTEM` on a standby waited for a lost replica](bugs/T2405-alter-system-waited-for-a-lost-replica.md)
+- [T2501: a part's commit got 25006 on a server without the library](bugs/T2501-a-part-was-told-to-retry.md)
+- [T2502: max_loss = 0 is acknowledged from one standby disk](bugs/T2502-max-loss-rests-on-one-disk.md)
+- [T2701: a generated column that calls a function in another schema stopped a copy and every restore](bugs/T2701-an-owner-could-not-use-a-schema.md)
+- [T2702: a switchover left published sync points on one machine](bugs/T2702-one-holder-after-a-switchover.md)
+- [T2703: `TestWhatAPromotedNodeOwesTheArchiveOutlivesItsMachine` failed now and then](bugs/T2703-a-test-waited-for-any-two-segments.md)
+- [T3001: a later cast changes a copys view](bugs/T3001-a-later-cast-changes-a-copys-view.md)
+- [T3002: a copys view shows a made up column](bugs/T3002-a-copys-view-shows-a-made-up-column.md)
+- [T3003: verify blames a fresh copys row](bugs/T3003-verify-blames-a-fresh-copys-row.md)
+- [T3101: a procedure that rolled back confirmed a commit at once](bugs/T3101-a-procedure-that-rolls-back.md)
+- [T3102: a check that calls another role's function stopped the automatic failover](bugs/T3102-a-trial-could-not-use-another-roles-function.md)
+- [T3103: through a driver, a procedure that had committed was still refused](bugs/T3103-a-procedure-through-a-driver.md)
+- [T3201: a deposed leader acknowledges on](bugs/T3201-a-deposed-leader-acknowledges-on.md)
+- [T3202: the upgrade took an operator's grant for the extension's own](bugs/T3202-the-upgrade-took-a-grant-for-its-own.md)
+- [T3203: a rebuild of etcd undid the upgrade](bugs/T3203-a-rebuild-undid-the-upgrade.md)
+- [T3301: a drill takes over a later role](bugs/T3301-a-drill-takes-over-a-later-role.md)
+- [T3302: the copy of ca key disowns the archive](bugs/T3302-the-copy-of-ca-key-disowns-the-archive.md)
+- [T3303: a change by hand is forgotten at a switchover](bugs/T3303-a-change-by-hand-is-forgotten-at-a-switchover.md)
+- [T3304: a standbys own object gets into restores](bugs/T3304-a-standbys-own-object-gets-into-restores.md)
+- [Y9: a planned leader move stopped writes for 6 to 8 s](bugs/Y9-a-commit-that-waits-for-its-own-row.md)
