@@ -89,8 +89,25 @@ func ReplaceLost(dir, deployment string) error {
 	return (&Authority{dir: dir, deployment: deployment, keys: findKeys(dir)}).Replace()
 }
 
+// requireSharedFiles comes before writing what every machine will be given. In a folder that was made again from a copy of the key, a
+// missing file does not mean that nobody else is trusted, or that nobody has been revoked.
+func (a *Authority) requireSharedFiles() error {
+	for _, name := range []string{TrustFile, RevokedFile} {
+		if _, err := os.Stat(filepath.Join(a.dir, name)); err != nil {
+			return problem.New(problem.BadConfig, "cannot add to %s: %w", name, err).
+				WithHint("Copy %s and revoked.* from one of the deployment's machines into %s.", TrustFile, a.dir)
+		}
+	}
+	return nil
+}
+
 // Replace makes a new authority, and trusts it beside the old ones. Whoever had the old ca.key has its masters too, so it adds one.
 func (a *Authority) Replace() error {
+	if a.certificate != nil {
+		if err := a.requireSharedFiles(); err != nil {
+			return err
+		}
+	}
 	now := time.Now()
 	certificate, key, text, err := sign(&x509.Certificate{
 		Subject:   pkix.Name{Organization: []string{a.deployment}, CommonName: "Tidemark authority " + now.UTC().Format(time.RFC3339)},
@@ -191,7 +208,7 @@ func (a *Authority) Issued(name string) ([]Holder, error) {
 // Revoke adds every certificate that was issued to this name to the list of revoked ones.
 func (a *Authority) Revoke(name string) error {
 	issued, err := a.Issued(name)
-	if err != nil {
+	if err = cmp.Or(a.requireSharedFiles(), err); err != nil {
 		return err
 	}
 	return a.revoke(issued)

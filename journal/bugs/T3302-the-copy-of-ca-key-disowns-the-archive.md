@@ -1,6 +1,6 @@
 # T3302: the copy of ca key disowns the archive
 
-2027-01-09. Open; no fix has been tried yet.
+2027-01-09. Mended.
 
 **Found by** a model's independent test of the fixes since 4978ca28. The cause is from reading the code.
 
@@ -10,4 +10,6 @@ Trigger: tls.dir has ca.key and a NAME.pem but no ca.crt, which is all that encr
 
 Cause: internal/identity/authority.go:103 takes a missing ca.crt for empty. c681c94b guards only --lost-key.
 
-**The test** is `test/known-bugs/T3302-the-copy-of-ca-key-disowns-the-archive`.
+**The fix.** A new authority and a revocation are refused unless the folder has the `ca.crt` and the `revoked.crl` that they add to. The hint says where to get them.
+
+**The test** is `TestNoFileForEveryMachineIsWrittenWithoutTheOneThatItReplaces`.
