@@ -47,11 +47,11 @@ func (s *site) pointThatNeedsARefill() fleet.Marker {
 }
 
 // failoverKeepsTheNode runs a failover that must stop at n0 for a reason, with that node's rows and books untouched.
-func (s *site) failoverKeepsTheNode(point fleet.Marker, reason string) (said string) {
+func (s *site) failoverKeepsTheNode(point fleet.Marker, reason string, flags ...string) (said string) {
 	s.Helper()
 	pgtest.Eventually(s.T, "the failover says "+reason, func() bool {
 		var code int
-		code, said = s.try(nil, "failover --yes --to west --accept-loss --accept-closed-nodes --deadline 5s --point", point.Number)
+		code, said = s.try(nil, "failover --yes --to west --accept-loss "+strings.Join(flags, " ")+" --deadline 5s --point", point.Number)
 		if code == 0 {
 			s.Fatal("the node was refilled")
 		}
@@ -135,7 +135,7 @@ func TestARefillThatCannotBeRehearsedWaitsForAnOperator(t *testing.T) {
 	s.fails(refused, "too_few_locks", "failover --dry-run --accept-loss --point", point.Number)
 
 	waiver := fmt.Sprintf(`INSERT INTO tidemark.waived_rehearsals VALUES (%d)`, point.Number)
-	if said := s.failoverKeepsTheNode(point, "raise max_locks_per_transaction"); !strings.Contains(said, waiver) {
+	if said := s.failoverKeepsTheNode(point, "raise max_locks_per_transaction", "--accept-closed-nodes"); !strings.Contains(said, waiver) {
 		t.Fatalf("the failover does not name the waiver:\n%s", said)
 	}
 	s.locally("west", waiver)

@@ -80,13 +80,17 @@ func TestAnEmptiedNodeOpensOnlyByConsentIfItsPartnerIsSilentOrEmptied(t *testing
 	o.insist("unfence --yes")
 	pgtest.Must(t, o.store.Report(ctx, o.role().Epoch, store.Opened, "n0", store.Report{Obstacle: &store.Obstacle{}})) // so that the next is seen
 	pgtest.Must(t, o.SnapshotEtcd(ctx))
+	lapses := o.timesLogged("agent:west-n0-a", "lease_lapsed")
 	pgtest.Must(t, o.Start(ctx, "agent:west-n0"))
-	pgtest.Eventually(t, "the node opens", func() bool {
-		opened, _ := trial.Ask[bool](ctx, o.Leaders("west")[0].AdminConninfo, "SELECT side = 'primary' FROM tidemark.node")
-		return opened
-	})
 	// If the first snapshot was four leases old when it was restored, the first lease rightly waits for east, or for an operator.
-	o.insist("unfence --yes")
+	var writable bool
+	pgtest.Eventually(t, "the node takes writes, or says that its lease has lapsed", func() bool {
+		writable, _ = trial.Ask[bool](ctx, o.Leaders("west")[0].AdminConninfo, "SELECT writable FROM tidemark.state()")
+		return writable || o.timesLogged("agent:west-n0-a", "lease_lapsed") > lapses
+	})
+	if !writable {
+		o.insist("unfence --yes")
+	}
 	o.forgetFirstLease()
 	pgtest.Must(t, o.EmptyDisk(ctx, "coordinator:west"))
 	o.expectClosedWith(lease.Unconfirmed)

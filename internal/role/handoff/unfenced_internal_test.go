@@ -61,6 +61,7 @@ func TestASlowServerWithNoFenceStopsAFailoverThoughNoCoordinatorReachesIt(t *tes
 	released.Exec(`CREATE TABLE payments ()`)
 	for _, toCoordinator := range []time.Duration{0, 40 * time.Millisecond} {
 		p := plannerAt(t, toCoordinator, released.Conninfo(pgserver.Superuser))
+		pgtest.Eventually(t, "the coordinator says that it reaches nobody", func() bool { return p.askLookouts(ctx, eastIsPrimary)().Unanswered == time.Minute })
 		p.lookouts = p.askLookouts(ctx, eastIsPrimary)
 		// The server's first byte comes as late as after one lost packet.
 		released.Signal(syscall.SIGSTOP)
