@@ -104,3 +104,16 @@ func TestAnIndexThatTheTransactionBuiltFollowsItsFunctionToo(t *testing.T) {
 	w.replicates("REINDEX INDEX by_kind;" + kind("3") + "REINDEX INDEX by_kind")
 	w.checkIndex("s.by_kind")
 }
+
+func TestARepeatedRebuildAsksAFunctionWithoutArgumentsAgain(t *testing.T) {
+	w, _ := startCodeTwins(t)
+	w.replicates(`CREATE TABLE fees (n int PRIMARY KEY); INSERT INTO fees VALUES (50);
+		CREATE FUNCTION fee() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT n FROM s.fees';
+		CREATE TABLE t (v int PRIMARY KEY); CREATE INDEX by_total ON t ((v + fee()))`)
+	w.replicates("INSERT INTO t VALUES (1), (2)")
+	w.exec(w.app, "UPDATE fees SET n = 10")
+	w.ship()
+	w.exec(w.primary.Connect("app"), "REINDEX INDEX s.by_total")
+	w.ship()
+	w.checkIndex("s.by_total")
+}

@@ -9,6 +9,7 @@ import (
 func TestTryingAFunctionForEachRowTakesBoundedMemory(t *testing.T) {
 	w := startSchemaTwins(t)
 	w.exec(w.admin, "GRANT pg_read_all_stats TO app; CREATE EXTENSION citext")
+	w.exec(w.admin, "CREATE SCHEMA reports; CREATE VIEW reports.mail AS SELECT") // no path leads to this namesake of a parameter
 	w.exec(w.app, `CREATE FUNCTION normal(mail text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RETURN nullif(replace(lower(mail), ' ', ''), ''); END$$;
 		CREATE FUNCTION is_mail(mail text) RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RETURN normal(mail) <> '@'; END$$;
 		CREATE DOMAIN address AS text CHECK (is_mail(VALUE)); CREATE TABLE lists (mails address[]);

@@ -146,6 +146,7 @@ extern void tm_give_value(VariableSetStmt *clause, char *value);
 extern bool tm_index_uses_code(Oid index);
 extern void tm_note_code_change(Oid class, Oid object, bool is_new);
 extern void tm_forget_changed_code(void);
+extern void tm_forget_expressions(Oid relid, LOCKMODE lockmode);
 extern void tm_renew_own_indexes(void);
 extern void tm_recoded_init(void);
 

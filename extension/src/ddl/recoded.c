@@ -115,6 +115,16 @@ may_be_own_index(Oid relid)
 	return CheckRelationOidLockedByMe(relid, AccessExclusiveLock, false) && get_rel_relkind(relid) == RELKIND_INDEX;
 }
 
+/* This session's simplified form may hold an answer that a function gave before its body, or a table that it reads, changed. */
+void
+tm_forget_expressions(Oid relid, LOCKMODE lockmode)
+{
+	Relation	index = index_open(relid, lockmode);
+
+	index->rd_indexprs = index->rd_indpred = NIL;
+	index_close(index, NoLock);
+}
+
 /* Call this before a query or a statement runs.  It does nothing unless code has changed, or changed back, since the last call. */
 void
 tm_renew_own_indexes(void)
@@ -125,12 +135,7 @@ tm_renew_own_indexes(void)
 		return;
 	foreach(cell, own_indexes)
 		if (may_be_own_index(lfirst_oid(cell)))
-		{
-			Relation	index = index_open(lfirst_oid(cell), NoLock);
-
-			index->rd_indexprs = index->rd_indpred = NIL;
-			index_close(index, NoLock);
-		}
+			tm_forget_expressions(lfirst_oid(cell), NoLock);
 	own_indexes_are_stale = false;
 }
 

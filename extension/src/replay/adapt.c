@@ -116,6 +116,7 @@ tm_repeat_rebuild(ReindexStmt *reindex)
 	Relation	rel = table_open(IndexGetRelation(index, false), ShareLock);
 	int			gate = tm_enter_code_of(rel);
 
+	tm_forget_expressions(index, AccessExclusiveLock);
 	PushActiveSnapshot(GetTransactionSnapshot());
 	tm_rebuild_index(index, true, rel->rd_rel->relpersistence);
 	PopActiveSnapshot();
