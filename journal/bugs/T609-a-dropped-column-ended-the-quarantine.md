@@ -13,3 +13,5 @@
 **The cost.** While history reaches back to a drop, a deep scan reads that table once more. If the damage was elsewhere and was put right by hand, the time before the drop stays refused.
 
 **The test.** `TestDamageInAColumnOutlivesItsDrop`.
+
+**A race in that test.** It failed once in a whole run. While waiting for the quarantine to end, it required two successive reads to agree, and the end came between them. It now waits on one, and then compares both.

@@ -1,10 +1,12 @@
 package verify_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/trial"
 )
 
 func TestFilesThatAreSetAsideAreVerifiedAndQuarantined(t *testing.T) {
@@ -63,7 +65,17 @@ func TestDamageInAColumnOutlivesItsDrop(t *testing.T) {
 		}
 		s.write(`SET tidemark.small_table_size = 0; ALTER TABLE shard_0000.cold DROP payee`)
 		after := s.fresh()
-		pgtest.Eventually(t, "the present can be read", func() bool { return !s.refusesCold(after) })
+		// The quarantine may end between two reads, so the wait uses one way to read, and the other must then agree.
+		pgtest.Eventually(t, "the present can be read", func() bool {
+			_, err := trial.Ask[int](t.Context(), s.Leaders("west")[0].AdminConninfo, `SELECT count(*) FROM tidemark.rows_at('shard_0000.cold', $1)`, int64(after.D))
+			if err != nil && !strings.Contains(err.Error(), "quarantine") {
+				t.Fatal(err)
+			}
+			return err == nil
+		})
+		if s.refusesCold(after) {
+			t.Fatal("the present is refused again")
+		}
 		if isKnown && !s.refusesCold(before) {
 			t.Error("the drop has ended the quarantine of the past")
 		}
