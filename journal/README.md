@@ -156,6 +156,7 @@ The entries are records of their day. [docs/internals/architecture.md](../docs/i
 - [Unknown is never "no": reads, sequences and the plan of a handoff](unknown-is-never-no-reads.md)
 - [Unknown is never "no": the stream](unknown-is-never-no-stream.md)
 - [What was taken from 886049a4](what-was-taken-from-886049a4.md)
+- [Review of the changes to existing tests](review-of-the-tests-that-format-3-changed.md)
 
 ## Bugs
 
@@ -715,3 +716,8 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [T3303: a change by hand is forgotten at a switchover](bugs/T3303-a-change-by-hand-is-forgotten-at-a-switchover.md)
 - [T3304: a standbys own object gets into restores](bugs/T3304-a-standbys-own-object-gets-into-restores.md)
 - [Y9: a planned leader move stopped writes for 6 to 8 s](bugs/Y9-a-commit-that-waits-for-its-own-row.md)
+- [T3401: a repeated reindex uses a stale constant](bugs/T3401-a-repeated-reindex-uses-a-stale-constant.md)
+- [T3402: a bulk load is refused for a parameters name](bugs/T3402-a-bulk-load-is-refused-for-a-parameters-name.md)
+- [T3403: a publication loses its table in silence](bugs/T3403-a-publication-loses-its-table-in-silence.md)
+- [T3404: a recopy empties a publication in silence](bugs/T3404-a-recopy-empties-a-publication-in-silence.md)
+- [T3405: a pooled connection locks on the former primary](bugs/T3405-a-pooled-connection-locks-on-the-former-primary.md)
