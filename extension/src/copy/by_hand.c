@@ -41,6 +41,15 @@ note_change(void)
 	table_close(table, NoLock);
 }
 
+/* No later statement can rest on a password, and each side may have its own. */
+static bool
+sets_only_password(Node *statement)
+{
+	List	   *options = IsA(statement, AlterRoleStmt) ? ((AlterRoleStmt *) statement)->options : NIL;
+
+	return list_length(options) == 1 && strcmp(linitial_node(DefElem, options)->defname, "password") == 0;
+}
+
 static void
 process_utility(PlannedStmt *statement, const char *sql, bool read_only_tree, ProcessUtilityContext context,
 				ParamListInfo params, QueryEnvironment *environment, DestReceiver *dest, QueryCompletion *completion)
@@ -52,7 +61,7 @@ process_utility(PlannedStmt *statement, const char *sql, bool read_only_tree, Pr
 	(next_process_utility ? next_process_utility : standard_ProcessUtility)
 		(statement, sql, read_only_tree, context, params, environment, dest, completion);
 	/* ALTER SYSTEM changes no schema.  And it is the way to go on without a lost replica, for which a row would wait. */
-	if (by_hand && !IsA(statement->utilityStmt, AlterSystemStmt))
+	if (by_hand && !IsA(statement->utilityStmt, AlterSystemStmt) && !sets_only_password(statement->utilityStmt))
 		note_change();
 }
 

@@ -17,7 +17,7 @@ import (
 
 // An operator may change a standby's schema by hand, so that a statement which has failed there can pass. No history has that change, so a
 // restore would fail where the standby did. A base snapshot is therefore due, with its schema from a dump, once the stream may have come to rest on such a
-// change: when it was made for a node that had stopped at a failure, or when a statement has been replayed since.
+// change: when it was made for a node that had stopped at a row, or when a statement has been replayed since.
 
 // handChanges is what tidemark.hand_changes says.
 type handChanges struct {
@@ -67,7 +67,7 @@ func (a *Archiver) RequireHandChangesKept(ctx context.Context, q database.Querie
 	return errors.New("the schema has been changed by hand, and is dumped for the archive before the next statement")
 }
 
-// KeepHandChanges dumps the schema if RequireHandChangesKept has asked for that, or if it has been changed by hand for a batch that has
+// KeepHandChanges dumps the schema if RequireHandChangesKept has asked for that, or if it has been changed by hand for a row that has
 // failed. A session calls it before it applies anything.
 //
 // Statements often come in quick succession. A dump that the base snapshot made later would serve only for the sync points after the last.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/standby/apply"
 	"github.com/tidemark-db/tidemark/internal/standby/spool"
 	"github.com/tidemark-db/tidemark/internal/store"
@@ -157,11 +158,13 @@ type failure struct {
 	line  fleet.Timestamp // no batch can reach it
 	first bool            // the change that fails lies in the interval that it ends
 	table string          // the one whose rows are not what the primary had, if that is the cause
+
+	ofStatement bool // a schema change fails, and not a row
 }
 
 func locateFailure(err error, target fleet.Timestamp, grid fleet.Grid) failure {
 	if statement, ok := errors.AsType[*apply.FailedStatement](err); ok && statement.Committed != 0 {
-		return failure{line: grid.Ceil(statement.Committed), first: true}
+		return failure{line: grid.Ceil(statement.Committed), first: true, ofStatement: problem.Has(err, apply.SchemaChangeFailed)}
 	}
 	if met, ok := errors.AsType[*apply.Divergence](err); ok && met.Table != "" {
 		return failure{line: target, table: met.Shard + "." + met.Table}

@@ -139,8 +139,10 @@ func Run(ctx context.Context, env Env, role fleet.Role) (err error) {
 		return err
 	}
 	if !role.CatchingUp {
+		// A statement asks for the dump itself once it passes. Until then, the change by hand may be just what is in its way.
+		failed := env.Monitor.lastFailure()
 		// The base snapshot makes a dump of its own if this fails, so the stream need not wait.
-		if err := env.Archive.KeepHandChanges(ctx, s.conn, env.Monitor.lastFailure().line != 0); err != nil && ctx.Err() == nil {
+		if err := env.Archive.KeepHandChanges(ctx, s.conn, failed.line != 0 && !failed.ofStatement); err != nil && ctx.Err() == nil {
 			env.Log.Warn("could not dump the schema after a change by hand", "error", err)
 		}
 	}
