@@ -17,3 +17,15 @@
 | Agents' CPU, µs a transfer | 179, 152, 134 | 200, 182, 159 |
 
 The newer commit had the quieter host in every pair, and still used more CPU and committed no more. So its lower age is no gain of ours.
+
+## Payments at 3,000 a second, with a replica
+
+`tidemark-lab bench --size small --replicas 1 --rate 3000 --for 12s`, at ae969767. No run had a violation. The `week` workload, and the times of a switchover and a failover, were not measured.
+
+| | 4978ca28 | ae969767 |
+|---|---|---|
+| Commit p50, ms | 2.54, 2.73, 2.59 | 3.60, 3.88, 3.83 |
+| Commit p99, ms | 68.7, 11.0, 10.3 | 17.6, 19.7, 18.3 |
+| Age p99, ms | 299, 140, 131 | 150, 143, 138 |
+| Primary's CPU, µs a transfer | 885, 900, 871 | 954, 1,012, 1,018 |
+| Agents' CPU, µs a transfer | 369, 391, 373 | 557, 587, 591 |

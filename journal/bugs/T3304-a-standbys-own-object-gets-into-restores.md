@@ -11,3 +11,5 @@ Trigger: they are made on the standby with `tidemark.internal` on (schema-change
 Cause: f8601f0e and 6403b950 then take a base with a dump of the standby's whole schema (internal/archive/archiver/byhand.go, KeepHandChanges). The later drop brings no new base until another statement.
 
 **The test** is `test/known-bugs/T3304-a-standbys-own-object-gets-into-restores`.
+
+A rejoin that takes a lost migration's schemas from the archive reads the same snapshot, so it can bring such an object to the old primary.

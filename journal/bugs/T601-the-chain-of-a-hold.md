@@ -12,3 +12,5 @@ Expiry may be moving markers meanwhile, so a failure counts only if a new listin
 **The cost.** The check reads those objects too.
 
 **The test.** `TestTheChainFromAHeldPointOutlivesItsSegments`.
+
+**The test covers half of the fix.** It passes with `followChain` and `followOnward` taken out of `followHold`, so it does not show that `archive check` finds a removed chain object.

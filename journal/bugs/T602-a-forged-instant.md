@@ -15,3 +15,5 @@ can still pass off such commits as another table's. `proof check` reads no archi
 **The cost.** The auditor needs `ca.crt`. Without it the script says what it could not rule out.
 
 **The test.** `TestTheVerifierDoesNotTakeTheSignersWordForAnInstant`.
+
+**The test is too weak.** Without `check_ids` it fails only on the wording, since the verifier rejects its forgery anyway. A forgery that would pass must renumber the books of both sides.

@@ -15,3 +15,10 @@ test lost the race with the retry. Those sync points still cannot be restored un
 **The cost.** A base snapshot for each such change, and one restart of the session. The table is new in version 3.0 of the extension.
 
 **The test.** `TestWhatAnOperatorSuppliesToAFailedStatementIsRestored`.
+
+**What the fix broke.** Two older tests failed in the first whole run of the suite. Both are unchanged.
+
+- The scenario `falling-short` makes a schema by hand on the standby, so that the primary's statement fails. The node took that for the operator's remedy, and archived it. After the failover, the rejoin
+  restored the stray schema from that snapshot. Now a statement asks for the dump only once it has passed. A failed row still asks at once, so a change by hand that causes such a failure is still archived (T3304).
+- `TestARestoreAndARefillEraseNoPassword` gives the standby's superuser a password of its own, and found a foreign server's options in `pg_dump`'s order. By our reading, the password had brought a base snapshot.
+  No statement can rest on a password, so that is no longer noted.
