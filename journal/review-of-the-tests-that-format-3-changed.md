@@ -43,3 +43,9 @@ The first four have since been given the edit in the last column. The fifth is u
 | `internal/archive/restore/target_test.go` | As strict. Its manifest gains the roles that a new check reads. |
 | `internal/syncpoint/coordinator/restored_test.go` | As strict. It renames a node where it added one, and that name is still only in the new file. |
 | `internal/archive/restore/keeping_test.go`, the new test of T905 | Stricter than at first: the agent sees the small disk, and the twin cannot deliver for it. |
+
+## A test that did not wait for its premise
+
+`TestANodeThatIsPromotedWithoutItsMachineOpensAtAPointThatTheArchiveLacks` failed once, at a load of 266. It killed the node 0.6 s after its partner, and the next partner never stood in.
+The test took a sync point as proof that the new partner had the frames. But `awaitSecondCopy` goes on if no partner answers within 300 ms, and the primary's log is the second copy then.
+The test now waits for the new partner's files. That cause is from the logs and the code, and was not reproduced.

@@ -94,6 +94,13 @@ func TestANodeThatIsPromotedWithoutItsMachineOpensAtAPointThatTheArchiveLacks(t 
 	pgtest.Must(t, os.RemoveAll(filepath.Join(o.Dir, "state", "west-c0", "second")))
 	o.payAndSecure()
 	o.awaitPoint("east")
+	// A sync point does not prove that: it waits for no partner that is slow to answer.
+	pgtest.Eventually(t, "the new partner has frames, and knows that the archive has a base", func() bool {
+		dir := filepath.Join(o.Dir, "state", "west-c1", "second", "n0")
+		files, _ := os.ReadDir(dir)
+		_, err := os.Stat(filepath.Join(dir, "ground"))
+		return err == nil && len(files) > 1
+	})
 
 	pgtest.Must(t, o.Kill(ctx, "west-n0"))
 	o.payAndSecure()
