@@ -49,3 +49,10 @@ The first four have since been given the edit in the last column. The fifth is u
 `TestANodeThatIsPromotedWithoutItsMachineOpensAtAPointThatTheArchiveLacks` failed once, at a load of 266. It killed the node 0.6 s after its partner, and the next partner never stood in.
 The test took a sync point as proof that the new partner had the frames. But `awaitSecondCopy` goes on if no partner answers within 300 ms, and the primary's log is the second copy then.
 The test now waits for the new partner's files. That cause is from the logs and the code, and was not reproduced.
+
+A model's independent review agreed that the old test was wrong, and found a race left: both files exist before the first frame. The test should wait until the partner is grounded and durable past the sync point.
+It also found, by reading, that the watermark goes on while every partner is silent (`secured` in `peers.go`), though the manual says that two machines have a secured change. That has no script yet.
+
+## A failure that is not explained
+
+The scenario `no-base-snapshot` (seed 2986149858, short) failed once, at a load near 400: its last `verify` got "etcdserver: no leader". No fault had been aimed at etcd. We guess that the runner starts too many labs at once, and starved it.
