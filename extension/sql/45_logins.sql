@@ -129,11 +129,11 @@ BEGIN
     RETURN tidemark.grant_lease(token, epoch, duration_ms, interval_us);
 END $$;
 
--- Refuses new writes in an epoch for which etcd allows no more leases. That need not be durable, since a restart ends the lease.
+-- Takes no new writes in an epoch for which etcd allows no more leases. That need not be durable, since a restart ends the lease.
 CREATE FUNCTION tidemark.lease_end(epoch bigint) RETURNS void
 LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT tidemark.require_login('tidemark_lease');
-    SELECT tidemark.seal_epoch($1);
+    SELECT tidemark.pause_epoch($1);
 $$;
 
 CREATE FUNCTION tidemark.lease_monotonic() RETURNS bigint

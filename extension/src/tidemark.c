@@ -50,7 +50,7 @@ static void (*const parts[]) (void) = {
 	tm_bound_init,				/* object_access */
 	tm_aside_init,				/* object_access, ProcessUtility */
 	tm_whole_init,				/* ExecutorStart, ProcessUtility */
-	tm_publications_init,		/* ProcessUtility */
+	tm_publications_init,		/* ProcessUtility, ExecutorCheckPerms */
 	tm_geography_init,			/* fmgr */
 	tm_setval_init,				/* planner, needs_fmgr, object_access */
 
@@ -67,14 +67,17 @@ static void (*const parts[]) (void) = {
 
 	/* Schema changes. */
 	tm_capture_init,			/* ProcessUtility, object_access, ExecutorCheckPerms, Xact, SubXact */
+	tm_recoded_init,			/* Xact, SubXact */
+	tm_departed_init,			/* syscache, Xact */
 	tm_size_init,				/* settings */
 	tm_strays_init,				/* Xact */
-	tm_subscription_init,		/* Xact */
+	tm_truncations_init,		/* Xact */
 	tm_nested_init,				/* fmgr */
 	tm_elsewhere_init,			/* Xact */
 	tm_announce_init,			/* shmem_request, shmem_startup, Xact */
 	tm_trusted_init,			/* ExecutorRun */
 	tm_vacated_init,			/* object_access */
+	tm_by_hand_init,			/* ProcessUtility */
 	tm_restored_init,			/* ProcessUtility */
 	tm_made_init,				/* object_access */
 
@@ -84,6 +87,7 @@ static void (*const parts[]) (void) = {
 	tm_absent_init,				/* Xact */
 	tm_preloads_init,			/* object_access */
 	tm_nextval_init,			/* ExecutorRun */
+	tm_effects_init,			/* ExecutorFinish */
 	tm_stamp_init,				/* Xact */
 	tm_durable_init,			/* emit_log */
 	tm_order_init,				/* settings */
@@ -112,6 +116,9 @@ static void (*const parts[]) (void) = {
 	tm_gate_calls_init,			/* fmgr, ExecutorRun, SubXact, settings */
 	tm_gate_settings_init,		/* ClientAuthentication */
 	tm_own_schema_init,			/* object_access */
+
+	/* It sees every call first, since another part may not ask the next. */
+	tm_format_init,				/* needs_fmgr */
 };
 
 void

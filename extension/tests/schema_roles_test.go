@@ -133,7 +133,8 @@ func TestSchemaARoleThatOnlyTheStandbyKeepsLosesItsRights(t *testing.T) {
 	w := startSchemaTwins(t)
 	w.exec(w.admin, `CREATE ROLE readers; CREATE ROLE deputy; CREATE ROLE manager CREATEROLE;
 		CREATE ROLE ann SUPERUSER LOGIN PASSWORD 'known' VALID UNTIL '2040-01-01' IN ROLE readers ROLE deputy; ALTER ROLE ann SET jit = off;
-		CREATE ROLE bob CREATEDB NOINHERIT CONNECTION LIMIT 1 IN ROLE pg_read_all_data; COMMENT ON ROLE bob IS 'the former one'`)
+		CREATE ROLE bob CREATEDB NOINHERIT CONNECTION LIMIT 1 IN ROLE pg_read_all_data; COMMENT ON ROLE bob IS 'the former one'`,
+		w.since(16, `GRANT bob TO manager WITH ADMIN OPTION`))
 	w.replicates()
 	w.exec(w.applier, `CREATE SCHEMA scratch AUTHORIZATION ann; CREATE TABLE scratch.notes (); GRANT SELECT ON scratch.notes TO bob`)
 	w.exec(w.admin, `DROP ROLE ann; SET ROLE manager; DROP ROLE bob; RESET ROLE`)

@@ -1,6 +1,9 @@
 package archive
 
 import (
+	"context"
+	"path"
+	"slices"
 	"testing"
 	"time"
 
@@ -40,5 +43,23 @@ func TestTheChainFromAHeldPointOutlivesItsSegments(t *testing.T) {
 	for number := uint64(5); number <= last.Number; number++ {
 		_, err := view.Marker(ctx, number)
 		must(t, err)
+	}
+
+	t.Log("a check finds an object of the chain that is damaged or gone")
+	held, err := view.Marker(ctx, 5)
+	must(t, err)
+	_, err = view.followChain(ctx, held)
+	must(t, err)
+	victim := Segment{Node: "n", From: point(21), To: point(31), markersOnly: true}.Key()
+	s.objects[path.Join("d", victim)][40] ^= 1
+	audit, err := view.Check(ctx, Expected{}, func(context.Context, uint64) (fleet.Marker, bool) { return fleet.Marker{}, false })
+	if err != nil || !slices.ContainsFunc(audit.Findings, func(f Finding) bool { return f.Object == victim }) {
+		t.Errorf("the check gives %+v, %v", audit.Findings, err)
+	}
+	must(t, a.delete(ctx, victim))
+	view, err = a.View(ctx)
+	must(t, err)
+	if reached, err := view.followChain(ctx, held); err == nil || reached.Number != 21 {
+		t.Errorf("the chain leads to sync point %d: %v", reached.Number, err)
 	}
 }

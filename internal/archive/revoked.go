@@ -82,7 +82,7 @@ func (r *Reader) requireVouched() error {
 		return nil
 	}
 	who, _ := identity.Of(r.signer) // signerOf has read it
-	r.unvouched = problem.New(Damaged, "cannot trust the archive's object %s", r.key).
+	r.unvouched = problem.New(Damaged, "%w %s", errUntrusted, r.key).
 		WithDetail("It is signed with a key of %v that has been revoked, and is not among what that key had signed by then.", who).
 		WithHint(`Check that tls.dir has the newest %s. If it has, and a thief may have written the object, move it away and keep it as evidence. `+
 			`If the agent itself wrote it before it had its new key, run "tidemark certs vouch %s".`, identity.VouchedFile, who.Name)
@@ -102,6 +102,9 @@ type Voucher struct {
 // Vouch adds to identity.VouchedFile what those keys have signed in the objects that this Voucher has not read yet. It gives the names of
 // the objects that were not believed before. A damaged object is vouched for up to its damage.
 func (v *Voucher) Vouch(ctx context.Context) (objects []string, err error) {
+	if err := v.Archive.RequireSignpost(ctx, v.Node); err != nil {
+		return nil, err
+	}
 	keys, err := v.Archive.objectsUnder(ctx, nodeKey(v.Node))
 	if err != nil {
 		return nil, err

@@ -17,7 +17,7 @@ type consent struct{ yes, dryRun bool }
 
 func (c *consent) addFlags(cmd *cobra.Command) {
 	// This lets a script run the command; there is no gain to measure. It is off so that a person reads the plan first. Pass it where
-	// nobody is there to answer. See journal/M6-a-late-yes.md for what is checked again after a yes.
+	// nobody is there to answer. See journal/bugs/M6-a-late-yes.md for what is checked again after a yes.
 	cmd.Flags().BoolVarP(&c.yes, "yes", "y", false, "do not ask")
 	cmd.Flags().BoolVar(&c.dryRun, "dry-run", false, "check, say what would happen, and change nothing")
 }

@@ -233,7 +233,7 @@ The command returns once the node's agent has the order. "tidemark status" shows
 	}
 	cmd.Flags().StringVar(&node, "node", "", "the node to copy")
 	// This gains a new copy while the archive is behind; the time saved was not measured. It is off because sync points are lost.
-	// Pass it if the archive cannot catch up. See journal/A4h-a-new-copy-ended-what-sync-points-needed.md.
+	// Pass it if the archive cannot catch up. See journal/bugs/A4h-a-new-copy-ended-what-sync-points-needed.md.
 	cmd.Flags().BoolVar(&acceptUnarchived, "accept-unarchived", false, "go ahead although some published sync points could then never be restored")
 	consent.addFlags(cmd)
 	return cmd

@@ -108,6 +108,7 @@ func newRoot(o *options) *cobra.Command {
 	group("Setting up", certsCommand(o), doctorCommand(o), initCommand(o), upgradeCommand(o), retireCommand(o), removeCommand(o), releaseCloneCommand(o))
 	group("Processes", agentCommand(o), coordinatorCommand(o), witnessCommand(o))
 	o.completeNames(root)
+	readStrictly(root)
 	return root
 }
 

@@ -136,6 +136,8 @@ func Canonical(sql string) string {
 		for len(terms) > 0 {
 			if cast, rest, found := castOfArray(terms); found {
 				out, terms = append(out, cast...), rest
+			} else if startsWith(terms, ",") && len(terms) > 1 && strings.HasPrefix(terms[1].text, laterColumn) {
+				terms = terms[2:]
 			} else if startsWith(terms, "AS") && len(terms) > 1 && namesTypeOfLast(terms[1].text, out) {
 				terms = terms[2:]
 			} else {

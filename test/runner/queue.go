@@ -28,9 +28,10 @@ type job struct {
 type result struct {
 	name string
 	cost
-	verdict verdict
-	output  string // what is worth showing
-	next    []job  // the jobs that this one has found
+	verdict   verdict
+	output    string // what is worth showing
+	next      []job  // the jobs that this one has found
+	bugHidden bool   // the case of an open bug did not show it
 }
 
 func (r result) print() {

@@ -173,7 +173,7 @@ find_birth(Widened *table, Relation rel, Birth *birth)
 	desc = CreateTupleDescCopyConstr(desc);
 	value = desc->constr->missing[birth->attnum - 1].am_value;
 	tm_describe_column(&column, TupleDescAttr(desc, birth->attnum - 1), CurrentMemoryContext);
-	if (column.doubtful)
+	if (column.doubtful || !tm_has_lasting_text(column.type))
 		return false;
 	birth->text = tm_text_of(&column, value);
 	if (birth->text.length > TM_LARGE_ABOVE || (column.extremes != 0 && tm_mentions_extreme(column.extremes, tm_server_string(birth->text))))

@@ -204,7 +204,8 @@ run_permitted(PlannedStmt *statement, const char *sql)
 
 		index = transformIndexStmt(RelationGetRelid(table), index, sql);
 		statement->utilityStmt = (Node *) copyObject(index);
-		gate = tm_gate_enter(GetUserId());
+		gate = tm_gate_enter_logged_in(GetUserId());
+		tm_gate_take_login(table->rd_rel->relowner);	/* PostgreSQL takes that role for the build */
 		tm_gate_take_settings(tm_settings_of_role(table->rd_rel->relowner, RelationGetNamespace(table)));
 		relation_close(table, NoLock);
 		if (!tm_entries_fit(run_utility, &(Dumped) {statement, sql}))

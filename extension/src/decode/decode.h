@@ -28,6 +28,9 @@ extern void tm_decoders_init(void);
 /* farewell.c */
 extern void tm_farewell_init(void);
 
+/* pieces.c */
+extern void tm_note_rollback(ReorderBuffer *buffer, TransactionId subxid);
+
 /* plugin.c */
 extern bool tm_is_our_decoder(LogicalDecodingContext *ctx);
 
@@ -35,7 +38,6 @@ extern bool tm_is_our_decoder(LogicalDecodingContext *ctx);
 extern void tm_read_ahead_init(void);
 
 /* savepoints.c */
-extern bool tm_forget_earlier_catalog_rows(ReorderBufferTXN *txn);
 extern void tm_forget_replaced_catalog_rows(ReorderBuffer *buffer, TransactionId xid);
 
 /* shutdown.c */

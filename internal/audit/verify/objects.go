@@ -55,7 +55,8 @@ const readRoles = `
 	SELECT 'PASSWORD', rolname, rolpassword FROM roles WHERE rolpassword IS NOT NULL AND rolcanlogin
 	UNION ALL
 	SELECT 'MEMBERSHIP', format('%s in %s', rolname, roleid::regrole),
-	       (bool_or(admin_option), bool_or((to_jsonb(m) ->> 'inherit_option')::boolean), bool_or((to_jsonb(m) ->> 'set_option')::boolean))::text
+	       (bool_or(admin_option), bool_or(coalesce((to_jsonb(m) ->> 'inherit_option')::boolean, rolinherit)),
+	        bool_or(coalesce((to_jsonb(m) ->> 'set_option')::boolean, true)))::text
 	FROM pg_auth_members m JOIN roles r ON r.oid = member GROUP BY 2
 	UNION ALL
 	SELECT 'SETTING', format('%s for %s%s', split_part(setting, '=', 1), coalesce(rolname, 'every role'), CASE WHEN setdatabase <> 0 THEN ' in this database' END), setting
@@ -67,13 +68,19 @@ const readRoles = `
 	UNION ALL
 	SELECT 'OWNER', 'of the database', pg_get_userbyid(datdba) FROM here`
 
+// readSQLUsers says who may use the language sql, whose OID is 14, unless everybody may. A peer from before format 3 would not, so it needs $2.
+const readSQLUsers = `
+	SELECT 'PRIVILEGE', 'USAGE on the language sql', ARRAY(
+		SELECT DISTINCT rolname FROM aclexplode(lanacl) JOIN pg_authid r ON r.oid = grantee WHERE rolname <> ALL ($1) ORDER BY 1)::text
+	FROM pg_language WHERE $2 AND oid = 14 AND NOT has_language_privilege('public', oid, 'USAGE')`
+
 // readMembers describes the objects of the replicated extensions, which pg_dump leaves to their scripts. A
 // superuser may have changed one before enrolment, or the twins' packages may differ. The same goes for text search in
 // pg_catalog, and for functions that were put there. Nor does pg_dump show the triggers of foreign keys.
 const readMembers = `
 	WITH members AS (
 		SELECT classid, objid FROM pg_depend JOIN pg_extension e ON e.oid = refobjid JOIN pg_namespace n ON n.oid = extnamespace
-		WHERE refclassid = e.tableoid AND deptype = 'e' AND NOT ` + initcopy.LocalExtension + `)` + describeMembers + `
+		WHERE refclassid = e.tableoid AND deptype = 'e' AND NOT ` + initcopy.LocalExtension + ` AND NOT ` + initcopy.ImpliedMember + `)` + describeMembers + `
 	UNION ALL
 	SELECT 'CATALOG FUNCTION', oid::regprocedure::text, pg_get_functiondef(oid) FROM pg_proc p
 	WHERE pronamespace = 'pg_catalog'::regnamespace AND oid >= 16384 AND prokind <> 'a'
@@ -114,13 +121,13 @@ const describeMembers = `
 	SELECT 'EXTENSION TYPE', t.oid::regtype::text, (typnotnull, pg_get_expr(typdefaultbin, 0), typreceive, typsend, typsubscript,
 		ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
 		ARRAY(SELECT attname || ' ' || format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
-		ARRAY(SELECT conname || ' ' || pg_get_constraintdef(k.oid) FROM pg_constraint k WHERE contypid = t.oid ORDER BY 1))::text
+		ARRAY(SELECT conname || ' ' || pg_get_constraintdef(k.oid) FROM pg_constraint k WHERE contypid = t.oid AND contype <> 'n' ORDER BY 1))::text
 	FROM members JOIN pg_type t ON (t.tableoid, t.oid) = (classid, objid)
 	UNION ALL
 	SELECT 'EXTENSION TABLE', c.oid::regclass::text, (
 		ARRAY(SELECT (attname, attnotnull, attidentity, attgenerated, pg_get_expr(adbin, adrelid))::text
 		      FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
-		ARRAY(SELECT conname || ' ' || pg_get_constraintdef(k.oid) FROM pg_constraint k WHERE conrelid = c.oid AND conparentid = 0 ORDER BY 1),
+		ARRAY(SELECT conname || ' ' || pg_get_constraintdef(k.oid) FROM pg_constraint k WHERE conrelid = c.oid AND conparentid = 0 AND contype <> 'n' ORDER BY 1),
 		ARRAY(SELECT (ev_enabled, pg_get_ruledef(r.oid))::text FROM pg_rewrite r WHERE ev_class = c.oid ORDER BY 1),
 		ARRAY(SELECT inhparent::regclass FROM pg_inherits WHERE inhrelid = c.oid ORDER BY inhseqno))::text
 	FROM members JOIN pg_class c ON (c.tableoid, c.oid) = (classid, objid) WHERE relkind IN ('r', 'p', 'f')
@@ -204,7 +211,11 @@ func readInventory(ctx context.Context, server config.Server, conn *pgx.Conn, ow
 		}
 		var o object
 		var text string
-		rows, _ := tx.Query(ctx, readRoles+` UNION ALL (`+readMembers+`)`, found.ownRoles)
+		updated, err := database.Updated(ctx, tx)
+		if err != nil {
+			return err
+		}
+		rows, _ := tx.Query(ctx, readRoles+` UNION ALL `+readSQLUsers+` UNION ALL (`+readMembers+`)`, found.ownRoles, updated)
 		if _, err := pgx.ForEachRow(rows, []any{&o.kind, &o.name, &text}, func() error {
 			texts[o] = []string{text}
 			return nil

@@ -121,7 +121,10 @@ func (s *Service) Check(request *wire.CheckRequest, stream grpc.ServerStreamingS
 		if digest, tables, err = a.check(ctx, request); err == nil && request.Deep && request.Shard == "" {
 			err = s.record(ctx, a, request.Point.GetNumber())
 		} else if err == nil && request.Schemas && a.uncompared == "" {
-			err = s.recordSchemas(ctx, a)
+			err = s.recordSome(ctx, a, Mismatch.isOfObjects)
+		}
+		if err == nil && request.Deep && request.Shard != "" {
+			err = s.recordShard(ctx, a, request.Shard)
 		}
 		done <- err
 	}()

@@ -22,6 +22,8 @@ const (
 type ages struct {
 	// blind is set while etcd does not answer. Sync points may go on without our hearing of them, so their age is not known.
 	blind atomic.Bool
+	// silent counts the steps since a marker last arrived. It goes by no wall clock, since this machine's may be wrong.
+	silent atomic.Int64
 
 	mu     sync.Mutex
 	millis []*int64
@@ -41,7 +43,9 @@ func (a *ages) follow(ctx context.Context, heads <-chan fleet.Marker) {
 			return
 		case next := <-heads:
 			peak, head = max(peak, status.Age(head, time.Now())), next
+			a.silent.Store(0)
 		case <-tick:
+			a.silent.Add(1)
 			if head.Number != 0 {
 				a.add(max(peak, status.Age(head, time.Now())))
 			}
@@ -49,6 +53,8 @@ func (a *ages) follow(ctx context.Context, heads <-chan fleet.Marker) {
 		}
 	}
 }
+
+func (a *ages) silence() time.Duration { return step * time.Duration(a.silent.Load()) }
 
 func (a *ages) add(age time.Duration) {
 	var known *int64

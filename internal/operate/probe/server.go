@@ -115,7 +115,7 @@ func (s *Server) join() *look {
 // clock's first ceiling, and tidemark.state() waits for that longer than patience. It must not be taken for a server that is down.
 const aloneSQL = `
 SELECT current_setting('synchronous_standby_names') <> '' AND NOT pg_is_in_recovery()
-   AND NOT EXISTS (SELECT FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum'))`
+   AND NOT EXISTS (SELECT FROM ` + database.SynchronousSQL + `)`
 
 // describeSQL gives a wire.Database. It reads pg_locks, which is costly, only when something has been waiting.
 const describeSQL = `
@@ -130,7 +130,7 @@ SELECT json_build_object(
         FROM tidemark.pins LEFT JOIN tidemark.node n ON n.side = 'primary' AND n.epoch >= n.reign) p),
     'writable', s.writable AND NOT pg_is_in_recovery(), 'epoch', s.epoch, 'lease_ms', s.lease_ms, 'clock', s.clock, 'resolved', s.resolved,
     'lease_in_doubt', s.lease_ms > 0 AND tidemark.lease_wall_ms() = 0,
-    'partner', (SELECT partner FROM tidemark.hearing() WHERE s.writable AND s.lease_ms > 0 AND NOT has_replica),
+    'partner', (SELECT partner FROM tidemark.hearing() WHERE s.writable AND s.lease_ms > 0),
     'sealed', s.sealed_epoch >= s.epoch AND s.epoch > 0,
     'max_loss', (SELECT row_to_json(m) FROM tidemark.max_loss_state() m WHERE s.side = 'primary'),
     'write_stall', tidemark.write_stall(), 'mark_stall', tidemark.mark_stall(),
@@ -149,9 +149,9 @@ SELECT json_build_object(
     'retained_wal_limit', greatest(0, pg_size_bytes(current_setting('max_slot_wal_keep_size'))),
     'undecoded_wal_bytes', greatest(0, flushed - (SELECT sent_lsn FROM pg_stat_replication WHERE pid = slot.active_pid)),
     'lacks_replica', (current_setting('synchronous_standby_names') <> '' OR current_setting('tidemark.require_replica')::boolean) AND NOT pg_is_in_recovery() AND (
-        NOT EXISTS (SELECT FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum'))
+        NOT EXISTS (SELECT FROM ` + database.SynchronousSQL + `)
         OR EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND xact_start < now() - interval '0.5 s')
-           AND NOT EXISTS (SELECT FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum') AND flush_lsn >= flushed)),
+           AND NOT EXISTS (SELECT FROM ` + database.SynchronousSQL + ` WHERE flush_lsn >= flushed)),
     'prepared', (
         SELECT json_build_object('name', gid, 'age_ms', (extract(epoch FROM now() - prepared) * 1000)::bigint, 'shards', ARRAY(
             WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE pid IS NULL)

@@ -78,6 +78,10 @@ func Diagnose(s *Survey) *Report {
 	d.checkRetired()
 	d.completeHints()
 	r.Verdict, r.Summary = d.conclude()
+	if r.At = r.At.Add(s.stoodStill); r.Point != 0 {
+		r.AgeMillis += s.stoodStill.Milliseconds()
+		r.SecuredAgeMillis += s.stoodStill.Milliseconds()
+	}
 	return r
 }
 

@@ -36,7 +36,7 @@ func (s situation) reach() fleet.Timestamp {
 		}
 	}
 	if len(s.Role.Aim.Without) > 0 {
-		return min(barrier.Watermark(nodes, held), s.Secured.Through)
+		return min(barrier.Watermark(nodes, held), s.beforeJoining(s.Role.Aim.Without))
 	}
 	return barrier.Watermark(nodes, held)
 }

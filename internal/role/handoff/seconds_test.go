@@ -94,6 +94,13 @@ func TestANodeThatIsPromotedWithoutItsMachineOpensAtAPointThatTheArchiveLacks(t 
 	pgtest.Must(t, os.RemoveAll(filepath.Join(o.Dir, "state", "west-c0", "second")))
 	o.payAndSecure()
 	o.awaitPoint("east")
+	// A sync point does not prove that: it waits for no partner that is slow to answer.
+	pgtest.Eventually(t, "the new partner has frames, and knows that the archive has a base", func() bool {
+		dir := filepath.Join(o.Dir, "state", "west-c1", "second", "n0")
+		files, _ := os.ReadDir(dir)
+		_, err := os.Stat(filepath.Join(dir, "ground"))
+		return err == nil && len(files) > 1
+	})
 
 	pgtest.Must(t, o.Kill(ctx, "west-n0"))
 	o.payAndSecure()
@@ -149,4 +156,20 @@ func TestAnAgentThatHasLostItsSpoolReceivesWithoutACoordinator(t *testing.T) {
 		out, _ := o.Tidemark(ctx, "status", "--json").Output()
 		return json.Unmarshal(out, &report) == nil && len(report.Nodes) == 1 && int64(report.Nodes[0].Secured) > clock
 	})
+}
+
+func TestUnappliedIsNotContentWithOneOfANodesReports(t *testing.T) {
+	o := startAlone(t, rig.Options{Nodes: 1, Shards: 1, Replicas: 1})
+	o.awaitPoint("east")
+	pgtest.Must(t, o.Kill(t.Context(), "east"))
+	o.expect("west", 2, "failover --yes --to west --accept-loss --accept-unarchived --deadline 2m")
+	report := filepath.Join(t.TempDir(), "unapplied")
+	pgtest.Eventually(t, "there is a report", func() bool {
+		_, err := o.Output(t.Context(), "unapplied", "--out", report)
+		return err == nil
+	})
+	pgtest.Must(t, o.Kill(t.Context(), "agent:west-n0-b"))
+	if _, err := o.Output(t.Context(), "unapplied", "--out", report); err == nil || !strings.Contains(err.Error(), "west-n0-b") {
+		t.Errorf("without an agent that may have received more, it gave %v", err)
+	}
 }

@@ -163,7 +163,7 @@ func (b Rebuilder) Run(ctx context.Context, shown Plan) (Result, error) {
 			answering = append(answering, r.Server)
 		}
 	}
-	env := lease.Env{Config: b.Config, Store: etcd, Transport: b.Transport, Time: b.Time}
+	env := lease.Env{Config: b.Config, Store: etcd, Transport: b.Transport, Time: b.Time, ByOperator: true}
 	result.Fenced = Unfence(ctx, env, result.Role, answering)
 	if result.Fenced != nil && role.Reign == role.Epoch {
 		result.Fenced = Unfence(ctx, env, result.Role, answering) // in a new reign their agents have to find this etcd, and open them first

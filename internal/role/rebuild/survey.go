@@ -220,7 +220,7 @@ func (r *record) readEnrolled(ctx context.Context, conn *pgx.Conn) (err error) {
 	}
 	r.markers = dropStrays(r.markers, r.pins.Point)
 	rows, _ := conn.Query(ctx, `
-		SELECT $1::text, q.shard, q.name, q.found, false FROM tidemark.quarantine q JOIN tidemark.node n USING (reign)
+		SELECT $1::text, q.shard, q.name, q.found, false, 0::bigint FROM tidemark.quarantine q JOIN tidemark.node n USING (reign)
 		WHERE q.damaged = $2 AND n.side = 'standby'`, r.Node, verify.InStandby)
 	if r.damaged, err = pgx.CollectRows(rows, pgx.RowToStructByPos[store.DamagedTable]); err != nil {
 		return err

@@ -1,0 +1,108 @@
+package extension_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/lab/pgserver"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+// startBlocked starts a statement, and returns once that waits for a lock.
+func (w *schemaTwins) startBlocked(conn *pgx.Conn, sql string) <-chan error {
+	w.t.Helper()
+	waits := fmt.Sprintf("SELECT cardinality(pg_blocking_pids(%d)) > 0", conn.PgConn().PID())
+	ended := make(chan error, 1)
+	go func() {
+		_, err := conn.Exec(w.t.Context(), sql)
+		ended <- err
+	}()
+	pgtest.Eventually(w.t, sql+" waits", func() bool { return w.text(w.admin, waits) == "true" })
+	return ended
+}
+
+// A transaction remembers that a name meant nothing, or a local table, until it next takes a new lock.
+func TestAStatementOnATableThatWasMadeMeanwhile(t *testing.T) {
+	w := startSchemaTwins(t)
+	late := w.primary.Connect(pgserver.Superuser)
+	w.exec(late, "SET search_path = s, scratch")
+	for _, local := range []string{"", "CREATE TABLE scratch.t (id int, amount int)"} {
+		for _, sql := range []string{
+			"ALTER TABLE t ALTER amount TYPE bigint USING amount * 100, ADD token uuid DEFAULT gen_random_uuid()",
+			"ALTER TABLE IF EXISTS t ADD token uuid DEFAULT gen_random_uuid()",
+			"ALTER TABLE t RENAME amount TO cents", "CREATE INDEX ON t (amount)", "TRUNCATE t", "DROP TABLE IF EXISTS t",
+		} {
+			t.Log(local, sql)
+			w.exec(late, local, "BEGIN; SELECT to_regclass('t')")
+			w.replicates("CREATE TABLE t (id int PRIMARY KEY, amount int); INSERT INTO t VALUES (1, 1), (2, 2)")
+			w.exec(late, sql, "COMMIT")
+			w.replicates()
+			w.replicates("DROP TABLE IF EXISTS t", "DROP TABLE IF EXISTS scratch.t")
+		}
+	}
+}
+
+func TestAStatementWhoseLocalTableGoesWhileItWaits(t *testing.T) {
+	w := startSchemaTwins(t)
+	late := w.primary.Connect("app")
+	w.exec(late, "SET search_path = scratch, s")
+	for sql, want := range map[string]string{
+		"ALTER TABLE t ADD token uuid DEFAULT gen_random_uuid()": "42P01", "CREATE INDEX ON t (id)": "42P01", "DROP TABLE t": "", "TRUNCATE t": "",
+	} {
+		w.replicates("CREATE TABLE t AS SELECT 1 AS id", "CREATE TABLE scratch.t (id int)")
+		w.exec(w.app, "BEGIN; DROP TABLE scratch.t")
+		ended := w.startBlocked(late, sql)
+		w.exec(w.app, "COMMIT")
+		if err := <-ended; database.ServerError(err).Code != want {
+			t.Fatalf("%s gave %v", sql, err)
+		}
+		w.replicates()
+		w.replicates("DROP TABLE IF EXISTS t")
+	}
+}
+
+// A view, a function with a parsed body and a foreign key hold their table by its OID, so they follow it out of the shard.
+func TestAWriteThatWaitedWhileItsShardLeft(t *testing.T) {
+	w := startSchemaTwins(t)
+	late := w.primary.Connect("app")
+	for _, c := range []struct{ schema, change, want string }{
+		{"shard_1", "ALTER SCHEMA shard_1 RENAME TO departed", "42P01"},
+		{"shard_1", "ALTER SCHEMA shard_1 RENAME TO departed; REVOKE ALL ON SCHEMA departed FROM PUBLIC", "42P01"},
+		{"shard_1", "GRANT USAGE ON SCHEMA shard_1 TO PUBLIC", ""},
+		{"blue", "ALTER SCHEMA blue RENAME TO departed", ""},
+	} {
+		for _, write := range []string{"INSERT INTO %s.payments VALUES (2)", "SELECT %s.pay()", "DELETE FROM accounts -- %s"} {
+			w.exec(w.app, fmt.Sprintf(`CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (1);
+				CREATE SCHEMA %[1]s; CREATE TABLE %[1]s.ledger (id int, account int REFERENCES accounts ON DELETE CASCADE);
+				CREATE VIEW %[1]s.payments AS TABLE %[1]s.ledger;
+				CREATE FUNCTION %[1]s.pay() RETURNS void LANGUAGE sql BEGIN ATOMIC INSERT INTO %[1]s.ledger VALUES (2); END`, c.schema),
+				"BEGIN; LOCK "+c.schema+".ledger")
+			ended := w.startBlocked(late, fmt.Sprintf(write, c.schema))
+			w.exec(w.app, c.change, "COMMIT")
+			if err := <-ended; database.ServerError(err).Code != c.want {
+				t.Fatalf("after %s, %s gave %v", c.change, write, err)
+			}
+			if c.want != "" { // whoever means the schema under its new name may write to it
+				w.exec(late, "INSERT INTO departed.payments VALUES (3)")
+				w.exec(w.app, "ALTER SCHEMA departed RENAME TO shard_1", "ALTER SCHEMA shard_1 RENAME TO departed; SELECT departed.pay()")
+			}
+			w.replicates("DROP SCHEMA IF EXISTS shard_1, departed CASCADE; DROP TABLE accounts")
+		}
+	}
+}
+
+func TestAConcurrentBuildWhoseTableIsShadowedMeanwhile(t *testing.T) {
+	w := startSchemaTwins(t)
+	builder, writer := w.primary.Connect("app"), w.primary.Connect("app")
+	w.replicates("CREATE SCHEMA front; CREATE TABLE t (id int)")
+	w.exec(builder, "SET search_path = front, s")
+	w.exec(writer, "BEGIN; INSERT INTO t VALUES (1)")
+	ended := w.startBlocked(builder, "CREATE UNIQUE INDEX CONCURRENTLY by_id ON t (id)")
+	w.exec(w.app, "CREATE TABLE front.t (id int)")
+	w.exec(writer, "COMMIT")
+	pgtest.Must(t, <-ended)
+	w.replicates()
+}

@@ -1,0 +1,159 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/initcopy"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// An operator may change a standby's schema by hand, so that a statement which has failed there can pass. No history has that change, so a
+// restore would fail where the standby did. A base snapshot is therefore due, with its schema from a dump, once the stream may have come to rest on such a
+// change: when it was made for a node that had stopped at a row, or when a statement has been replayed since.
+
+// handChanges is what tidemark.hand_changes says.
+type handChanges struct {
+	// pending are the transactions whose changes no base snapshot has, and ever says that there has been any.
+	pending []uint64
+	ever    bool
+}
+
+func readHandChanges(ctx context.Context, q database.Querier) (h handChanges, err error) {
+	if updated, err := database.Updated(ctx, q); err != nil || !updated {
+		return h, err
+	}
+	err = q.QueryRow(ctx, `SELECT array_agg(DISTINCT made_by) FILTER (WHERE NOT archived), count(*) > 0 FROM tidemark.hand_changes`).Scan(&h.pending, &h.ever)
+	return h, err
+}
+
+// noteArchived keeps one row of those that a base snapshot now has.
+func noteArchived(ctx context.Context, q database.Querier, covered []uint64) (err error) {
+	if len(covered) > 0 {
+		_, err = q.Exec(ctx, `
+			WITH gone AS (DELETE FROM tidemark.hand_changes WHERE archived OR made_by = ANY ($1) RETURNING made_by)
+			INSERT INTO tidemark.hand_changes SELECT made_by, true FROM gone LIMIT 1`, covered)
+	}
+	return err
+}
+
+// handDump is the schema just after some changes by hand, as of the batch at u.
+type handDump struct {
+	covers []uint64
+	u      fleet.Timestamp
+	schema *wire.CopySchema
+}
+
+// RequireHandChangesKept fails, once, if the schema has been changed by hand since KeepHandChanges last looked. A batch that replays a
+// statement calls it before it is sealed, and is then applied again by the next session.
+func (a *Archiver) RequireHandChangesKept(ctx context.Context, q database.Querier) error {
+	if !a.Enabled() {
+		return nil
+	}
+	hand, err := readHandChanges(ctx, q)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if err != nil || !slices.ContainsFunc(hand.pending, func(id uint64) bool { return !slices.Contains(a.handSeen, id) }) {
+		return err
+	}
+	a.handSeen, a.handDumpWanted = hand.pending, true
+	return errors.New("the schema has been changed by hand, and is dumped for the archive before the next statement")
+}
+
+// KeepHandChanges dumps the schema if RequireHandChangesKept has asked for that, or if it has been changed by hand for a row that has
+// failed. A session calls it before it applies anything.
+//
+// Statements often come in quick succession. A dump that the base snapshot made later would serve only for the sync points after the last.
+func (a *Archiver) KeepHandChanges(ctx context.Context, q database.Querier, hasFailed bool) error {
+	var wanted bool
+	if a.update(func(*Progress) { wanted, a.handDumpWanted = a.handDumpWanted, false }); !a.Enabled() || !wanted && !hasFailed {
+		return nil
+	}
+	hand, err := readHandChanges(ctx, q)
+	a.update(func(*Progress) { a.handSeen = hand.pending })
+	kept := a.handDump.Load()
+	if err != nil || len(hand.pending) == 0 || kept != nil && slices.Equal(kept.covers, hand.pending) {
+		return err
+	}
+	last, err := LastStop(ctx, q)
+	if err != nil || last.Number == 0 {
+		return err
+	}
+	if kept != nil {
+		if changed, err := lastSchemaChange(ctx, q, kept.u); err != nil || changed != kept.u {
+			return err // that dump is still needed, for the statements since
+		}
+	}
+	fresh := &handDump{covers: hand.pending}
+	if fresh.u, err = lastSchemaChange(ctx, q, last.U); err != nil {
+		return err
+	}
+	if fresh.schema, err = initcopy.Describe(ctx, a.server); err == nil {
+		a.handDump.Store(fresh)
+	}
+	return err
+}
+
+// describeByHandDump is describe for the first sync point after the dump that KeepHandChanges has made. The result is false if there is none
+// to which the node's history leads.
+func (t *baseTaker) describeByHandDump(ctx context.Context, earliest fleet.Timestamp) (bool, error) {
+	kept := t.handDump.Load()
+	if kept == nil {
+		return false, nil
+	}
+	if intact, err := t.historyLeadsFrom(ctx, kept.u); err != nil {
+		return false, err
+	} else if !intact {
+		t.handDump.CompareAndSwap(kept, nil)
+		return false, nil
+	}
+	t.covers = kept.covers
+	schema := proto.CloneOf(kept.schema)
+	return true, readHistory(ctx, t.conn, func(tx pgx.Tx) error {
+		then, err := history.ContentsAt(ctx, tx, kept.u)
+		if err == nil {
+			err = t.settleOn(ctx, tx, max(kept.u+1, earliest), schema)
+		}
+		if err == nil {
+			t.manifest.SchemaChanges, err = schemaChanges(ctx, tx, kept.u, t.base.At.U)
+		}
+		if err != nil {
+			return err
+		}
+		addDefinitions(schema, then)
+		return t.seal(ctx, tx, schema)
+	})
+}
+
+// lookForHandChanges sets handBaseAfter if a base snapshot is due for some.
+func (s *shift) lookForHandChanges(ctx context.Context) error {
+	kept := s.handDump.Load()
+	hand, err := readHandChanges(ctx, s.conn)
+	if err != nil {
+		return err
+	}
+	if kept != nil && !slices.Contains(hand.pending, kept.covers[len(kept.covers)-1]) {
+		s.handDump.CompareAndSwap(kept, nil)
+	}
+	switch kept := s.handDump.Load(); {
+	case len(hand.pending) == 0:
+		s.handBaseAfter = 0
+	case kept != nil:
+		s.handBaseAfter = kept.u
+	case s.handBaseAfter == 0:
+		// A new shift cannot tell which came first, so any statement in the node's history counts then.
+		err := s.conn.QueryRow(ctx, `SELECT coalesce(min(u) - 1, 0) FROM tidemark.history WHERE u > $1 AND table_id = 0`, int64(s.handLookedAt)).Scan(&s.handBaseAfter)
+		if err != nil {
+			return err
+		}
+	}
+	s.handLookedAt = s.newest.U
+	return nil
+}
