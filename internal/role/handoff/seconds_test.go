@@ -8,7 +8,11 @@ import (
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/operate/status"
+	"github.com/tidemark-db/tidemark/internal/standby/second"
+	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/wire"
 	"github.com/tidemark-db/tidemark/lab/objectstore"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
@@ -37,6 +41,34 @@ func (o unarchivedSite) secondSpoolFiles(pattern string) []string {
 	files, err := filepath.Glob(filepath.Join(o.Dir, "state", "west-*", "second", "n0", pattern))
 	pgtest.Must(o.t, err)
 	return files
+}
+
+// keptBy asks a coordinator for its second spool of n0. It gives the zero value if that does not answer.
+func (o operator) keptBy(coordinator string) second.Kept {
+	cfg, err := config.Load(o.ConfigPath())
+	pgtest.Must(o.t, err)
+	network, err := transport.New(cfg, "")
+	pgtest.Must(o.t, err)
+	keeper, err := cfg.Coordinator(coordinator)
+	pgtest.Must(o.t, err)
+	conn, err := network.Dial(keeper.Address)
+	pgtest.Must(o.t, err)
+	defer conn.Close()
+	described, _ := wire.NewStatusClient(conn).Describe(o.t.Context(), &wire.StatusRequest{})
+	for _, kept := range described.GetSecondSpools() {
+		if kept.Node == "n0" {
+			return second.KeptOf(kept)
+		}
+	}
+	return second.Kept{}
+}
+
+// awaitDeputy waits until a coordinator could stand in for n0, and has synced its commits up to u.
+func (o operator) awaitDeputy(coordinator string, u fleet.Timestamp) {
+	pgtest.Eventually(o.t, coordinator+" has synced the frames, and knows that the archive has a base", func() bool {
+		kept := o.keptBy(coordinator)
+		return kept.Grounded && kept.Starts < kept.Durable && kept.Durable >= u
+	})
 }
 
 func (o unarchivedSite) awaitCompleteArchive() {
@@ -94,13 +126,9 @@ func TestANodeThatIsPromotedWithoutItsMachineOpensAtAPointThatTheArchiveLacks(t 
 	pgtest.Must(t, os.RemoveAll(filepath.Join(o.Dir, "state", "west-c0", "second")))
 	o.payAndSecure()
 	o.awaitPoint("east")
-	// A sync point does not prove that: it waits for no partner that is slow to answer.
-	pgtest.Eventually(t, "the new partner has frames, and knows that the archive has a base", func() bool {
-		dir := filepath.Join(o.Dir, "state", "west-c1", "second", "n0")
-		files, _ := os.ReadDir(dir)
-		_, err := os.Stat(filepath.Join(dir, "ground"))
-		return err == nil && len(files) > 1
-	})
+	head, err := o.store.Head(ctx)
+	pgtest.Must(t, err)
+	o.awaitDeputy("west-c1", head.U)
 
 	pgtest.Must(t, o.Kill(ctx, "west-n0"))
 	o.payAndSecure()
