@@ -157,6 +157,7 @@ The entries are records of their day. [docs/internals/architecture.md](../docs/i
 - [Unknown is never "no": the stream](unknown-is-never-no-stream.md)
 - [What was taken from 886049a4](what-was-taken-from-886049a4.md)
 - [Review of the changes to existing tests](review-of-the-tests-that-format-3-changed.md)
+- [Testing the changelog's repairs](testing-the-changelogs-repairs.md)
 
 ## Bugs
 

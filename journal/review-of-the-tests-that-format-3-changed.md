@@ -56,3 +56,5 @@ It also found, by reading, that the watermark goes on while every partner is sil
 ## A failure that is not explained
 
 The scenario `no-base-snapshot` (seed 2986149858, short) failed once, at a load near 400: its last `verify` got "etcdserver: no leader". No fault had been aimed at etcd. We guess that the runner starts too many labs at once, and starved it.
+We tried to make that happen at will: the same seed on two cores, beside 20 busy loops. The scenario then did not get past its first fault in four minutes, so that showed nothing. The guess is still unproved.
+The overload itself was real, and [the runner now avoids it](one-queue-for-the-tests.md).
