@@ -16,6 +16,7 @@ import (
 //   - IS DISTINCT FROM, NULLIF, CASE x WHEN, JOIN USING and a comparison of rows have no place for an operator's schema. Read back
 //     without that schema in the path, they fail, or take the operator of another type: citext is then compared as text.
 //   - A call may have become ambiguous since it was written, or a newer function of that name may fit it better.
+//   - The cast between two types may be another by now (casts.go), and a table may have more columns (grown.go).
 //
 // So a dump notes what such a statement means (see keepMeanings), and this file makes it mean that. A longer search path would not
 // do, since it also lets in every other function and operator of that schema. Instead the catalog is changed around the statement, in
@@ -31,6 +32,16 @@ type meaning struct {
 	Operators []operator `json:"operators,omitempty"`
 	// Rivals are functions that a call could be taken for.
 	Rivals []rival `json:"rivals,omitempty"`
+	// Casts take the place of the server's own.
+	Casts []cast `json:"casts,omitempty"`
+	// Rows are the relations whose later columns are hidden.
+	Rows []earlierRow `json:"rows,omitempty"`
+}
+
+// earlierRow is a relation, as SQL spells it, with only its first columns.
+type earlierRow struct {
+	Relation string `json:"relation"`
+	Columns  int    `json:"columns"`
 }
 
 // operator has the names of its schema and types as SQL spells them.
@@ -94,6 +105,21 @@ const (
 		JOIN pg_depend ON (refclassid, refobjid) = (p.tableoid, p.oid))`
 )
 
+// PostgreSQL reads a relation's columns from the positive numbers, so a hidden one has a number below those of the system's columns. From
+// 18 on, it also looks up the column of each NOT NULL constraint.
+const (
+	hideColumns = `
+		WITH later AS (SELECT attrelid AS relid, attnum AS first FROM pg_attribute
+		               WHERE attrelid = to_regclass($1) AND attnum > 0 AND NOT attisdropped ORDER BY attnum OFFSET $2 LIMIT 1),
+		columns AS (UPDATE pg_attribute SET attnum = -100 - attnum FROM later WHERE attrelid = relid AND attnum >= first),
+		not_nulls AS (UPDATE pg_constraint SET contype = 'N' FROM later WHERE conrelid = relid AND contype = 'n' AND conkey[1] >= first)
+		UPDATE pg_class SET relnatts = first - 1 FROM later WHERE oid = relid`
+	showColumns = `
+		WITH columns AS (UPDATE pg_attribute SET attnum = -100 - attnum WHERE attrelid = to_regclass($1) AND attnum < -100 RETURNING attnum),
+		not_nulls AS (UPDATE pg_constraint SET contype = 'n' WHERE conrelid = to_regclass($1) AND contype = 'N')
+		UPDATE pg_class SET relnatts = relnatts + (SELECT count(*) FROM columns) WHERE oid = to_regclass($1)`
+)
+
 // queue has run queue the statements, between the changes to the catalog and their undoing.
 func (p passage) queue(statements *pgx.Batch, hideRivals bool, run func(sql string)) {
 	for _, o := range p.Operators {
@@ -118,6 +144,14 @@ func (p passage) queue(statements *pgx.Batch, hideRivals bool, run func(sql stri
 			statements.Queue(rename, r.Schema, r.Name, r.Types, hidden)
 			defer statements.Queue(rename, r.Schema, hidden, r.Types, r.Name)
 		}
+	}
+	for i, c := range p.Casts {
+		c.queueLoan(statements, uint32(i+1))
+		defer c.queueReturn(statements, uint32(i+1))
+	}
+	for _, r := range p.Rows {
+		statements.Queue(hideColumns, r.Relation, r.Columns)
+		defer statements.Queue(showColumns, r.Relation)
 	}
 	run(p.withOperatorsMoved())
 }

@@ -89,6 +89,55 @@ func TestACopyKeepsTheColumnsOfAFunctionWhoseResultHasGrown(t *testing.T) {
 	w.mustMeanTheSame(`SELECT v FROM public.clashing v`, `SELECT v FROM public.numbered v`, `SELECT v FROM public.zipped v`, `public.first_fee()`)
 }
 
+func TestACopyKeepsLaterColumnsOutOfWholeRows(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `
+		CREATE TABLE t (id int PRIMARY KEY, gone int, goes int, old int); ALTER TABLE t DROP gone; INSERT INTO t VALUES (1, 2, 3);
+		CREATE TABLE u (n int, id int); INSERT INTO u VALUES (4, 1); CREATE VIEW grows AS SELECT 5 AS five;
+		CREATE TYPE pair AS (a int, b int); CREATE DOMAIN present AS int NOT NULL;
+		CREATE FUNCTION visible() RETURNS SETOF t LANGUAGE sql AS 'TABLE public.t';
+		CREATE VIEW numbered AS SELECT to_jsonb(x), ROW(1, 2, 3)::t::text FROM visible() WITH ORDINALITY x;
+		CREATE VIEW zipped AS SELECT (SELECT to_jsonb(x)) FROM ROWS FROM (visible(), generate_series(7, 7)) x;
+		CREATE VIEW joined AS SELECT to_jsonb(j), (SELECT to_jsonb(t) FROM t) AS of_table FROM (t JOIN u USING (id) CROSS JOIN grows) j;
+		CREATE VIEW renamed AS SELECT to_jsonb(j) FROM ((t x (id, p, q) JOIN u USING (id)) i (a) LEFT JOIN visible() f (k, l, m) ON true) j (b, c, d, e);
+		CREATE VIEW shifted AS SELECT d FROM (visible() f CROSS JOIN grows) j (a, b, c, d);
+		CREATE VIEW built AS SELECT ROW(1, 2)::pair;
+		CREATE FUNCTION first() RETURNS jsonb RETURN (SELECT to_jsonb(x) FROM visible() WITH ORDINALITY x);
+		CREATE POLICY "a ""b" ON t USING ((SELECT x IS NOT NULL FROM visible() WITH ORDINALITY x));
+		ALTER TABLE t ADD secret int CHECK (secret > 0), ADD n int UNIQUE, DROP goes;
+		UPDATE t SET secret = 7; ALTER TABLE t ALTER secret SET NOT NULL, ALTER secret SET DEFAULT 7;
+		ALTER TABLE u ADD late text DEFAULT 'late'; CREATE OR REPLACE VIEW grows AS SELECT 5 AS five, 6 AS six;
+		ALTER TYPE pair ADD ATTRIBUTE c present;
+		ALTER POLICY "a ""b" ON t WITH CHECK (secret = 7)`)
+	w.finish()
+	w.mustMeanTheSame(`SELECT v FROM public.numbered v`, `TABLE public.zipped`, `SELECT v FROM public.joined v`, `TABLE public.renamed`,
+		`TABLE public.shifted`, `TABLE public.built`, `public.first()`, `SELECT t FROM public.t`, `SELECT (qual, with_check) FROM pg_policies WHERE tablename = 't'`,
+		`SELECT array_agg(definition ORDER BY viewname) FROM pg_views WHERE schemaname = 'public' AND viewname <> 'shifted'`)
+}
+
+func TestACopyConvertsValuesAsThePrimaryDoes(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `
+		CREATE TYPE mood AS ENUM ('a'); CREATE TYPE size AS ENUM ('1'); CREATE DOMAIN feeling AS mood;
+		CREATE TABLE t (m mood, f feeling, s size); INSERT INTO t VALUES ('a', 'a', '1');
+		CREATE TABLE checked (m mood CHECK (m::text = 'a')); INSERT INTO checked VALUES ('a');
+		CREATE FUNCTION label(mood) RETURNS text IMMUTABLE RETURN 'other';
+		CREATE FUNCTION labels(mood[]) RETURNS text[] IMMUTABLE RETURN ARRAY['others'];
+		CREATE FUNCTION old(size) RETURNS text IMMUTABLE RETURN 'old'; CREATE FUNCTION new(size) RETURNS text IMMUTABLE RETURN 'new';
+		CREATE FUNCTION short(size) RETURNS varchar IMMUTABLE RETURN 'short';
+		CREATE CAST (size AS text) WITH FUNCTION old; CREATE CAST (size AS varchar) WITH FUNCTION short; CREATE CAST (size AS int) WITH INOUT;
+		CREATE VIEW plain AS SELECT m::text FROM t; CREATE VIEW domained AS SELECT f::text FROM t;
+		CREATE VIEW nested AS SELECT (SELECT m FROM t)::text; CREATE VIEW listed AS SELECT ARRAY(SELECT m FROM t)::text[];
+		CREATE VIEW changed AS SELECT s::text AS replaced, s::varchar AS dropped, s::int AS number FROM t;
+		CREATE CAST (mood AS text) WITH FUNCTION label; CREATE CAST (mood[] AS text[]) WITH FUNCTION labels;
+		DROP CAST (size AS text); DROP CAST (size AS varchar); DROP CAST (size AS int); CREATE CAST (size AS text) WITH FUNCTION new;
+		CREATE VIEW later AS SELECT m::text FROM t; CREATE DOMAIN dumped_first AS mood CHECK (VALUE::text = 'other')`)
+	w.finish()
+	w.mustMeanTheSame(`TABLE public.plain`, `TABLE public.domained`, `TABLE public.nested`, `TABLE public.listed`, `SELECT v FROM public.changed v`,
+		`TABLE public.later`, `'a'::public.dumped_first`,
+		`SELECT array_agg(c ORDER BY c) FROM pg_cast, concat(castsource::regtype, casttarget::regtype, castfunc::regproc, castcontext) c`)
+}
+
 func TestACopyKeepsTheSearchPathThatAFunctionTookFromItsSession(t *testing.T) {
 	t.Parallel()
 	w := startTwins(t, `CREATE SCHEMA billing; CREATE SCHEMA "Billing"; CREATE SCHEMA "it's, ""Odd""";

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -11,9 +13,11 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
+const firstUserOID = 16384
+
 // doubtfulTrees gives the stored expressions whose text might mean something else: those with an operator that is not built in, a
-// function that shares its name, or a function in FROM. Each comes with its object, and with the object whose step creates it if it has
-// none of its own.
+// function that shares its name, a function in FROM, a whole row or a cast. Each comes with its object, and with the object whose step
+// creates it if it has none of its own.
 const doubtfulTrees = `
 	SELECT class, oid, whole_class::oid, whole, tree FROM (
 		SELECT tableoid, oid, 'pg_class'::regclass, adrelid, adbin::text FROM pg_attrdef
@@ -29,7 +33,8 @@ const doubtfulTrees = `
 		UNION ALL SELECT tableoid, oid, 0, 0, typdefaultbin::text FROM pg_type
 		UNION ALL SELECT tableoid, oid, 0, 0, stxexprs::text FROM pg_statistic_ext
 	) trees (class, oid, whole_class, whole, tree)
-	WHERE oid >= 16384 AND tree <> '' AND (strpos(tree, '{RANGETBLFUNCTION ') > 0 OR EXISTS (
+	WHERE oid >= 16384 AND tree <> '' AND (tree LIKE ANY (ARRAY['%{RANGETBLFUNCTION %', '%:varattno 0 %', '%{ROWEXPR %',
+		'%{COERCEVIAIO %', '%{RELABELTYPE %', '%{ARRAYCOERCEEXPR %', '%{CONVERTROWTYPEEXPR %', '%:funcformat 1 %', '%:funcformat 2 %']) OR EXISTS (
 		SELECT FROM pg_depend WHERE (classid, objid) = (class, trees.oid) AND (refclassid = 'pg_operator'::regclass OR
 			refclassid = 'pg_proc'::regclass AND EXISTS (
 				SELECT FROM pg_proc f JOIN pg_proc r USING (proname, pronamespace) WHERE f.oid = refobjid AND r.oid <> f.oid))))
@@ -59,28 +64,74 @@ const rivalsOfCalls = `
 	ORDER BY 1, 2, 3`
 
 // keepMeanings reads from the catalog what the expressions of each step mean, and adds a note to a step whose text cannot say it.
-func keepMeanings(ctx context.Context, q database.Querier, dump *script) error {
-	all := map[*wire.CopyStep]*uses{}
+func keepMeanings(ctx context.Context, q database.Querier, dump *script) (err error) {
+	all := map[*wire.CopyStep]string{}
 	var part, whole address
 	var text string
 	rows, _ := q.Query(ctx, doubtfulTrees)
 	if _, err := pgx.ForEachRow(rows, []any{&part.class, &part.oid, &whole.class, &whole.oid, &text}, func() error {
 		// With no step, it is not dumped: it is in an excluded schema, or an extension's script or a parent's trigger makes it.
 		if step := cmp.Or(dump.of[part], dump.of[whole]); step != nil {
-			all[step] = cmp.Or(all[step], &uses{})
-			trees, _ := parseTrees(text)
-			tree{items: trees}.eachNode(all[step].add)
+			all[step] += " " + text
 		}
 		return nil
 	}); err != nil {
 		return err
 	}
-	for step, u := range all {
-		if err := u.amend(ctx, q, step); err != nil {
+	r := meaningReader{q: q, casts: map[conversion][]usedCast{}}
+	if err := q.QueryRow(ctx, `
+		SELECT ARRAY(SELECT DISTINCT f.oid FROM pg_proc f JOIN pg_proc r USING (proname, pronamespace) WHERE r.oid <> f.oid AND r.oid >= 16384)`).
+		Scan(&r.overloaded); err != nil {
+		return err
+	}
+	for step, text := range all {
+		trees, _ := parseTrees(text)
+		if step.Sql, err = r.amended(ctx, step, trees); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (r meaningReader) amended(ctx context.Context, step *wire.CopyStep, trees []tree) (string, error) {
+	create, alter, found := splitPolicy(step)
+	if !found || len(trees) != 2 {
+		return r.withNote(ctx, step.Sql, trees)
+	}
+	first, err := r.withNote(ctx, create, trees[:1])
+	if err != nil {
+		return "", err
+	}
+	second, err := r.withNote(ctx, alter, trees[1:])
+	if first == create && second == alter {
+		return step.Sql, nil
+	}
+	if clauseAt(first, noteStart) < 0 {
+		first += noteStart + "{}" // or the second's note would be about both
+	}
+	return first + "\n" + second, err
+}
+
+// splitPolicy gives a statement for each of a policy's two expressions, which may have been written at different times.
+func splitPolicy(step *wire.CopyStep) (create, alter string, found bool) {
+	if step.Kind != "POLICY" {
+		return "", "", false
+	}
+	at := clauseAt(step.Sql, " WITH CHECK (")
+	if at < 0 {
+		return "", "", false
+	}
+	terms, _ := parseTerms(step.Sql)
+	var policy strings.Builder
+	printTerms(&policy, joinQuoted(terms)[1:7], true) // POLICY name ON schema.table
+	return step.Sql[:at] + ";", "ALTER" + policy.String() + step.Sql[at:], true
+}
+
+// meaningReader remembers what it has asked about casts, since every shard makes the same few conversions.
+type meaningReader struct {
+	q          database.Querier
+	casts      map[conversion][]usedCast
+	overloaded []uint32 // the functions that share their name with one that is not built in
 }
 
 // uses is what the expressions of one step refer to.
@@ -90,7 +141,6 @@ type uses struct {
 	functions []uint32
 	arguments []int // how many each of those is called with
 	byName    bool  // some call names an argument
-	sources   []tree
 }
 
 func (u *uses) add(node tree) {
@@ -124,9 +174,6 @@ func (u *uses) add(node tree) {
 	case "NAMEDARGEXPR":
 		u.byName = true
 	}
-	if len(node.field("functions").items) > 0 {
-		u.sources = append(u.sources, node)
-	}
 }
 
 // addUnnamed takes a comparison, or the AND or OR of one for each column.
@@ -140,29 +187,32 @@ func (u *uses) addUnnamed(comparison tree) {
 	}
 }
 
-func (u *uses) amend(ctx context.Context, q database.Querier, step *wire.CopyStep) (err error) {
-	for _, source := range u.sources {
-		if err := nameLaterColumns(ctx, q, step, source); err != nil {
-			return err
-		}
-	}
+// withNote gives a statement with what it needs to mean the same as its trees.
+func (r meaningReader) withNote(ctx context.Context, sql string, trees []tree) (_ string, err error) {
 	var m meaning
-	if len(u.unnamed) > 0 {
-		rows, _ := q.Query(ctx, operatorsToMove, u.operators, u.unnamed)
+	if sql, m.Rows, err = keepEarlierRows(ctx, r.q, sql, trees); err != nil {
+		return "", err
+	}
+	if m.Casts, err = r.doubtfulCasts(ctx, trees); err != nil {
+		return "", err
+	}
+	var u uses
+	tree{items: trees}.eachNode(u.add)
+	if slices.ContainsFunc(u.unnamed, func(oid uint32) bool { return oid >= firstUserOID }) {
+		rows, _ := r.q.Query(ctx, operatorsToMove, u.operators, u.unnamed)
 		if m.Operators, err = pgx.CollectRows(rows, pgx.RowToStructByPos[operator]); err != nil {
-			return err
+			return "", err
 		}
 	}
-	if len(u.functions) > 0 {
-		rows, _ := q.Query(ctx, rivalsOfCalls, u.functions, u.arguments, u.byName)
+	if slices.ContainsFunc(u.functions, func(oid uint32) bool { return slices.Contains(r.overloaded, oid) }) {
+		rows, _ := r.q.Query(ctx, rivalsOfCalls, u.functions, u.arguments, u.byName)
 		if m.Rivals, err = pgx.CollectRows(rows, pgx.RowToStructByPos[rival]); err != nil {
-			return err
+			return "", err
 		}
 	}
-	if len(m.Operators)+len(m.Rivals) == 0 {
-		return nil
+	if len(m.Operators)+len(m.Rivals)+len(m.Casts)+len(m.Rows) == 0 {
+		return sql, nil
 	}
 	note, err := json.Marshal(m)
-	step.Sql += noteStart + string(note)
-	return err
+	return sql + noteStart + string(note), err
 }

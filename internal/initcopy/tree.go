@@ -1,6 +1,7 @@
 package initcopy
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 )
@@ -71,4 +72,39 @@ func (t tree) eachNode(visit func(tree)) {
 	for _, item := range t.items {
 		item.eachNode(visit)
 	}
+}
+
+// resultType is 0 for what is no expression, and for ARRAY(SELECT ...).
+func (t tree) resultType() uint32 {
+	if oid, isElement := t.resultOrElementType(); !isElement {
+		return oid
+	}
+	return 0
+}
+
+// resultOrElementType gives an expression's type. For ARRAY(SELECT ...) a tree has only that of the elements.
+func (t tree) resultOrElementType() (oid uint32, isElement bool) {
+	const boolean, xml, valueSublink, arraySublink = 16, 142, 4, 6
+	switch t.kind() {
+	case "COLLATE", "COLLATEEXPR":
+		return t.field("arg").resultOrElementType()
+	case "SUBLINK":
+		kind, targets := t.field("subLinkType").number(), t.field("subselect").field("targetList").items
+		if kind != valueSublink && kind != arraySublink || len(targets) == 0 {
+			return boolean, false
+		}
+		oid, isElement = targets[0].field("expr").resultOrElementType()
+		return oid, isElement || kind == arraySublink
+	case "BOOLEXPR", "BOOLEANTEST", "NULLTEST", "ROWCOMPARE", "ROWCOMPAREEXPR", "SCALARARRAYOPEXPR", "JSONISPREDICATE":
+		return boolean, false
+	case "XMLEXPR":
+		return cmp.Or(t.field("type").number(), xml), false
+	}
+	for _, name := range []string{"vartype", "consttype", "paramtype", "aggtype", "wintype", "refrestype", "funcresulttype", "opresulttype",
+		"resulttype", "casetype", "typeId", "array_typeid", "row_typeid", "coalescetype", "minmaxtype", "type"} {
+		if oid := t.field(name).number(); oid != 0 {
+			return oid, false
+		}
+	}
+	return t.field("returning").field("typid").number(), false
 }
