@@ -4,7 +4,8 @@
 -- A standby applies the net effect of a batch, empties a table in its own way and one partition at a time, and follows a schema change that
 -- takes a row filter's column away. So a subscriber is sure to stay right only if it is told of every kind of change, for each whole table under
 -- its own name. Any other publication of a replicated table is renamed. Its subscribers get all that came before, and then stop.
-CREATE FUNCTION tidemark.retire_publications() RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+-- So is every publication of a table in "interrupted": one whose stream of changes is about to end, or to begin anew.
+CREATE FUNCTION tidemark.retire_publications(interrupted oid[] DEFAULT '{}') RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     unfit record;
     firing constant text = current_setting('session_replication_role');
@@ -13,7 +14,8 @@ BEGIN
         SELECT pubname, ('retired_' || p.oid || '_' || pubname)::name AS retired FROM pg_publication p
         WHERE NOT starts_with(pubname, 'retired_' || p.oid || '_') AND EXISTS (
             SELECT FROM pg_get_publication_tables(pubname::text) g JOIN pg_class c ON c.oid = g.relid
-            WHERE relkind = 'p' OR g.relid IN (SELECT relid FROM tidemark.tables) AND (NOT (pubinsert AND pubupdate AND pubdelete AND pubtruncate)
+            WHERE relkind = 'p' OR g.relid = ANY (interrupted)
+               OR g.relid IN (SELECT relid FROM tidemark.tables) AND (NOT (pubinsert AND pubupdate AND pubdelete AND pubtruncate)
                OR EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND (prqual IS NOT NULL OR prattrs IS NOT NULL))))
     LOOP
         SET LOCAL session_replication_role = replica; -- no event trigger fires

@@ -53,6 +53,30 @@ func TestAStepDownEndsWhoeverUsesTheServerAsThePrimary(t *testing.T) {
 	pgtest.Eventually(t, "the COPY is ended", func() bool { return !loads() })
 }
 
+func TestASessionOfAFormerPrimaryEndsWhenItLocksOrListens(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "primary")
+	uses := []string{`LISTEN jobs`, `SELECT pg_try_advisory_lock(1)`, `DO $$ DECLARE x text := pg_advisory_xact_lock_shared(1, 2); BEGIN END $$`}
+	var during, after []rowsConn
+	for range uses {
+		during, after = append(during, s.as("postgres")), append(after, s.as("postgres"))
+	}
+	begun := s.as("postgres")
+	begun.run(`BEGIN; LISTEN jobs`)
+
+	s.run(`BEGIN; SELECT tidemark.take_side('standby', 2)`)
+	for i, sql := range uses {
+		during[i].refuses("57P01", sql)
+	}
+	s.run(`COMMIT`)
+	begun.refuses("57P01", `COMMIT`)
+	for i, sql := range uses {
+		after[i].run(`SELECT`)
+		after[i].refuses("57P01", sql)
+		s.as("postgres").run(sql)
+	}
+}
+
 func TestAStandbyRefusesToClusterByAnotherIndex(t *testing.T) {
 	t.Parallel()
 	s := rowsStart(t, "standby")
@@ -93,6 +117,15 @@ func TestAStandbyRetiresThePublicationsThatItCannotKeepRight(t *testing.T) {
 		CREATE PUBLICATION inserts FOR TABLE s.part WITH (publish = insert); CREATE PUBLICATION root FOR TABLE s.parted WITH (publish_via_partition_root)`,
 		`SELECT tidemark.take_side('standby', 2)`)
 	w.expect(w.admin, live, "own whole")
+}
+
+func TestAStandbyRetiresThePublicationsOfATableThatIsMadeUnlogged(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates(`CREATE TABLE other (id int); CREATE TABLE parted (id int) PARTITION BY LIST (id); CREATE TABLE part PARTITION OF parted DEFAULT`)
+	w.exec(w.applier, `CREATE PUBLICATION named FOR TABLE s.part; CREATE PUBLICATION parent FOR TABLE s.parted;
+		CREATE PUBLICATION schema FOR TABLES IN SCHEMA s; CREATE PUBLICATION other FOR TABLE s.other`)
+	w.replicates(`ALTER TABLE part SET UNLOGGED`, `ALTER TABLE part SET LOGGED`)
+	w.expect(w.applier, `SELECT string_agg(pubname, ' ') FROM pg_publication WHERE pubname NOT LIKE 'retired%'`, "other")
 }
 
 func TestAStandbysPublicationStopsNoStatement(t *testing.T) {

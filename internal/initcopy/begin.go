@@ -111,13 +111,19 @@ func (c *copier) dropSchemas(ctx context.Context, wantPublic bool) error {
 	return nil
 }
 
+// retirePublications stops the subscribers of the tables that are about to be replaced. They would miss rows, or get them twice.
+// The catalog of 2.0 has no way to do that.
+const retirePublications = `DO $$ BEGIN IF to_regproc('tidemark.retire_publications') IS NOT NULL THEN
+	PERFORM tidemark.retire_publications(ARRAY(SELECT relid::oid FROM tidemark.tables));
+END IF; END $$`
+
 // dropScript gives the statements of dropSchemas, unless they would destroy local data.
 func dropScript(ctx context.Context, q database.Querier, wantPublic bool) ([]string, error) {
 	if err := RequireNoLocalData(ctx, q); err != nil {
 		return nil, err
 	}
 	rows, _ := q.Query(ctx, `SELECT format('SELECT tidemark.drop_set_aside(%s, true)', id) FROM tidemark.set_aside_tables`)
-	script, err := pgx.AppendRows([]string{`DELETE FROM tidemark.discarded_tables`}, rows, pgx.RowTo[string])
+	script, err := pgx.AppendRows([]string{retirePublications, `DELETE FROM tidemark.discarded_tables`}, rows, pgx.RowTo[string])
 	if err != nil {
 		return nil, err
 	}

@@ -1,15 +1,15 @@
-# T3403: a publication loses its table in silence
+# T3403: a publication lost its table in silence
 
-2027-01-09. Open; no fix has been tried yet.
+2027-01-09. Mended.
 
-**Found by** a model's independent test of the fixes since 4978ca28. The cause is from reading the code.
+**Found by** a model's independent test of the fixes since 4978ca28.
 
-Promise: L10; docs/start/tools.md:30.
+**How it showed.** The new primary made a table unlogged, and logged again. A subscriber of the former primary got no more of its rows, and no error.
 
-Harm: as T3404.
+**The cause.** PostgreSQL refuses to make a published table unlogged, so the standby took it out of the publication, and went on serving that.
 
-Trigger: a publication FOR TABLE, a switchover, then SET UNLOGGED and SET LOGGED on the new primary.
+**The fix.** Whatever interrupts a table's stream of changes first retires every publication that has the table, also by way of its schema or its parent (`tidemark.retire_publications`).
 
-Cause: extension/src/replay/publications.c:41 drops the table from a publication that is still served, and does not retire it. Only the standby's log has a WARNING.
+**The cost.** The subscribers of that publication's other tables stop too.
 
-**The test** is `test/known-bugs/T3403-a-publication-loses-its-table-in-silence`.
+**The test.** `TestAStandbyRetiresThePublicationsOfATableThatIsMadeUnlogged`.

@@ -1,17 +1,15 @@
-# T3404: a recopy empties a publication in silence
+# T3404: a new copy emptied a publication in silence
 
-2027-01-09. Open; no fix has been tried yet.
+2027-01-09. Mended.
 
-**Found by** a model's independent test of the fixes since 4978ca28. The cause is from reading the code.
+**Found by** a model's independent test of the fixes since 4978ca28.
 
-Promise: L10; docs/start/tools.md:30 ("goes on serving a publication").
+**How it showed.** A former primary's node was copied again. Its subscriber got no more rows, and no error. A subscriber of all tables stopped at `tidemark.batches`.
 
-Harm: the subscriber of a former primary gets no more rows, and no error.
+**The cause.** A copy drops the tables, and with them their entries in publications. A publication of a schema or of all tables would send every row again.
 
-Trigger: a publication FOR TABLE, a switchover, `tidemark recopy` of that node.
+**The fix.** The rule of [T3403](T3403-a-publication-loses-its-table-in-silence.md). A copy or a refill retires the publications of all replicated tables before it forgets the node's books, and before it drops a table.
 
-Cause: the copy drops the tables, and their rows of pg_publication_rel. retire_publications (extension/sql/38_publications.sql) leaves such a publication its name.
+**The cost.** The subscribers must be set up anew.
 
-Also: with FOR ALL TABLES the subscriber stops with 'target relation "tidemark.batches" does not exist', from the TRUNCATE at internal/initcopy/state.go:81 (a sibling of T702; no script). If only that is hidden, the subscriber would probably get every row twice.
-
-**The test** is `test/known-bugs/T3404-a-recopy-empties-a-publication-in-silence`.
+**The test.** `TestANewCopyRetiresThePublicationsOfWhatItReplaces`.

@@ -70,6 +70,8 @@ extern void tm_finding_forget(void);
 
 /* listen.c */
 extern void tm_listen_note(Node *statement);
+extern void tm_listen_note_side(void);
+extern void tm_listen_before_advisory_lock(void);
 
 /* max_loss.c */
 extern int	tm_max_loss_ms;

@@ -311,6 +311,8 @@ report_at_login(XactEvent event, void *arg)
 		tm_withhold_report(READ_ONLY_SETTING);
 		report_fence(true);
 	}
+	else
+		tm_listen_note_side();
 }
 
 /* The transaction stays read-only to its end: a serializable one may have relied on it. */
@@ -320,6 +322,7 @@ begin_statement(void)
 	bool		fenced = is_fenced();
 
 	note_reign();
+	tm_listen_note_side();
 	tm_nextval_begin_statement();
 	if (fenced && !XactReadOnly)
 		XactReadOnly = forced_read_only = true;
@@ -601,6 +604,25 @@ before_function(Oid function)
 			/* PostgreSQL allows these in a read-only transaction. */
 			if (applies())
 				tm_note_write();
+			break;
+		case F_PG_ADVISORY_LOCK_INT8:
+		case F_PG_ADVISORY_LOCK_INT4_INT4:
+		case F_PG_ADVISORY_LOCK_SHARED_INT8:
+		case F_PG_ADVISORY_LOCK_SHARED_INT4_INT4:
+		case F_PG_ADVISORY_XACT_LOCK_INT8:
+		case F_PG_ADVISORY_XACT_LOCK_INT4_INT4:
+		case F_PG_ADVISORY_XACT_LOCK_SHARED_INT8:
+		case F_PG_ADVISORY_XACT_LOCK_SHARED_INT4_INT4:
+		case F_PG_TRY_ADVISORY_LOCK_INT8:
+		case F_PG_TRY_ADVISORY_LOCK_INT4_INT4:
+		case F_PG_TRY_ADVISORY_LOCK_SHARED_INT8:
+		case F_PG_TRY_ADVISORY_LOCK_SHARED_INT4_INT4:
+		case F_PG_TRY_ADVISORY_XACT_LOCK_INT8:
+		case F_PG_TRY_ADVISORY_XACT_LOCK_INT4_INT4:
+		case F_PG_TRY_ADVISORY_XACT_LOCK_SHARED_INT8:
+		case F_PG_TRY_ADVISORY_XACT_LOCK_SHARED_INT4_INT4:
+			if (applies())
+				tm_listen_before_advisory_lock();
 			break;
 	}
 }

@@ -363,6 +363,8 @@ tm_void_lease(PG_FUNCTION_ARGS)
 	redeemed.until = 0;
 	LWLockAcquire(tm_shared->lock, LW_EXCLUSIVE);
 	tm_lease_void();
+	if (PG_GETARG_BOOL(0))
+		tm_shared->leaves_reign = true;
 	if (PG_GETARG_BOOL(0) && tm_mode() == TM_UNARMED)
 		pg_atomic_exchange_u32(&tm_shared->mode, TM_ARMED);
 	LWLockRelease(tm_shared->lock);

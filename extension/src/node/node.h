@@ -187,6 +187,7 @@ typedef struct TmShared
 	pg_atomic_uint32 enrolment_required;	/* the setting, as the keeper has it */
 	pg_atomic_uint64 reign;
 	pg_atomic_uint64 released_reign;	/* un-enrolled while it held a lease */
+	volatile bool leaves_reign; /* and has yet to commit that; see listen.c */
 	pg_atomic_uint64 epoch;
 	pg_atomic_uint64 sealed_epoch;
 	volatile int64 paused_epoch;	/* sealed, but the next is about to open here */

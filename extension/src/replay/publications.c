@@ -11,6 +11,7 @@
 #include "catalog/dependency.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_publication_rel.h"
+#include "catalog/pg_type.h"
 
 #include "ddl/ddl.h"
 #include "node/node.h"
@@ -39,7 +40,14 @@ void
 tm_clear_publications_for(Node *tree)
 {
 	if (tm_has_subcommand(tree, AT_SetUnLogged))
-		unpublish("SELECT ARRAY(SELECT oid FROM pg_publication_rel WHERE prrelid = $1)", ((AlterTableStmt *) tree)->relation);
+	{
+		RangeVar   *table = ((AlterTableStmt *) tree)->relation;
+		TmArgument	args[] = {{OIDOID, ObjectIdGetDatum(RangeVarGetRelid(table, NoLock, true))}};
+
+		if (tm_catalog_updated())
+			tm_query("SELECT tidemark.retire_publications(ARRAY[$1])", false, lengthof(args), args);
+		unpublish("SELECT ARRAY(SELECT oid FROM pg_publication_rel WHERE prrelid = $1)", table);
+	}
 	if (tm_has_subcommand(tree, AT_AlterColumnType))
 		unpublish("WITH RECURSIVE reached (relid) AS ("
 				  " SELECT oid FROM pg_class WHERE oid = $1 OR reloftype = (SELECT reltype FROM pg_class WHERE oid = $1)"
