@@ -12,7 +12,9 @@ import (
 
 func TestAProcedureThatHasCommittedIsNeverToldThatNothingWasWritten(t *testing.T) {
 	s := startLossServer(t)
+	s.Exec(`CREATE UNLOGGED TABLE staged (a int); GRANT ALL ON staged TO PUBLIC`)
 	for _, refused := range []string{`SET LOCAL tidemark.epoch = 99`, `SET LOCAL tidemark.max_loss = 0`} {
+		commitExpect(t, s.session(anyLoss), `DO $$BEGIN INSERT INTO staged VALUES (1); COMMIT; `+refused+`; `+payment+`; END$$`, "cut off")
 		commitExpect(t, s.session(anyLoss), `DO $$BEGIN `+payment+`; COMMIT; `+refused+`; `+payment+`; END$$`, "cut off")
 	}
 	// An earlier statement has had its own answer, and an empty transaction has no effect.

@@ -51,6 +51,7 @@ static struct
 
 	bool		synchronous;	/* step 5 covers the replica */
 	bool		had_replica;
+	bool		changed_rows;	/* perhaps only those of unlogged tables */
 	bool		unlogged;		/* it tried to write, but has no commit record */
 	XLogRecPtr	record;			/* a position within its record or at its end, or 0 */
 	int			saved_synchronous_commit;
@@ -378,6 +379,7 @@ before_commit(void)
 	 * the row is there, and a commit whose wait was cancelled is visible without
 	 * being on the replica.  So such a write waits for all that it may have seen.
 	 */
+	commit.changed_rows = has_xid;
 	commit.unlogged = !has_xid || XactLastRecEnd == InvalidXLogRecPtr;
 	if (commit.unlogged ? writes.fenced && must_be_durable() : must_be_durable() || changes_node || durable_required)
 		make_synchronous();
@@ -407,7 +409,7 @@ confirm_unlogged(void)
 static bool
 confirm_commit(void)
 {
-	if (commit.need == TM_NEED_OPEN && !commit.unlogged)
+	if (commit.need == TM_NEED_OPEN && commit.changed_rows)
 		tm_effects_note();
 	if (commit.unlogged && commit.synchronous)
 		return confirm_unlogged();
