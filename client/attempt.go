@@ -51,14 +51,14 @@ func (c *Client) run(ctx context.Context, shards []string, work func(*attempt) e
 			retry = sleep(ctx, probeEvery)
 		case isOvertaken(err): // it has waited a second already
 		case errors.Is(err, errMoved):
-		case isMissing(err):
-			retry = c.haveMoved(ctx, t)
 		case isFenced(err) || isStalePlan(err) || isOutdated(err):
 			if servers := t.servers(); servers != rebuffedBy {
 				rebuffs, rebuffedBy = 0, servers
 			}
 			rebuffs++
 			retry = rebuffs <= maxRebuffs
+		case isMissing(err):
+			retry = c.haveMoved(ctx, t)
 		default:
 			retry = false
 		}

@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -55,5 +57,57 @@ func TestAStatementIsPreparedAnewAfterItsColumnChangesType(t *testing.T) {
 		CREATE TRIGGER fail BEFORE INSERT ON shard_x.t EXECUTE FUNCTION fail()`)
 	if err := pay(); database.ServerError(err).Code != "42804" {
 		t.Errorf("a statement that fails however it is prepared gave %v", err)
+	}
+}
+
+// The server takes the former type without complaint, so no error shows that the statement is outdated.
+func TestAWidenedColumnGetsTheWholeValue(t *testing.T) {
+	c, servers := startNodes(t, "a")
+	noon := time.Date(2027, 1, 9, 12, 0, 0, 0, time.UTC)
+	for i, column := range []struct {
+		narrow, wide string
+		small, large any
+		want         string
+	}{
+		{"real", "numeric(14, 2)", 1.0, 1234567.89, "1234567.89"},
+		{"real[]", "numeric[]", []float64{1}, []float64{1234567.89}, "{1234567.89}"},
+		{"date", "timestamp", noon, noon, "2027-01-09 12:00:00"},
+		{"int", "bigint", 1, 3_000_000_000, "3000000000"},
+		{"bigint", "numeric", 1.0, 1.5, "1.5"},
+	} {
+		store := func(value any) (stored string) {
+			batch := &pgx.Batch{}
+			batch.Queue(fmt.Sprintf("INSERT INTO shard_x.t (c%d) VALUES ($1) RETURNING c%[1]d::text", i), value).
+				QueryRow(func(row pgx.Row) error { return row.Scan(&stored) })
+			if _, err := c.Commit(t.Context(), client.Part{Shard: "shard_x", Batch: batch}); err != nil {
+				t.Error(err)
+			}
+			return stored
+		}
+		servers[0].Exec(fmt.Sprintf("ALTER TABLE shard_x.t ADD c%d %s", i, column.narrow))
+		store(column.small)
+		servers[0].Exec(fmt.Sprintf("ALTER TABLE shard_x.t ALTER c%d TYPE %s", i, column.wide))
+		if got := store(column.large); got != column.want {
+			t.Errorf("after a change from %s to %s, %s was stored as %q", column.narrow, column.wide, column.want, got)
+		}
+	}
+}
+
+func TestTransactFollowsAShardWhoseTypeItHasBound(t *testing.T) {
+	c, servers := startNodes(t, "a", "b")
+	const create = "CREATE TYPE shard_x.state AS ENUM ('paid'); CREATE TABLE shard_x.payments (state shard_x.state)"
+	pay := func() (client.Receipt, error) {
+		return c.Transact(t.Context(), []string{"shard_x"}, pgx.TxOptions{}, func(tx client.Tx) error {
+			_, err := tx.On("shard_x").Exec(t.Context(), "INSERT INTO shard_x.payments VALUES ($1)", "paid")
+			return err
+		})
+	}
+	servers[0].Exec(create)
+	_, err := pay()
+	pgtest.Must(t, err)
+	servers[0].Exec("DROP SCHEMA shard_x CASCADE")
+	servers[1].Exec("CREATE SCHEMA shard_x; " + create)
+	if got, err := pay(); err != nil || got.Node != "b" {
+		t.Fatalf("want a commit on b, got %+v: %v", got, err)
 	}
 }

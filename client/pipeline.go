@@ -108,6 +108,10 @@ func statementName(sql string) string {
 func (p *prepared) add(ctx context.Context, conn *pgx.Conn, steps []step) error {
 	var fresh []step
 	for _, s := range steps {
+		if kept := p.statements[s.sql]; kept != nil && mayRound(kept.ParamOIDs, s.args) {
+			delete(p.statements, s.sql)
+			p.forgotten[s.sql] = true
+		}
 		if p.statements != nil && !s.once && p.statements[s.sql] == nil && !slices.ContainsFunc(fresh, func(f step) bool { return f.sql == s.sql }) {
 			fresh = append(fresh, s)
 		}
@@ -164,6 +168,14 @@ func send(ctx context.Context, conn *pgx.Conn, steps []step) (x exchange) {
 	if x.err = firstOf(ctx.Err(), p.add(ctx, conn, steps)); x.err != nil {
 		return x
 	}
+	// blame gives a step's error as that of an outdated statement, if it may be one.
+	blame := func(failed step, err error) error {
+		isFresh := slices.ContainsFunc(p.untold[known:], func(s step) bool { return s.sql == failed.sql })
+		if p.statements[failed.sql] != nil && !isFresh && len(failed.args) > len(failed.types) {
+			return outdatedError{err}
+		}
+		return err
+	}
 	pipeline := conn.PgConn().StartPipeline(ctx)
 	var encoder pgx.ExtendedQueryBuilder
 	for _, s := range steps {
@@ -173,7 +185,7 @@ func send(ctx context.Context, conn *pgx.Conn, steps []step) (x exchange) {
 			conn.PgConn().Conn().Close()
 			pipeline.Close()
 			conn.Close(ctx)
-			return exchange{err: &argumentError{s.sql, err}}
+			return exchange{err: blame(s, &argumentError{s.sql, err})}
 		}
 		if description != nil {
 			pipeline.SendQueryStatement(description, encoder.ParamValues, encoder.ParamFormats, slices.Clone(encoder.ResultFormats))
@@ -202,11 +214,8 @@ func send(ctx context.Context, conn *pgx.Conn, steps []step) (x exchange) {
 		}
 	}
 	if err := pipeline.Close(); x.done < len(steps) {
-		x.err = firstOf(x.err, err)
-		failed := steps[x.done]
-		isFresh := slices.ContainsFunc(p.untold[known:], func(s step) bool { return s.sql == failed.sql })
-		if isTypeMismatch(x.err) && p.statements[failed.sql] != nil && !isFresh && len(failed.args) > len(failed.types) {
-			x.err = outdatedError{x.err}
+		if x.err = firstOf(x.err, err); isTypeMismatch(x.err) {
+			x.err = blame(steps[x.done], x.err)
 		}
 	}
 	return x
