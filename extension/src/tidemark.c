@@ -68,7 +68,7 @@ static void (*const parts[]) (void) = {
 	/* Schema changes. */
 	tm_capture_init,			/* ProcessUtility, object_access, ExecutorCheckPerms, Xact, SubXact */
 	tm_recoded_init,			/* Xact, SubXact */
-	tm_departed_init,			/* syscache, Xact */
+	tm_departed_init,			/* syscache, Xact, ExecutorFinish */
 	tm_size_init,				/* settings */
 	tm_strays_init,				/* Xact */
 	tm_truncations_init,		/* Xact */

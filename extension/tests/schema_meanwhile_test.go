@@ -2,6 +2,7 @@ package extension_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -92,6 +93,61 @@ func TestAWriteThatWaitedWhileItsShardLeft(t *testing.T) {
 			w.replicates("DROP SCHEMA IF EXISTS shard_1, departed CASCADE; DROP TABLE accounts")
 		}
 	}
+}
+
+const movingShard = `CREATE SCHEMA shard_1; CREATE TABLE ledgers (id int) PARTITION BY LIST (id);
+	CREATE TABLE shard_1.ledger PARTITION OF ledgers DEFAULT; CREATE VIEW shard_1.payments AS TABLE shard_1.ledger;
+	CREATE FUNCTION shard_1.pay() RETURNS void LANGUAGE sql BEGIN ATOMIC INSERT INTO shard_1.ledger VALUES (2); END`
+
+func TestAWriteThatFoundItsWayBeforeItsShardLeft(t *testing.T) {
+	w := startSchemaTwins(t)
+	late := w.primary.Connect(pgserver.Superuser)
+	run := func(sql string) error {
+		_, err := late.Exec(t.Context(), sql)
+		return err
+	}
+	amidMove := func(sql string) error {
+		w.exec(w.app, "BEGIN; LOCK shard_1.ledger")
+		ended := w.startBlocked(late, sql)
+		w.exec(w.app, "ALTER SCHEMA shard_1 RENAME TO departed", "COMMIT")
+		return <-ended
+	}
+	for name, write := range map[string]func() error{
+		"a row for a partition": func() error { return amidMove("INSERT INTO s.ledgers VALUES (1)") },
+		"a copy to a partition": func() error { return amidMove("COPY s.ledgers FROM PROGRAM 'echo 1'") },
+		"a statement that was prepared amid the move": func() error {
+			pgtest.Must(t, amidMove("PREPARE pay AS INSERT INTO shard_1.payments VALUES (1)"))
+			return run("EXECUTE pay")
+		},
+		"a call in a transaction from before the move": func() error {
+			w.exec(late, "SELECT shard_1.pay()", "SELECT shard_1.pay()", "BEGIN")
+			w.exec(w.app, "ALTER SCHEMA shard_1 RENAME TO departed")
+			defer w.exec(late, "ROLLBACK")
+			return run("SELECT shard_1.pay()")
+		},
+	} {
+		w.exec(w.app, movingShard)
+		if err := write(); !slices.Contains([]string{"42P01", "3F000"}, database.ServerError(err).Code) {
+			t.Errorf("%s gave %v", name, err)
+		}
+		w.exec(late, "INSERT INTO departed.payments VALUES (3)")
+		w.replicates("DROP SCHEMA departed CASCADE; DROP TABLE ledgers")
+	}
+}
+
+// The earlier versions of a schema's row, which show its earlier names, are gone by the time of the write.
+func TestAGrantAmidATransactionIsNotTakenForAShardsMove(t *testing.T) {
+	w := startSchemaTwins(t)
+	job := w.primary.Connect("app")
+	w.replicates(movingShard, "CREATE TABLE totals (id int)")
+	w.exec(job, "BEGIN")
+	w.exec(w.app, "BEGIN; LOCK totals")
+	ended := w.startBlocked(job, "TABLE s.totals")
+	w.exec(w.app, "GRANT USAGE ON SCHEMA shard_1, s TO PUBLIC", "COMMIT")
+	pgtest.Must(t, <-ended)
+	w.replicates()
+	w.exec(w.admin, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots", "VACUUM pg_namespace")
+	w.exec(job, "INSERT INTO shard_1.ledger VALUES (1)", "INSERT INTO s.totals VALUES (1)", "COMMIT")
 }
 
 func TestAConcurrentBuildWhoseTableIsShadowedMeanwhile(t *testing.T) {

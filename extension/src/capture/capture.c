@@ -735,6 +735,8 @@ process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, Proc
 	else
 		run(&utility);
 
+	if (IsA(tree, CopyStmt))
+		tm_require_shards_of_copy((CopyStmt *) tree);
 	if (is_replaying() && IsA(tree, AlterEnumStmt))
 		tm_allow_new_label((AlterEnumStmt *) tree);
 	if (batch != 0)

@@ -7,9 +7,11 @@
  * function with a parsed body and a foreign key hold the table by its OID.  A write
  * through them would go on in the schema that was left behind, and be dropped with that.
  *
- * A session hears of the rename, at the latest, when it gets its lock.  If a statement is
- * in progress then, we note the oldest transaction that it cannot see.  Each later write
- * of the transaction checks that none from there on has taken a shard's name from its schema.
+ * So would a row that is routed to a partition, and a write by a name that the session has
+ * resolved before it heard of the rename.
+ *
+ * A session hears of it, at the latest, when it gets its lock.  If a statement is in progress
+ * then, each later write of the transaction checks that its schema has not lost a shard's name.
  */
 #include "postgres.h"
 
@@ -17,12 +19,17 @@
 #include "access/htup_details.h"
 #include "access/table.h"
 #include "access/xact.h"
+#include "catalog/namespace.h"
+#include "catalog/pg_inherits.h"
 #include "catalog/pg_namespace.h"
 #include "catalog/pg_type.h"
+#include "executor/executor.h"
 #include "storage/proc.h"
 #include "utils/builtins.h"
 #include "utils/inval.h"
 #include "utils/lsyscache.h"
+#include "utils/plancache.h"
+#include "utils/rel.h"
 #include "utils/snapmgr.h"
 #include "utils/syscache.h"
 
@@ -31,20 +38,25 @@
 /* Beyond so many, every schema is taken to have changed. */
 #define MAX_CHANGED 32
 
-/* Of the present transaction. */
+static ExecutorFinish_hook_type next_executor_finish;
+
+/* The transactions before this one had ended when the present one began. */
 static TransactionId horizon;
+
+/* What the present transaction has heard amid its statements. */
 static uint32 changed[MAX_CHANGED]; /* hashes of the schemas' OIDs */
 static int	nchanged;
+static int	renames;			/* a change announces an OID and a name, and a rename one name more */
 static bool any_changed;
 static Oid	last_checked;
 
 static bool
-may_have_changed(uint32 hash)
+has_changed(uint32 hash)
 {
 	for (int i = 0; i < nchanged; i++)
 		if (changed[i] == hash)
 			return true;
-	return any_changed;
+	return false;
 }
 
 /* The hash is 0 if the session has missed some news. */
@@ -53,30 +65,38 @@ on_schema_change(Datum arg, int cache, uint32 hash)
 {
 	if (MyProc == NULL || !TransactionIdIsValid(MyProc->xmin))
 		return;
-	if (!TransactionIdIsValid(horizon))
-		horizon = MyProc->xmin;
 	last_checked = InvalidOid;
+	renames += cache == NAMESPACENAME ? 1 : -1;
 	if (hash == 0 || nchanged == MAX_CHANGED)
 		any_changed = true;
-	else if (!may_have_changed(hash))
+	else if (cache == NAMESPACEOID && !has_changed(hash))
 		changed[nchanged++] = hash;
 }
 
 static void
 on_transaction_event(XactEvent event, void *arg)
 {
-	if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT || event == XACT_EVENT_PREPARE)
-	{
-		horizon = InvalidTransactionId;
-		nchanged = 0;
-		any_changed = false;
-	}
+	if (event != XACT_EVENT_COMMIT && event != XACT_EVENT_ABORT && event != XACT_EVENT_PREPARE)
+		return;
+	/* A statement that was being prepared as the news came has the old names' meaning, and counts as valid. */
+	if (tm_schemas_have_changed())
+		ResetPlanCache();
+	horizon = RecentXmin;
+	nchanged = renames = 0;
+	any_changed = false;
 }
 
+/* Did another transaction write this version of a schema's row, after this session may have looked at it? */
 static bool
-is_concurrent(TransactionId xid)
+is_news(HeapTuple row)
 {
-	return TransactionIdIsNormal(xid) && TransactionIdFollowsOrEquals(xid, horizon) && !TransactionIdIsCurrentTransactionId(xid);
+	TransactionId writer = HeapTupleHeaderGetXmin(row->t_data);
+	Oid			schema = ((Form_pg_namespace) GETSTRUCT(row))->oid;
+
+	if (!(row->t_data->t_infomask & HEAP_UPDATED) || TransactionIdIsCurrentTransactionId(writer))
+		return false;
+	return has_changed(GetSysCacheHashValue1(NAMESPACEOID, ObjectIdGetDatum(schema))) ||
+		(any_changed && TransactionIdIsNormal(writer) && TransactionIdFollowsOrEquals(writer, horizon));
 }
 
 /* As the view tidemark.shards, for a name that no schema has now. */
@@ -88,10 +108,11 @@ is_name_of_shard(const char *name)
 					true, 1, &(TmArgument) {TEXTOID, CStringGetTextDatum(name)}) != 0;
 }
 
-/* The statement's snapshot has kept the row's earlier versions from being pruned.  If they are gone all the same, we cannot tell, and say yes. */
+/* If the row's earlier versions have been pruned, we cannot tell.  We then say yes, unless a client could be routed to the schema as it is. */
 static bool
-was_another_shard(Form_pg_namespace present)
+was_another_shard(HeapTuple newest)
 {
+	Form_pg_namespace present = (Form_pg_namespace) GETSTRUCT(newest);
 	Relation	catalog = table_open(NamespaceRelationId, AccessShareLock);
 	SysScanDesc scan = systable_beginscan(catalog, InvalidOid, false, SnapshotAny, 0, NULL);
 	bool		found = false;
@@ -102,48 +123,78 @@ was_another_shard(Form_pg_namespace present)
 	{
 		Form_pg_namespace former = (Form_pg_namespace) GETSTRUCT(row);
 
-		if (former->oid != present->oid || !is_concurrent(HeapTupleHeaderGetRawXmax(row->t_data)))
+		if (former->oid != present->oid || ItemPointerEquals(&row->t_self, &newest->t_self))
 			continue;
 		found = true;
 		was = namestrcmp(&present->nspname, NameStr(former->nspname)) != 0 && is_name_of_shard(NameStr(former->nspname));
 	}
 	systable_endscan(scan);
 	table_close(catalog, AccessShareLock);
-	return was || !found;
+	return was || (!found && !is_name_of_shard(NameStr(present->nspname)));
 }
 
-/* Has any schema changed while a statement of this transaction was in progress? */
+/* May a schema have been renamed while a statement of this transaction was in progress? */
 bool
 tm_schemas_have_changed(void)
 {
-	return TransactionIdIsValid(horizon);
+	return renames > 0 || any_changed;
 }
 
-/* For a relation that a query has locked, and is about to write to. */
+/* For a relation that a statement has locked, and writes to. */
 void
 tm_require_shard_in_place(Oid relid)
 {
 	Datum		schema = ObjectIdGetDatum(get_rel_namespace(relid));
 	HeapTuple	row;
 
-	if (DatumGetObjectId(schema) == last_checked || !may_have_changed(GetSysCacheHashValue1(NAMESPACEOID, schema)))
+	if (DatumGetObjectId(schema) == last_checked)
 		return;
 	row = SearchSysCacheCopy1(NAMESPACEOID, schema);
 	if (row == NULL)
 		elog(ERROR, "cache lookup failed for the schema of relation %u", relid);
-	if ((row->t_data->t_infomask & HEAP_UPDATED) && is_concurrent(HeapTupleHeaderGetXmin(row->t_data)) &&
-		was_another_shard((Form_pg_namespace) GETSTRUCT(row)))
+	if (is_news(row) && was_another_shard(row))
 		ereport(ERROR,
 				(errcode(ERRCODE_UNDEFINED_TABLE),
 				 errmsg("relation \"%s\" has left its shard while this transaction ran", get_rel_name(relid)),
 				 errdetail("Its schema has been renamed to \"%s\".", get_namespace_name(DatumGetObjectId(schema))),
 				 errhint("Find the node that has the shard now, and run the transaction there.")));
+	heap_freetuple(row);
 	last_checked = DatumGetObjectId(schema);
+}
+
+/* A partition is locked only when a row is routed to it. */
+static void
+on_executor_finish(QueryDesc *query)
+{
+	ListCell   *cell;
+
+	(next_executor_finish ? next_executor_finish : standard_ExecutorFinish) (query);
+	if (query->estate->es_tuple_routing_result_relations != NIL && tm_schemas_have_changed() && tm_is_captured())
+		foreach(cell, query->estate->es_tuple_routing_result_relations)
+			tm_require_shard_in_place(RelationGetRelid(((ResultRelInfo *) lfirst(cell))->ri_RelationDesc));
+}
+
+/* COPY does not say to which partitions it has routed rows, so all count. */
+void
+tm_require_shards_of_copy(const CopyStmt *copy)
+{
+	ListCell   *cell;
+	Oid			relid;
+
+	if (!copy->is_from || !tm_schemas_have_changed() || !tm_is_captured())
+		return;
+	relid = RangeVarGetRelid(copy->relation, AccessShareLock, false);
+	if (get_rel_relkind(relid) == RELKIND_PARTITIONED_TABLE)
+		foreach(cell, find_all_inheritors(relid, AccessShareLock, NULL))
+			tm_require_shard_in_place(lfirst_oid(cell));
 }
 
 void
 tm_departed_init(void)
 {
 	CacheRegisterSyscacheCallback(NAMESPACEOID, on_schema_change, (Datum) 0);
+	CacheRegisterSyscacheCallback(NAMESPACENAME, on_schema_change, (Datum) 0);
 	RegisterXactCallback(on_transaction_event, NULL);
+	next_executor_finish = ExecutorFinish_hook;
+	ExecutorFinish_hook = on_executor_finish;
 }
