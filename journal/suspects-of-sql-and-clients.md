@@ -1,0 +1,1 @@
+# Suspicions about SQL, the stream and the clients
