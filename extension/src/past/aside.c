@@ -155,6 +155,34 @@ hand_over_toast(Oid toast, Relation rel, Oid holder)
 	}
 }
 
+/*
+ * The value of a column in rows that are older than it is kept in an array, which names
+ * its type.  For a domain the holder has the base type, since the domain may be dropped.
+ */
+static void
+relabel_missing_values(Oid holder, int natts)
+{
+	Relation	catalog = table_open(AttributeRelationId, RowExclusiveLock);
+	int			field = Anum_pg_attribute_attmissingval;
+
+	CommandCounterIncrement();
+	for (AttrNumber attnum = 1; attnum <= natts; attnum++)
+	{
+		HeapTuple	row = SearchSysCacheCopyAttNum(holder, attnum);
+		bool		isnull = true;
+		Datum		value = row != NULL ? heap_getattr(row, field, RelationGetDescr(catalog), &isnull) : 0;
+		ArrayType  *array = isnull ? NULL : DatumGetArrayTypePCopy(value);
+
+		if (array == NULL || ARR_ELEMTYPE(array) == ((Form_pg_attribute) GETSTRUCT(row))->atttypid)
+			continue;
+		ARR_ELEMTYPE(array) = ((Form_pg_attribute) GETSTRUCT(row))->atttypid;
+		value = PointerGetDatum(array);
+		CatalogTupleUpdate(catalog, &row->t_self, heap_modify_tuple_by_cols(row, RelationGetDescr(catalog), 1, &field, &value, &isnull));
+	}
+	table_close(catalog, RowExclusiveLock);
+	CommandCounterIncrement();
+}
+
 void
 tm_set_aside(Relation rel, int64 u)
 {
@@ -175,6 +203,7 @@ tm_set_aside(Relation rel, int64 u)
 	/* The table's row security does not cover the holder, so pg_stats must have no sample of its rows. */
 	tm_query("WITH hidden AS (UPDATE pg_attribute SET attstattarget = 0 WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped) SELECT NULL::text",
 			 false, 1, &(TmArgument) {OIDOID, ObjectIdGetDatum(holder)});
+	relabel_missing_values(holder, RelationGetNumberOfAttributes(rel));
 	unlock_new_relation(holder);
 	tm_build_indexes(rel);
 	pgstat_count_truncate(rel);
