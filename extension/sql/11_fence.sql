@@ -99,7 +99,8 @@ BEGIN
     END IF;
 END $$;
 
--- Ends the sessions that use this server as the primary, and that the fence would not stop in time.
+-- Ends the sessions that use this server as the primary, and that the fence would not stop in time. A background worker, such as a
+-- subscription's or a job scheduler's, counts as a session.
 --
 -- An open writer can never commit, and its locks would hold up the applier. It may have no xid yet, as after LOCK TABLE or amid a COPY, but it has
 -- locked a table. An advisory lock would exclude nobody any more, and a listener would hear nothing: see src/commit/listen.c for its lock.
@@ -108,7 +109,8 @@ END $$;
 -- lock counts only amid a statement that may have begun before the fence closed.
 CREATE FUNCTION tidemark.end_primarys_sessions() RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
     SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
-     WHERE datname = current_database() AND backend_type = 'client backend' AND pid <> pg_backend_pid() AND (
+     WHERE datname = current_database() AND pid <> pg_backend_pid()
+       AND backend_type NOT IN ('autovacuum worker', 'parallel worker', 'walsender') AND backend_type NOT LIKE 'tidemark %' AND (
            backend_xid IS NOT NULL OR
            NOT (application_name LIKE 'tidemark %' AND usename IN (session_user, 'tidemark_peer', 'tidemark_lease')) AND pid IN (
                SELECT pid FROM pg_locks JOIN pg_stat_activity USING (pid) LEFT JOIN pg_class c ON c.oid = relation,

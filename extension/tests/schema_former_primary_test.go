@@ -135,3 +135,30 @@ func TestAStandbysPublicationStopsNoStatement(t *testing.T) {
 		CREATE PUBLICATION q FOR TABLE s.heir (id, v) WITH (publish = insert)`)
 	w.replicates(`ALTER TABLE t DROP extra`, `ALTER TABLE t ALTER v TYPE bigint`, `ALTER TABLE plain SET UNLOGGED`)
 }
+
+func TestNoTransactionOnAStandbyKeepsTheLocksOfMaintenance(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "standby")
+	s.define(`CREATE TABLE t (id int PRIMARY KEY); ALTER TABLE t CLUSTER ON t_pkey`)
+	owner := s.as("postgres")
+	for _, sql := range []string{`REINDEX TABLE t`, `REINDEX INDEX t_pkey`, `CLUSTER t`} {
+		owner.run(sql)
+		owner.run(`BEGIN`)
+		owner.refuses("25001", sql)
+		owner.run(`ROLLBACK`)
+	}
+	owner.run(`BEGIN; CREATE TEMP TABLE scratch (id int PRIMARY KEY); REINDEX TABLE scratch; COMMIT`)
+	owner.run(`SET tidemark.internal = on; REINDEX TABLE t`)
+}
+
+func TestAStepDownEndsAWorkerThatHoldsRows(t *testing.T) {
+	s := startLossServer(t)
+	s.Exec(`CREATE FUNCTION linger() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN PERFORM pg_sleep(3600); RETURN NEW; END$$;
+		CREATE TRIGGER linger AFTER INSERT ON k FOR EACH ROW EXECUTE FUNCTION linger(); ALTER TABLE k ENABLE ALWAYS TRIGGER linger`)
+	s.subscribe().Exec(`INSERT INTO k VALUES (1)`)
+	const lingers = `EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND backend_xid IS NOT NULL)`
+	commitAwait(t, s.admin, lingers)
+	worker := commitAsk(t, s.admin, `SELECT pid FROM pg_stat_subscription`)
+	commitExpect(t, s.admin, `SELECT tidemark.take_side('standby', 2)`, "")
+	commitAwait(t, s.admin, `NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid = `+worker+`)`)
+}

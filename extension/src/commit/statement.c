@@ -471,6 +471,20 @@ kind_of(Node *node)
 	}
 }
 
+/*
+ * On the standby, REINDEX and CLUSTER hold up the applier, and so every node's sync points,
+ * until their transaction ends.  So they may not be part of one that goes on afterwards.
+ */
+static void
+require_brief_maintenance(Node *node, bool is_top_level)
+{
+	RangeVar   *name = IsA(node, ReindexStmt) ? ((ReindexStmt *) node)->relation :
+		IsA(node, ClusterStmt) ? ((ClusterStmt *) node)->relation : NULL;
+
+	if (name != NULL && !tm_internal && tm_mode() == TM_STANDBY && changing(name, true) == WRITES)
+		PreventInTransactionBlock(is_top_level, psprintf("%s on the standby", CreateCommandName(node)));
+}
+
 static void
 on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, ProcessUtilityContext context,
 				   ParamListInfo params, QueryEnvironment *environment, DestReceiver *dest, QueryCompletion *completion)
@@ -515,6 +529,8 @@ on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, 
 			tm_note_write();
 		else if (kind == WRITES_TEMPORARY)
 			lift_read_only();
+		else if (kind == MAINTAINS && context != PROCESS_UTILITY_SUBCOMMAND)
+			require_brief_maintenance(node, context == PROCESS_UTILITY_TOPLEVEL);
 	}
 
 	if ((IsA(node, CallStmt) || IsA(node, DoStmt)) && !tm_in_gate())
