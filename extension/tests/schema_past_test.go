@@ -225,3 +225,14 @@ func TestAConditionQuotesNoRowFromATimeWithoutTheRight(t *testing.T) {
 	}
 	w.expect(w.standby.Connect("analyst"), fmt.Sprintf(`SELECT count(*) FROM tidemark.at(NULL::s.t, %d) WHERE to_tsquery('simple', pan || ' x') IS NOT NULL`, d), "0")
 }
+
+func TestAReadOfThePastGivesWholeRowsToAQueryThatLocksOthers(t *testing.T) {
+	w := startSchemaTwins(t)
+	past := fmt.Sprintf(`tidemark.at(NULL::s.t, %d)`, w.replicates(`CREATE TABLE t (id int PRIMARY KEY, v text); INSERT INTO t VALUES (1, 'a')`))
+	w.replicates(`UPDATE t SET v = 'b'`)
+	reader := w.standby.Connect("app")
+	w.exec(reader, `CREATE TEMP TABLE mine AS SELECT 1 AS id`)
+	commitExpect(t, reader, `UPDATE mine SET id = 1 FROM `+past+` x RETURNING x`, "(1,a)",
+		`SELECT x FROM mine, `+past+` x FOR UPDATE OF mine`, "(1,a)",
+		`DELETE FROM mine USING `+past+` x RETURNING (SELECT x)`, "(1,a)")
+}
