@@ -116,8 +116,8 @@ func MakeOrdinary(ctx context.Context, conn *pgx.Conn) error {
 }
 
 // preloadStatements gives the statements that put the library into the database's session_preload_libraries ($1) or take it out,
-// or NULL if that is so already. The database's list replaces the server's, so it starts as a copy of that. A role's own list
-// replaces both, so it gets the library too.
+// or NULL if that is so already. The database's list replaces that of ALTER ROLE ALL or the server's, so it starts as a copy of that.
+// A role's own list replaces them all, so it gets the library too.
 const preloadStatements = `
 	WITH own AS (
 		SELECT setrole, setdatabase, option_value AS list FROM pg_db_role_setting, pg_options_to_table(setconfig)
@@ -127,6 +127,9 @@ const preloadStatements = `
 		SELECT *, list ~ '(^|[ ,"/])tidemark([ ,"]|$)' AS named FROM own
 	), due (owner, list) AS (
 		SELECT format('DATABASE %I', current_database()), coalesce((SELECT list FROM own WHERE setrole = 0),
+		       (SELECT option_value FROM pg_db_role_setting, pg_options_to_table(setconfig)
+		        WHERE option_name = 'session_preload_libraries' AND setdatabase = 0 AND setrole = 0),
+		       (SELECT setting FROM pg_settings WHERE name = 'session_preload_libraries' AND source = 'command line'),
 		       (SELECT setting FROM pg_file_settings WHERE name = 'session_preload_libraries' ORDER BY seqno DESC LIMIT 1), '')
 		WHERE EXISTS (SELECT FROM named WHERE setrole = 0 AND named) <> $1
 		UNION ALL

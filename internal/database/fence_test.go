@@ -123,3 +123,15 @@ func TestTheTargetOfARestoreTakesWritesUnlessItsEnrolmentWasAskedFor(t *testing.
 		}
 	}
 }
+
+func TestEnrollingKeepsTheLibrariesOfAllRoles(t *testing.T) {
+	t.Parallel()
+	s := pgtest.Start(t)
+	s.Exec(`ALTER ROLE ALL SET session_preload_libraries = auto_explain`)
+	pgtest.Must(t, database.PreloadInSessions(t.Context(), connectInternal(t, s), true))
+	var libraries string
+	pgtest.Must(t, s.Connect(pgserver.Superuser).QueryRow(t.Context(), `SHOW session_preload_libraries`).Scan(&libraries))
+	if libraries != "auto_explain, tidemark" {
+		t.Errorf("a new session loads %s", libraries)
+	}
+}
