@@ -45,7 +45,7 @@ func (c consent) ask(cmd *cobra.Command) error {
 // commentary is where a command tells a person what it is doing: standard output, unless that is taken by JSON.
 func (o *options) commentary() io.Writer {
 	if o.json {
-		return os.Stderr
+		return harmless{os.Stderr}
 	}
-	return o.out
+	return harmless{o.out}
 }
