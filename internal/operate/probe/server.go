@@ -2,11 +2,13 @@ package probe
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -22,6 +24,8 @@ const (
 	freshFor = 200 * time.Millisecond
 	// giveUpAfter replaces a connection whose server has vanished in silence.
 	giveUpAfter = 10 * time.Second
+	// A look that follows an unanswered one within unbrokenWithin, as the console's do, continues the same silence.
+	unbrokenWithin = 3 * time.Second
 )
 
 // NoReplica is the code for a leader whose commits wait for a synchronous replica.
@@ -43,7 +47,11 @@ type Server struct {
 }
 
 type look struct {
-	began  time.Time
+	began time.Time
+	// asked is when the first of the looks began that have gone unanswered without a break, up to this one.
+	asked time.Time
+	// gaveUp is when this one ran out of time, if it did.
+	gaveUp time.Time
 	done   chan struct{}
 	result *wire.Database // set before done is closed
 	// alone is set as soon as the server has said that it needs a synchronous replica and has none.
@@ -75,7 +83,7 @@ func (s *Server) Describe(ctx context.Context, status *wire.ProcessStatus) {
 				WithHint("%s", HintNoReplica))}
 	} else if status.Database == nil {
 		status.Database = &wire.Database{Shards: shards, Failure: Failure(
-			problem.New(problem.Unreachable, "server %q has not answered for %v", s.server.Name, time.Since(l.began).Round(100*time.Millisecond)).
+			problem.New(problem.Unreachable, "server %q has not answered for at least %v", s.server.Name, time.Since(l.asked).Truncate(100*time.Millisecond)).
 				WithHint("Check whether it is paused or overloaded, or its disk is stuck."))}
 	}
 	status.DataDisk = MeasureDisk(dataDir)
@@ -89,6 +97,9 @@ func (s *Server) join() *look {
 		return l
 	}
 	l := &look{began: time.Now(), done: make(chan struct{})}
+	if l.asked = l.began; s.newest != nil && l.began.Sub(s.newest.gaveUp) < unbrokenWithin {
+		l.asked = s.newest.asked
+	}
 	s.newest = l
 	go func() {
 		defer close(l.done)
@@ -102,6 +113,9 @@ func (s *Server) join() *look {
 		defer s.mu.Unlock()
 		if err != nil {
 			result = &wire.Database{Shards: s.shards, Failure: Failure(err), Writable: result.GetWritable(), Epoch: result.GetEpoch(), LeaseMs: result.GetLeaseMs()}
+		}
+		if pgconn.Timeout(err) || errors.Is(err, context.DeadlineExceeded) {
+			l.gaveUp = time.Now()
 		}
 		if dataDir != "" {
 			s.dataDir = dataDir

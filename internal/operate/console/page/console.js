@@ -36,11 +36,18 @@ function loss({ point, failover_cost_ms, primary_state, refills, age_ms, secured
 
 const objection = ({ reason, flag }) => (flag ? `${reason} (${flag})` : reason);
 
-function failover(report, leaseMs) {
-  const { failover_ready, objections, automatic_failover: { enabled, withheld } } = report;
+// The report says whether a failover would be ready if the primary were lost. In a stall that must not read as advice to leave a living one.
+function readiness({ failover_ready, objections, primary, primary_state, age_ms }, lateMs) {
+  if (!failover_ready) return el("span", { class: "warn" }, `not ready: ${(objections ?? []).map(objection).join(" ")}`);
+  if (primary_state === "alive" && age_ms > lateMs) return el("span", { class: "warn" }, `ready only if ${primary} is lost, and it is alive`);
+  return el("span", { class: "good" }, "ready");
+}
+
+function failover(report, leaseMs, lateMs) {
+  const { enabled, withheld } = report.automatic_failover;
   return [
     ["Would lose", ...loss(report, leaseMs)],
-    ["Failover", failover_ready ? el("span", { class: "good" }, "ready") : el("span", { class: "warn" }, `not ready: ${(objections ?? []).map(objection).join(" ")}`)],
+    ["Failover", readiness(report, lateMs)],
     ["Automatic", withheld ? el("span", { class: "bad" }, `withheld: ${withheld.map((o) => o.reason).join(" ")}`) : enabled ? "on" : "off"],
   ];
 }
@@ -64,7 +71,7 @@ function drawRoles({ report, lease_ms, late_ms }) {
       ["Sync point", report.point ? number(report.point) : report.hearsay ? unknown() : "none yet", report.coordinator && `, by ${report.coordinator}`],
       ["Secured", report.point ? el("span", { class: report.secured_age_ms > late_ms ? "bad" : "" }, `up to ${span(report.secured_age_ms)} ago`) : report.hearsay ? unknown() : "nothing yet",
         report.catch_up_ms >= 1000 && `, about ${span(report.catch_up_ms)} to ${report.refills ? "fill an empty server" : "apply"}`],
-      ...failover(report, lease_ms),
+      ...failover(report, lease_ms, late_ms),
     ]));
 }
 
