@@ -79,7 +79,7 @@ func Admit(ctx context.Context, env Env, conn *pgx.Conn, role fleet.Role) (store
 		}
 		var confirmed bool
 		if server.Cluster == role.Primary {
-			if confirmed, err = requireAllHeard(ctx, env, conn, role, candidate, incumbent); err != nil {
+			if confirmed, err = requireLastWord(ctx, env, conn, role, candidate, incumbent); err != nil {
 				return store.Leader{}, err
 			}
 		}
@@ -158,7 +158,7 @@ func MayLead(ctx context.Context, env Env, q database.Querier, role fleet.Role) 
 	if err := mayReplace(ctx, env, q, role, candidate, incumbent); err != nil || env.Server.Cluster != role.Primary {
 		return err
 	}
-	_, err = requireAllHeard(ctx, env, q, role, candidate, incumbent)
+	_, err = requireAllHeard(ctx, env, q, role, candidate, incumbent, recall(ctx, env, role, incumbent.Heard))
 	return err
 }
 

@@ -81,7 +81,7 @@ func FormerPrimaryLacks(ctx context.Context, env Env, q database.Querier, role f
 	if lack, err := Lacks(ctx, q, o, incumbent); lack != "" || err != nil {
 		return lack, err
 	}
-	found, err := inquire(ctx, env, q, role, o, incumbent)
+	found, err := inquire(ctx, env, q, role, o, incumbent, recall(ctx, env, role, incumbent.Heard))
 	if err == nil && found.doubt.passing && !env.TakeDisk {
 		return "", problem.New(Unconfirmed, "cannot tell yet whether server %q has all that its node acknowledged: its machine has restarted, and %s", env.Server.Name, found.doubt.why).
 			WithHint("Start what is away. If its machine is lost for good, start it on another.")
@@ -89,37 +89,36 @@ func FormerPrimaryLacks(ctx context.Context, env Env, q database.Querier, role f
 	return cmp.Or(found.lack, found.doubt.why), err
 }
 
-// lacksHeard says how a disk falls short of what its node's partners have heard in role's reign, or gives "" if it does not. It also
-// gives what the candidates said. It needs nothing of etcd, which may have been restored: heard only names more whom to ask.
-func lacksHeard(ctx context.Context, env Env, q database.Querier, role fleet.Role, heard store.Heard) (lack string, all []partner.Recollection, err error) {
+// lacksHeard says how a disk falls short of what its node's partners say that they have heard, or gives "" if it does not.
+func lacksHeard(ctx context.Context, q database.Querier, heard store.Heard, all []partner.Recollection) (string, error) {
 	lastLeased, err := endOfLife(ctx, q, heard.Life)
 	if err != nil {
-		return "", nil, err
+		return "", err
 	}
-	all = recall(ctx, env, role, heard)
 	for _, said := range all {
 		for _, note := range said.Notes {
 			var signed bool
 			if err := q.QueryRow(ctx, `SELECT tidemark.lease_signed($1, $2, $3, $4)`, note.Reign, note.Life, note.Through, note.Signature).Scan(&signed); err != nil {
-				return "", nil, err
+				return "", err
 			}
 			end, err := endOfLife(ctx, q, strconv.FormatInt(note.Life, 10))
 			if err != nil {
-				return "", nil, err
+				return "", err
 			}
 			// A former partner keeps its last note. If a later life has had a lease, an operator may have consented to go on without that.
 			if !signed || end.precedes(lastLeased) {
 				continue
 			}
 			if lack := end.lack(fleet.LSN(note.Through), fmt.Sprintf("its partner %q", said.By)); lack != "" {
-				return lack, nil, nil
+				return lack, nil
 			}
 		}
 	}
-	return "", all, nil
+	return "", nil
 }
 
-// recall asks nobody for a caller who has no transport. That one only forecasts what the server's agent will find.
+// recall needs nothing of etcd, which may have been restored: heard only names more whom to ask.
+// It asks nobody for a caller who has no transport. That one only forecasts what the server's agent will find.
 func recall(ctx context.Context, env Env, role fleet.Role, heard store.Heard) []partner.Recollection {
 	if env.Transport == nil {
 		return nil
@@ -142,10 +141,10 @@ type findings struct {
 	ofReplicas doubt
 }
 
-// inquire asks everybody who may know of a commit that a primary's disk lacks.
-func inquire(ctx context.Context, env Env, q database.Querier, role fleet.Role, o Observation, incumbent store.Incumbent) (found findings, err error) {
+// inquire asks everybody who may know of a commit that a primary's disk lacks. said is what the partners have answered.
+func inquire(ctx context.Context, env Env, q database.Querier, role fleet.Role, o Observation, incumbent store.Incumbent, said []partner.Recollection) (found findings, err error) {
 	heard := incumbent.Heard
-	lack, said, err := lacksHeard(ctx, env, q, role, heard)
+	lack, err := lacksHeard(ctx, q, heard, said)
 	if lack != "" || err != nil {
 		return findings{lack: lack}, err
 	}
@@ -175,10 +174,14 @@ func inquire(ctx context.Context, env Env, q database.Querier, role fleet.Role, 
 // requireAllHeard refuses a server of the primary whose disk lacks a commit that a partner or a replica has heard of. It waits for one
 // that is silent or has forgotten, if that may have heard of the last commits and the server's own machine cannot tell.
 // confirmed says that no doubt is left.
-func requireAllHeard(ctx context.Context, env Env, q database.Querier, role fleet.Role, candidate Observation, incumbent store.Incumbent) (confirmed bool, err error) {
+func requireAllHeard(ctx context.Context, env Env, q database.Querier, role fleet.Role, candidate Observation, incumbent store.Incumbent, said []partner.Recollection) (confirmed bool, err error) {
 	me := candidate.Leader.Server
-	found, err := inquire(ctx, env, q, role, candidate, incumbent)
+	found, err := inquire(ctx, env, q, role, candidate, incumbent, said)
 	why := cmp.Or(found.doubt.why, found.ofReplicas.why)
+	// A machine that runs both servers took the disk for whole at the promotion, which says nothing of later commits.
+	if d := doubtOfPartners(said, incumbent.Heard); d.passing && rivalMayGoOn(candidate, incumbent) {
+		why = d.why
+	}
 	switch {
 	case err != nil:
 		return false, err

@@ -1,11 +1,14 @@
 package lease_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/trial"
 )
@@ -125,4 +128,57 @@ func TestTheRejoinWaitsForThePartnerOfADiskThatMayBeShort(t *testing.T) {
 			expect("has heard of commits")
 		})
 	}
+}
+
+// startBesideItsLeader promotes a replica after a step, while the leader goes on with another. A renewal would show that the leader is
+// ahead, so the lease is too long to need one.
+func startBesideItsLeader(t *testing.T, heir string, step func(oneNode)) oneNode {
+	n := startTuned(t, 2, func(c *config.Config) { c.Lease = 10 * time.Minute })
+	ctx := t.Context()
+	pgtest.Eventually(t, "the leader has a partner", func() bool {
+		return n.write(primary) == nil && n.is(primary, "partner <> '' AND NOT unheard FROM tidemark.hearing()")
+	})
+	pgtest.Must(t, n.Kill(ctx, "agent:east"))
+	n.exec(primary, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name LIKE 'tidemark%lease'")
+	step(n)
+	written, err := trial.Ask[string](ctx, n.conninfo(primary), "SELECT pg_current_wal_lsn()::text")
+	pgtest.Must(t, err)
+	pgtest.Eventually(t, "the heir has every commit", func() bool { return n.is(heir, "pg_last_wal_replay_lsn() >= $1::text::pg_lsn", written) })
+	n.promote(heir)
+	n.doWithoutReplicas(heir)
+	pgtest.Must(t, n.Start(ctx, "agent:"+heir))
+	return n
+}
+
+func TestALeaderAcknowledgesNothingOnceItsSuccessorIsAdmitted(t *testing.T) {
+	const heir = "east-n0-b"
+	n := startBesideItsLeader(t, heir, func(oneNode) {})
+	n.awaitLeader(heir)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	if trial.Exec(ctx, n.conninfo(primary), "NOTIFY probe") == nil {
+		t.Fatal("the old leader has acknowledged a commit that its successor lacks")
+	}
+
+	// Nor does the partner hold that commit against the successor.
+	admissions := func() int { return strings.Count(n.LogTail("agent-"+heir, 1<<20), "taking up duty") }
+	pgtest.Must(t, n.Kill(t.Context(), heir))
+	before := admissions()
+	pgtest.Must(t, n.Start(t.Context(), heir))
+	pgtest.Eventually(t, "the successor's next life is admitted", func() bool { return admissions() > before })
+}
+
+// In the lab both servers share a machine, whose memory vouches for the replica's disk as it is promoted.
+func TestASuccessorWaitsForAPartnerThatCouldStillAnswerItsLeader(t *testing.T) {
+	const heir = "east-n0-b"
+	n := startBesideItsLeader(t, heir, func(n oneNode) { pgtest.Must(t, n.Pause(t.Context(), "coordinator:all")) })
+	pgtest.Eventually(t, "the successor waits", func() bool {
+		if n.says(heir, "taking up duty") {
+			t.Fatal("it was admitted")
+		}
+		return n.says(heir, "disk_unconfirmed")
+	})
+	pgtest.Must(t, n.Resume(t.Context(), "coordinator:all"))
+	n.awaitLeader(heir)
 }

@@ -64,7 +64,7 @@ func (l *line) sendAnswers(ctx context.Context) {
 			for range len(l.unsynced) {
 				group = append(group, <-l.unsynced)
 			}
-			if l.notes.sync() != nil {
+			if l.notes.sync() != nil || ctx.Err() != nil {
 				continue
 			}
 			for _, send := range group {

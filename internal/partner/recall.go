@@ -32,9 +32,8 @@ func (r Recollection) Remembers(synced Edition) bool {
 // Recall asks what the servers of a node have told their partners in a reign, until ctx ends. It asks the processes that etcd has
 // named, and every other candidate in the region, since etcd may have been restored or rebuilt since.
 func Recall(ctx context.Context, cfg *config.Config, t *transport.Transport, role fleet.Role, server config.Server, names []string) []Recollection {
-	servers := cfg.Cluster(server.Cluster).Node(server.Node).Servers
 	names = slices.Clone(names)
-	for _, s := range servers {
+	for _, s := range cfg.Cluster(server.Cluster).Node(server.Node).Servers {
 		for _, c := range Candidates(cfg, role, s) {
 			if !c.Far && !slices.Contains(names, c.Name) {
 				names = append(names, c.Name)
@@ -42,11 +41,28 @@ func Recall(ctx context.Context, cfg *config.Config, t *transport.Transport, rol
 		}
 	}
 	said := make([]Recollection, len(names))
-	var all sync.WaitGroup
 	for i, name := range names {
-		said[i] = Recollection{By: name} // one that has been taken out of the configuration remembers nothing
-		if c, listed := named(cfg, name); listed {
-			all.Go(func() { said[i] = c.recall(ctx, t, role.Reign, servers) })
+		said[i].By = name
+	}
+	return ask(ctx, cfg, t, role, server, said, false)
+}
+
+// Dismiss asks those who have answered Recall once more, and has them first stop answering the commits of the node's other servers. So what
+// they say now stays true until one of those servers has its lease renewed.
+func Dismiss(ctx context.Context, cfg *config.Config, t *transport.Transport, role fleet.Role, successor config.Server, said []Recollection) []Recollection {
+	return ask(ctx, cfg, t, role, successor, slices.Clone(said), true)
+}
+
+// ask fills in each entry that is not known to be silent. A process that has been taken out of the configuration remembers nothing.
+func ask(ctx context.Context, cfg *config.Config, t *transport.Transport, role fleet.Role, server config.Server, said []Recollection, dismissOthers bool) []Recollection {
+	var requests []*wire.RecallRequest
+	for _, s := range cfg.Cluster(server.Cluster).Node(server.Node).Servers {
+		requests = append(requests, &wire.RecallRequest{Cluster: string(s.Cluster), Node: string(s.Node), Server: string(s.Name), Dismiss: dismissOthers && s.Name != server.Name})
+	}
+	var all sync.WaitGroup
+	for i, r := range said {
+		if c, listed := named(cfg, r.By); listed && !r.Silent {
+			all.Go(func() { said[i] = c.recall(ctx, t, role.Reign, requests) })
 		}
 	}
 	all.Wait()
@@ -54,15 +70,15 @@ func Recall(ctx context.Context, cfg *config.Config, t *transport.Transport, rol
 }
 
 // recall asks once for each server. Every answer has the notes of the whole node, but the edition of only one server's file.
-func (c Candidate) recall(ctx context.Context, t *transport.Transport, reign fleet.Epoch, servers []config.Server) Recollection {
+func (c Candidate) recall(ctx context.Context, t *transport.Transport, reign fleet.Epoch, requests []*wire.RecallRequest) Recollection {
 	conn, err := t.Shared(c.Address)
 	if err != nil {
 		return Recollection{By: c.Name, Silent: true}
 	}
 	said := Recollection{By: c.Name}
 	var reply *wire.PartnerNotes
-	for _, s := range servers {
-		reply, err = wire.NewPartnerClient(conn).Recall(ctx, &wire.RecallRequest{Cluster: string(s.Cluster), Node: string(s.Node), Server: string(s.Name)})
+	for _, request := range requests {
+		reply, err = wire.NewPartnerClient(conn).Recall(ctx, request)
 		if err != nil {
 			return Recollection{By: c.Name, Silent: true}
 		}

@@ -53,10 +53,21 @@ type ward struct {
 	attendance *attendance // nil between two
 }
 
+// dismiss ends the attendance, if there is one. The next has a new secret, which the server believes only after a renewal of its lease.
+// The caller holds the service's lock.
+func (w *ward) dismiss() {
+	if w.attendance != nil {
+		w.attendance.end()
+		w.attendance = nil
+	}
+}
+
 // attendance lasts as long as one connection to a server.
 type attendance struct {
 	secret int64
 	*line
+	// end stops it for good. No note that is kept after that is answered.
+	end func()
 	// expiry ends it, unless another request comes first.
 	expiry  *time.Timer
 	askedAt atomic.Pointer[time.Time]
@@ -136,13 +147,13 @@ func (s *Service) prolong(server config.Server, span time.Duration) (*attendance
 		w.attendance.askedAt.Store(&now)
 		return w.attendance, nil
 	}
+	w.dismiss()
 	ctx, cancel := context.WithCancel(s.life)
 	a := &attendance{secret: newSecret(), line: s.board.connect(w.notes), expiry: time.AfterFunc(span, cancel), settled: make(chan struct{})}
+	a.end = func() { cancel(); s.board.disconnect(a.line) }
 	a.askedAt.Store(&now)
 	w.attendance = a
 	s.running.Go(func() {
-		defer cancel()
-		defer s.board.disconnect(a.line)
 		s.running.Go(func() { a.line.sendAnswers(ctx) })
 		if err := a.run(ctx, server.As(s.login), s.log); err != nil && ctx.Err() == nil && a.err == nil {
 			s.log.Info("no longer hearing commits", "of", server.Name, "error", err)
@@ -150,7 +161,7 @@ func (s *Service) prolong(server config.Server, span time.Duration) (*attendance
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if w.attendance == a {
-			w.attendance = nil
+			w.dismiss()
 		}
 	})
 	return a, nil
@@ -187,7 +198,8 @@ func (a *attendance) run(ctx context.Context, server config.Server, log *slog.Lo
 	close(a.settled)
 	for heard := int64(0); err == nil && ctx.Err() == nil; {
 		var next *question
-		if next, err = e.answer(heard); next != nil {
+		// A note of a commit that will get no answer could have a sound successor refused.
+		if next, err = e.answer(heard); next != nil && ctx.Err() == nil {
 			a.notes.take(next.Note)
 			heard, err = next.Number, a.notes.sync()
 		} else if time.Since(*a.askedAt.Load()) > unnamedFor {
@@ -210,6 +222,9 @@ func (s *Service) Recall(ctx context.Context, request *wire.RecallRequest) (*wir
 		s.mu.Lock()
 		if w := s.wards[server.Name]; w != nil {
 			notes = w.notes
+			if request.Dismiss && string(server.Name) == request.Server {
+				w.dismiss()
+			}
 		}
 		s.mu.Unlock()
 		kept, err := notes.read()
