@@ -7,6 +7,7 @@
 package partner
 
 import (
+	"net"
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -43,7 +44,7 @@ type Candidate struct {
 // of them as it needs. The other region's coordinators come last: they keep the writes going, slowly, when nothing else is left.
 //
 // Where nodes have replicas, their first servers often share a zone. A replica is promoted when its leader's zone is lost, and must
-// then ask the partner. So that is the neighbour's server at the next place in its list.
+// then ask the partner. So that is the neighbour's server, or the coordinator, at the next place in its list.
 func Candidates(cfg *config.Config, role fleet.Role, server config.Server) (all []Candidate) {
 	own := cfg.Cluster(server.Cluster)
 	servers := own.Node(server.Node).Servers
@@ -52,17 +53,33 @@ func Candidates(cfg *config.Config, role fleet.Role, server config.Server) (all 
 		beside := node.Servers[place%len(node.Servers)]
 		all = append(all, Candidate{Name: string(beside.Name), Address: beside.Address})
 	}
-	var far []Candidate
+	for i := range own.Coordinators {
+		c := own.Coordinators[(place+i)%len(own.Coordinators)]
+		all = append(all, Candidate{Name: c.Name, Address: c.Address})
+	}
+	all = ownMachineLast(all, server)
 	for _, cluster := range cfg.Clusters {
 		for _, c := range cluster.Coordinators {
-			if cluster.Name == own.Name {
-				all = append(all, Candidate{Name: c.Name, Address: c.Address})
-			} else {
-				far = append(far, Candidate{Name: c.Name, Address: c.Address, Far: true})
+			if cluster.Name != own.Name {
+				all = append(all, Candidate{Name: c.Name, Address: c.Address, Far: true})
 			}
 		}
 	}
-	return append(all, far...)
+	return all
+}
+
+// ownMachineLast moves back those whose address names the server's own host. They would be frozen, or lose their disk, together with it.
+func ownMachineLast(candidates []Candidate, server config.Server) []Candidate {
+	own, _, _ := net.SplitHostPort(server.Address)
+	var elsewhere, beside []Candidate
+	for _, c := range candidates {
+		if host, _, _ := net.SplitHostPort(c.Address); host == own {
+			beside = append(beside, c)
+		} else {
+			elsewhere = append(elsewhere, c)
+		}
+	}
+	return append(elsewhere, beside...)
 }
 
 // named finds a process by its name, unless it has been taken out of the configuration.
