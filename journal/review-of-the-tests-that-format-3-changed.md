@@ -51,7 +51,8 @@ The test took a sync point as proof that the new partner had the frames. But `aw
 The test now waits for the new partner's files. That cause is from the logs and the code, and was not reproduced.
 
 A model's independent review agreed that the old test was wrong, and found a race left: both files exist before the first frame. The test should wait until the partner is grounded and durable past the sync point.
-It also found, by reading, that the watermark goes on while every partner is silent (`secured` in `peers.go`), though the manual says that two machines have a secured change. That has no script yet.
+It also found, by reading, that the watermark goes on while every partner is silent (`secured` in `peers.go`), though the manual says that two machines have a secured change. That was [T4401](bugs/T4401-silent-partners-were-passed-over.md).
+The test now asks the partner itself, and `TestOneDiskOfTheStandbyIsNotTakenForTwo` checks that a sync point needs a partner's copy.
 
 ## A failure that is not explained
 

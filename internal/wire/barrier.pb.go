@@ -29,8 +29,10 @@ type Secured struct {
 	Earliest int64                  `protobuf:"varint,3,opt,name=earliest,proto3" json:"earliest,omitempty"`
 	Through  int64                  `protobuf:"varint,4,opt,name=through,proto3" json:"through,omitempty"`
 	// The report is from a partner that stands in for the node. It then has the twin's word for "through".
-	StandsIn      bool  `protobuf:"varint,5,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"`
-	Word          *Word `protobuf:"bytes,6,opt,name=word,proto3" json:"word,omitempty"`
+	StandsIn bool  `protobuf:"varint,5,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"`
+	Word     *Word `protobuf:"bytes,6,opt,name=word,proto3" json:"word,omitempty"`
+	// The part of "through" that would outlive the leader's machine. A partner leaves it out.
+	Twice         int64 `protobuf:"varint,7,opt,name=twice,proto3" json:"twice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -105,6 +107,13 @@ func (x *Secured) GetWord() *Word {
 		return x.Word
 	}
 	return nil
+}
+
+func (x *Secured) GetTwice() int64 {
+	if x != nil {
+		return x.Twice
+	}
+	return 0
 }
 
 type SecureReply struct {
@@ -570,14 +579,15 @@ var File_internal_wire_barrier_proto protoreflect.FileDescriptor
 
 const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/barrier.proto\x12\vtidemark.v1\x1a\x18internal/wire/feed.proto\"\xad\x01\n" +
+	"\x1binternal/wire/barrier.proto\x12\vtidemark.v1\x1a\x18internal/wire/feed.proto\"\xc3\x01\n" +
 	"\aSecured\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05reign\x18\x02 \x01(\x04R\x05reign\x12\x1a\n" +
 	"\bearliest\x18\x03 \x01(\x03R\bearliest\x12\x18\n" +
 	"\athrough\x18\x04 \x01(\x03R\athrough\x12\x1b\n" +
 	"\tstands_in\x18\x05 \x01(\bR\bstandsIn\x12%\n" +
-	"\x04word\x18\x06 \x01(\v2\x11.tidemark.v1.WordR\x04word\"\r\n" +
+	"\x04word\x18\x06 \x01(\v2\x11.tidemark.v1.WordR\x04word\x12\x14\n" +
+	"\x05twice\x18\a \x01(\x03R\x05twice\"\r\n" +
 	"\vSecureReply\"\xfc\x02\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +

@@ -1,21 +1,26 @@
-# T2502: max_loss = 0 is acknowledged from one standby disk
+# T2502: max_loss = 0 was acknowledged from one standby disk
 
-2027-01-09. Open. Found by a model's review of the journal, which had [admitted it](../commits-that-cannot-be-lost.md).
+**Who found it.** A model's review of the journal, which had [admitted it](../commits-that-cannot-be-lost.md).
 
-**How it shows.** A standby node has no replica, and no archive, no base snapshot yet, or a full second spool. Commits with `max_loss = 0` are acknowledged. If that node's disk and the primary's region are then both lost,
-so are they. That failover needs `--accept-loss`.
+**How it showed.** A standby node has no replica, and no archive, no base snapshot yet, or a full second spool. Commits with `max_loss = 0` were acknowledged. If that node's disk and the primary's region were then both lost,
+so were they.
 
-**The cause.** Replies are released by the secured watermark. Such a node's own disk counts towards it (`whyAlone`), and so does every published sync point.
+**The cause.** Replies were released by the secured watermark. Such a node's own disk counts towards it (`whyAlone`), and so does every published sync point.
 
-**The fix that is left to try.** It has been designed, and not built.
+**The fix.** There is a second watermark, and a reply waits for both.
 
-1. Each node also reports what a second machine holds: `min(own.Durable, max(elsewhere, seconds.Secured()))` in `Receiver.secured`, without `own.Final`.
-2. The coordinator stores the least of those under a key of its own. It must do so also while sync points carry the watermark, and at every report while clients wait.
-3. Once the format is raised, the `Teller` passes on the lower of the two. `TellOfSwitchover` stays, since both regions have those commits.
+1. Each node also reports how far it could be brought without its leader's machine (`heldElsewhere`): by a grounded second spool, by its replica's log, or by the replica's spool if that log leads to it.
+2. The coordinator stores the least of those under the key `twice`.
+3. Once the format is raised, the `Teller` passes on the lower of the two, and a suspension ends only when both are fresh.
 
-Removing `whyAlone` is not enough, because sync points would still release replies. A flag that stops the `Teller` is not either, because it can reach etcd after the sync point that it should have held.
+Removing `whyAlone` would not have been enough, because sync points would still release replies. Nor would a flag that stops the `Teller`, because it can reach etcd after the sync point that it should have held.
 
-**What it will cost.** TM001 for about 3 s after each switchover, which the recipe for PgBouncer promises not to show, so the first commits must wait longer. TM001 until a node's first base snapshot, which takes hours after a copy.
-TM001 always with neither an archive nor a replica. Every scenario that uses the setting has to be run again.
+**What is left as it was.** A partner that stands in for a dead machine counts. Those commits are on one disk, but to lose them takes a second machine of the standby. Otherwise any one dead machine, or an agent's restart, would stop these commits in the whole fleet.
 
-**The test** is `test/known-bugs/T2502-max-loss-rests-on-one-disk`.
+**The cost.**
+
+- TM001 until a node without a replica has its first base snapshot, which takes hours after a large copy. TM001 while its second spool is full, and always with neither an archive nor a replica.
+- After a switchover, the first such commit took 1.9 to 2.5 s in four tries, at a load near 180. The limit on that wait was 3 s, so it is now 8 s while the agent says that there is no watermark yet.
+- Five more writes to etcd a second, and up to one for each report while clients wait.
+
+**The test** is `TestOneDiskOfTheStandbyIsNotTakenForTwo`.

@@ -30,6 +30,8 @@
 
 /* How long after the first question a fresh watermark may take to come, as after a start or a switchover. */
 #define FIRST_NEWS_US	(3 * USECS_PER_SEC)
+/* The same while the agent says that there is none yet.  A new standby needs seconds to learn that the archive has its rows. */
+#define FIRST_WATERMARK_US (8 * USECS_PER_SEC)
 #define FIRST_NEWS_POLL_MS 50
 
 int			tm_max_loss_ms = TM_ANY_LOSS;
@@ -127,9 +129,10 @@ refuse(int64 ts)
 		remedy = "Run \"tidemark rejoin\". To go on without that protection until then, run \"tidemark max-loss suspend\".";
 	}
 	else if (through == 0)
-		cause = "Nothing of this node is secured yet, because the standby's first copy is not complete.";
+		cause = "Nothing is on two machines of the standby yet. Its first copy is not complete, or a node has neither a replica nor a base snapshot in the archive.";
 	else
-		cause = psprintf("The secured watermark is %.1f s old. The link is cut or slow, or the standby does not receive.", (ts - through) / 1e6);
+		cause = psprintf("What two machines of the standby hold is %.1f s old. The link is cut or slow, the standby does not receive, or a node has no second copy.",
+						 (ts - through) / 1e6);
 	pg_atomic_fetch_add_u64(&tm_secured->refusals, 1);
 	pg_atomic_write_u64(&tm_secured->refused_at, tm_monotonic());
 	ereport(ERROR,
@@ -139,13 +142,19 @@ refuse(int64 ts)
 			 errhint("Nothing was written. %s", remedy)));
 }
 
+static bool
+first_news_may_come(void)
+{
+	bool		has_none = agent_is_telling() && tm_secured_through(tm_get(&tm_shared->reign)) == 0;
+
+	return tm_monotonic() < tm_get(&tm_secured->asked_since) + (has_none ? FIRST_WATERMARK_US : FIRST_NEWS_US);
+}
+
 /* The agent tells only once it is asked, and a primary that has just opened has shipped nothing yet. */
 static void
 await_first_news(bool writes)
 {
-	int64		until = tm_get(&tm_secured->asked_since) + FIRST_NEWS_US;
-
-	while (tm_monotonic() < until && tm_mode() == TM_ARMED && !(agent_is_telling() && tm_secured->awaits_rejoin))
+	while (first_news_may_come() && tm_mode() == TM_ARMED && !(agent_is_telling() && tm_secured->awaits_rejoin))
 	{
 		int64		now = tm_clock_peek();
 

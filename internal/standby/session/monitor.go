@@ -108,8 +108,11 @@ func (m *Monitor) Progress() Progress {
 	var secured fleet.Timestamp
 	var alone string
 	if m.receiver != nil {
+		m.mu.Lock()
+		claimed := m.progress.MostSecured
+		m.mu.Unlock()
 		held = m.receiver.usable()
-		secured, alone = m.receiver.secured(held), m.receiver.securedAlone()
+		secured, alone = m.receiver.secured(held), m.receiver.securedAlone(held, claimed)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
