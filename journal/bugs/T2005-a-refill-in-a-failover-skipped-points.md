@@ -12,6 +12,5 @@
 
 **The cost.** Such a failover seals more batches, and may wait 20 s for a silent server.
 
-**The test.** `TestARefillDuringAFailoverSealsTheSyncPointsThatEtcdHasTrimmed`.
-
-**The test is too weak.** It passed four runs of four with the fix taken out: `missedPoints` is never called while the node catches up. So no test shows this fix to work.
+**The test** is `TestANodeThatCatchesUpFindsTheSyncPointsThatEtcdHasTrimmed`.
+Our first, `TestARefillDuringAFailoverSealsTheSyncPointsThatEtcdHasTrimmed`, passed four runs of four with the fix taken out: there `missedPoints` is never called while the node catches up.
