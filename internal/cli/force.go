@@ -79,6 +79,7 @@ func (o *options) makeQuorum(cmd *cobra.Command, failover func() error) (goOn bo
 	}
 	builder := o.rebuilder(d, []string{string(lost)})
 	builder.Promote = fleet.ClusterName(to)
+	builder.AcceptClosedNodes, _ = cmd.Flags().GetBool("accept-closed-nodes")
 	plan, err := builder.Plan(ctx)
 	if err != nil {
 		return false, err

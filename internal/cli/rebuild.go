@@ -91,6 +91,9 @@ gives your word that it happened. It also needs --believe if both clusters have 
 			Unheard: plan.Unheard, DryRun: c.dryRun,
 		}
 		if c.dryRun {
+			if err := builder.Check(cmd.Context(), plan); err != nil {
+				return err
+			}
 			return o.print(told, func(w io.Writer) { fmt.Fprintln(w, "Nothing was changed.") })
 		}
 		if err := c.ask(cmd); err != nil {

@@ -83,6 +83,7 @@ type record struct {
 
 	// These are a leader's.
 	state   lease.Observation
+	solo    bool                             // see goesSolo
 	readyAt fleet.Timestamp                  // its batches below this are of a copy that was not whole yet
 	sealed  map[fleet.Timestamp]fleet.Digest // its newest batches
 	links   map[fleet.Timestamp]fleet.Digest // of the chain of commits, at those
@@ -105,10 +106,11 @@ func (b Rebuilder) gather(ctx context.Context, askEtcd bool) (evidence, error) {
 	all.Go(func() { e.coordinators = b.askCoordinators(ctx) })
 	all.Go(func() { e.agents = b.askAgents(ctx) })
 	all.Wait()
-	for _, r := range e.servers {
+	for i, r := range e.servers {
 		if problem.Has(r.err, problem.WrongPeer) {
 			return e, r.err
 		}
+		e.servers[i].solo = b.goesSolo(e, r)
 	}
 	// After the servers, so that an etcd which is well is never behind them.
 	if askEtcd {
