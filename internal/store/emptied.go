@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -80,12 +81,23 @@ func (s *Store) votersIfNoLease(ctx context.Context, m member, role fleet.Role, 
 	return voters, nil
 }
 
+// EmptiedDiskIs comes before the name of an emptied disk that opens only by an operator's consent, at the end of an Obstacle's detail.
+// The name has no field of its own, because the programs of format 2 could then read no report of that epoch.
+const EmptiedDiskIs = " The empty disk is known as "
+
+func (o *Obstacle) emptiedDisk() (disk string) {
+	if o != nil {
+		_, disk, _ = strings.Cut(o.Detail, EmptiedDiskIs)
+	}
+	return strings.TrimSuffix(disk, ".")
+}
+
 // Unvouched gives the emptied disk of each node of the primary that waits for AcceptEmptied.
 func (s *Store) Unvouched(ctx context.Context, role fleet.Role) (map[fleet.NodeName]string, error) {
 	reports, err := s.Reports(ctx, role.Epoch, Opened)
 	disks := map[fleet.NodeName]string{}
 	for _, node := range role.Nodes {
-		if disk := reports[node].Unvouched; disk != "" && err == nil {
+		if disk := reports[node].Obstacle.emptiedDisk(); disk != "" && err == nil {
 			var accepted bool
 			if accepted, err = s.AcceptsEmptied(ctx, role, node, disk); !accepted {
 				disks[node] = disk

@@ -53,10 +53,8 @@ type Report struct {
 	// Recopy, with Following, says why the node is being copied again and so is not at the base.
 	Recopy string `json:"recopy,omitempty"`
 	// Incomplete, with Following, says that the node may have lost writes which its report lacks.
-	Incomplete bool `json:"incomplete,omitempty"`
-	// Unvouched, with an Obstacle to Opened, names an emptied disk that opens only by an operator's consent. See AcceptEmptied.
-	Unvouched string    `json:"unvouched,omitempty"`
-	Obstacle  *Obstacle `json:"obstacle,omitempty"`
+	Incomplete bool      `json:"incomplete,omitempty"`
+	Obstacle   *Obstacle `json:"obstacle,omitempty"`
 
 	Revision int64 `json:"-"`
 }

@@ -2,6 +2,7 @@ package handoff_test
 
 import (
 	"context"
+	"encoding/json"
 	"slices"
 	"testing"
 	"time"
@@ -56,6 +57,11 @@ func (o operator) expectClosedWith(code problem.Code) {
 		}
 		role, _ := o.store.Role(ctx)
 		reports, _ := o.store.Reports(ctx, role.Epoch, store.Opened)
+		// This may happen amid a rolling upgrade, and a program of format 2 refuses a field that it does not know.
+		stored, _ := json.Marshal(reports["n0"])
+		if plain, _ := json.Marshal(store.Report{Server: reports["n0"].Server, Obstacle: reports["n0"].Obstacle}); !slices.Equal(stored, plain) {
+			t.Fatalf("the report has more than an obstacle: %s", stored)
+		}
 		return reports["n0"].Obstacle != nil && reports["n0"].Obstacle.Code == code
 	})
 }

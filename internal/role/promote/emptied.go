@@ -17,17 +17,18 @@ const diskSQL = `SELECT extract(epoch FROM pg_postmaster_start_time()) || '/' ||
 // RequireNeverLeased must pass before a server that has lost its disk is taken to its reign's base. If its node may have had a lease
 // in this reign, and nobody knows, it asks in etcd for the consent that "tidemark unfence" gives.
 func RequireNeverLeased(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role) error {
-	var report store.Report
 	refusal := lease.RequireUnheard(ctx, env, role)
 	if problem.Has(refusal, lease.Unconfirmed) {
-		if err := conn.QueryRow(ctx, diskSQL).Scan(&report.Unvouched); err != nil {
+		var disk string
+		if err := conn.QueryRow(ctx, diskSQL).Scan(&disk); err != nil {
 			return err
 		}
-		if accepted, err := env.Store.AcceptsEmptied(ctx, role, env.Server.Node, report.Unvouched); accepted || err != nil {
+		if accepted, err := env.Store.AcceptsEmptied(ctx, role, env.Server.Node, disk); accepted || err != nil {
 			return err
 		}
+		problem.From(refusal).Detail += store.EmptiedDiskIs + disk + "."
 	}
-	return explainIn(ctx, env, role.Epoch, store.Opened, report, refusal)
+	return Explain(ctx, env, role.Epoch, store.Opened, refusal)
 }
 
 // RequireNeverLeasedIfEmptied is that for an enrolled server which is about to open. If etcd is restored from amid a failover, an

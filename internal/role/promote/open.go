@@ -249,10 +249,6 @@ func lacks(env lease.Env, point fleet.Marker, detail string, args ...any) error 
 
 // Explain tells whoever waits for a milestone why this node has not reached it, and gives err back.
 func Explain(ctx context.Context, env lease.Env, epoch fleet.Epoch, m store.Milestone, err error) error {
-	return explainIn(ctx, env, epoch, m, store.Report{}, err)
-}
-
-func explainIn(ctx context.Context, env lease.Env, epoch fleet.Epoch, m store.Milestone, report store.Report, err error) error {
 	if err == nil || ctx.Err() != nil {
 		return err
 	}
@@ -260,7 +256,6 @@ func explainIn(ctx context.Context, env lease.Env, epoch fleet.Epoch, m store.Mi
 	if p := problem.From(err); p != nil {
 		obstacle.Code, obstacle.Detail, obstacle.Hint = p.Code, p.Detail, p.Hint
 	}
-	report.Server, report.Obstacle = env.Server.Name, obstacle
-	_ = env.Store.Report(ctx, epoch, m, env.Server.Node, report) // err is what matters
+	_ = env.Store.Report(ctx, epoch, m, env.Server.Node, store.Report{Server: env.Server.Name, Obstacle: obstacle}) // err is what matters
 	return err
 }
