@@ -299,7 +299,7 @@ func (o *options) driveHandoff(ctx context.Context, d *deployment, drains handof
 	})
 	h := v.Handoff
 	switch {
-	case problem.Has(err, problem.Refused) || problem.Has(err, database.StaleEtcd):
+	case problem.Has(err, problem.Refused) || problem.Has(err, handoff.NeedsConsent) || problem.Has(err, database.StaleEtcd):
 		return err
 	case err != nil && h.Step() == fleet.Unbegun:
 		return problem.New(problem.Unreachable, "could not begin the %s: %w", asked, err).

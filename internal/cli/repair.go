@@ -148,7 +148,8 @@ func recopyCommand(o *options) *cobra.Command {
 		Short: "Drop a standby node's rows and history, and copy it again",
 		Long: `Drop a standby node's rows and history, and copy it again from its twin.
 
-Until the copy has caught up, no sync point is published and a failover cannot open that node. Afterwards its earlier
+Until the copy has caught up, no sync point is published. A failover meanwhile must restore that node from the archive,
+and needs --accept-loss for what that lacks. Afterwards its earlier
 sync points can be read only from the archive. "tidemark repair" is far cheaper, where it is enough.
 
 A new copy would end the base snapshot of the copy before it, or a salvage, and published sync points need those. The command
