@@ -1,12 +1,15 @@
 /*
  * by_hand.c
- *		Notes that an operator has changed a standby's schema.
+ *		Notes that an operator has changed the schema by hand.
  *
  * With tidemark.internal on, a superuser may supply what a replicated
  * statement lacks, or drop what is in its way.  No history has that change.  A
  * restore would start from a base snapshot without it, and fail where the
  * standby did.  So each such statement leaves a row in tidemark.hand_changes,
  * and the agent takes another base snapshot.
+ *
+ * A primary keeps such notes too.  They tell its twin that a change was made on
+ * both sides, and they are still there when a handoff makes it the standby.
  */
 #include "postgres.h"
 
@@ -56,7 +59,7 @@ process_utility(PlannedStmt *statement, const char *sql, bool read_only_tree, Pr
 {
 	/* Tidemark's own sessions make only what history or a copy has too. */
 	bool		by_hand = tm_internal && context != PROCESS_UTILITY_SUBCOMMAND && strncmp(application_name, "tidemark ", 9) != 0 &&
-		GetCommandLogLevel(statement->utilityStmt) == LOGSTMT_DDL && tm_mode() == TM_STANDBY;
+		GetCommandLogLevel(statement->utilityStmt) == LOGSTMT_DDL && tm_mode() != TM_UNENROLLED;
 
 	(next_process_utility ? next_process_utility : standard_ProcessUtility)
 		(statement, sql, read_only_tree, context, params, environment, dest, completion);

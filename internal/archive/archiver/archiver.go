@@ -70,6 +70,8 @@ type Archiver struct {
 	Transport *transport.Transport
 	// Suspect is told of each table that a base snapshot could not read, or that did not give its checksum. It must not wait.
 	Suspect func(change.TableID)
+	// Twins must be set before Run.
+	Twins Twins
 
 	config *config.Config
 	server config.Server

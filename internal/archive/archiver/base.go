@@ -55,6 +55,8 @@ type baseTaker struct {
 	resumed []share
 	// covers are the changes by hand that its schema has. After a restart that is not known, and another snapshot follows.
 	covers []uint64
+	// dumped says that its schema is from a dump of this server, and not from the copy or the archive.
+	dumped bool
 }
 
 // takeBase stores a base snapshot at the first stop from earliest on whose schema is known.
@@ -106,13 +108,13 @@ func (s *shift) takeBase(ctx context.Context, earliest archive.Point, waitsForTw
 
 // describe chooses the sync point, and fills in all of the manifest but its parts.
 func (t *baseTaker) describe(ctx context.Context, earliest fleet.Timestamp) error {
-	hand, err := readHandChanges(ctx, t.conn)
+	hand, err := history.ReadHandChanges(ctx, t.conn)
 	if err != nil {
 		return err
 	}
 	var described bool
 	// The copy's schema lacks what was done by hand, but nothing else serves for the sync points before that.
-	if !hand.ever || t.closesGap {
+	if !hand.Ever || t.closesGap {
 		described, err = t.describeByCopy(ctx, earliest)
 	} else {
 		described, err = t.describeByHandDump(ctx, earliest)
@@ -120,7 +122,7 @@ func (t *baseTaker) describe(ctx context.Context, earliest fleet.Timestamp) erro
 	if err != nil || described {
 		return err
 	}
-	if err = t.describeByDump(ctx, earliest, hand); err == nil || len(hand.pending) > 0 || t.closesGap || ctx.Err() != nil {
+	if err = t.describeByDump(ctx, earliest, hand); err == nil || len(hand.Pending) > 0 || t.closesGap || ctx.Err() != nil {
 		return err
 	}
 	// Every schema change ends a dump, and they may never pause for long enough.
@@ -163,7 +165,7 @@ func lastSchemaChange(ctx context.Context, q database.Querier, u fleet.Timestamp
 
 // describeByDump shows the present, so it serves for any sync point since the last schema change. A schema change must not wait
 // for it, so the dump is checked afterwards.
-func (t *baseTaker) describeByDump(ctx context.Context, earliest fleet.Timestamp, hand handChanges) error {
+func (t *baseTaker) describeByDump(ctx context.Context, earliest fleet.Timestamp, hand history.HandChanges) error {
 	before, err := lastSchemaChange(ctx, t.conn, earliest)
 	if err != nil {
 		return err
@@ -177,7 +179,7 @@ func (t *baseTaker) describeByDump(ctx context.Context, earliest fleet.Timestamp
 	if err != nil {
 		return err
 	}
-	t.covers = hand.pending
+	t.covers, t.dumped = hand.Pending, true
 	return readHistory(ctx, t.conn, func(tx pgx.Tx) error {
 		if after, err := lastSchemaChange(ctx, tx, before); err != nil {
 			return err

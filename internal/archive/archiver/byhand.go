@@ -15,24 +15,10 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// An operator may change a standby's schema by hand, so that a statement which has failed there can pass. No history has that change, so a
-// restore would fail where the standby did. A base snapshot is therefore due, with its schema from a dump, once the stream may have come to rest on such a
-// change: when it was made for a node that had stopped at a row, or when a statement has been replayed since.
-
-// handChanges is what tidemark.hand_changes says.
-type handChanges struct {
-	// pending are the transactions whose changes no base snapshot has, and ever says that there has been any.
-	pending []uint64
-	ever    bool
-}
-
-func readHandChanges(ctx context.Context, q database.Querier) (h handChanges, err error) {
-	if updated, err := database.Updated(ctx, q); err != nil || !updated {
-		return h, err
-	}
-	err = q.QueryRow(ctx, `SELECT array_agg(DISTINCT made_by) FILTER (WHERE NOT archived), count(*) > 0 FROM tidemark.hand_changes`).Scan(&h.pending, &h.ever)
-	return h, err
-}
+// An operator may change the schema by hand, as when a statement has failed on the standby. No history has that change, so a restore
+// would fail where the standby did. A base snapshot is therefore due, with its schema from a dump, once the stream may have come to rest
+// on such a change: when it was made for a node that had stopped at a row, when a statement has been replayed since, or when it has been
+// made on both sides. twins.go has the part that takes a look at the primary.
 
 // noteArchived keeps one row of those that a base snapshot now has.
 func noteArchived(ctx context.Context, q database.Querier, covered []uint64) (err error) {
@@ -57,13 +43,13 @@ func (a *Archiver) RequireHandChangesKept(ctx context.Context, q database.Querie
 	if !a.Enabled() {
 		return nil
 	}
-	hand, err := readHandChanges(ctx, q)
+	hand, err := history.ReadHandChanges(ctx, q)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if err != nil || !slices.ContainsFunc(hand.pending, func(id uint64) bool { return !slices.Contains(a.handSeen, id) }) {
+	if err != nil || !slices.ContainsFunc(hand.Pending, func(id uint64) bool { return !slices.Contains(a.handSeen, id) }) {
 		return err
 	}
-	a.handSeen, a.handDumpWanted = hand.pending, true
+	a.handSeen, a.handDumpWanted = hand.Pending, true
 	return errors.New("the schema has been changed by hand, and is dumped for the archive before the next statement")
 }
 
@@ -76,10 +62,10 @@ func (a *Archiver) KeepHandChanges(ctx context.Context, q database.Querier, hasF
 	if a.update(func(*Progress) { wanted, a.handDumpWanted = a.handDumpWanted, false }); !a.Enabled() || !wanted && !hasFailed {
 		return nil
 	}
-	hand, err := readHandChanges(ctx, q)
-	a.update(func(*Progress) { a.handSeen = hand.pending })
+	hand, err := history.ReadHandChanges(ctx, q)
+	a.update(func(*Progress) { a.handSeen = hand.Pending })
 	kept := a.handDump.Load()
-	if err != nil || len(hand.pending) == 0 || kept != nil && slices.Equal(kept.covers, hand.pending) {
+	if err != nil || len(hand.Pending) == 0 || kept != nil && slices.Equal(kept.covers, hand.Pending) {
 		return err
 	}
 	last, err := LastStop(ctx, q)
@@ -91,7 +77,7 @@ func (a *Archiver) KeepHandChanges(ctx context.Context, q database.Querier, hasF
 			return err // that dump is still needed, for the statements since
 		}
 	}
-	fresh := &handDump{covers: hand.pending}
+	fresh := &handDump{covers: hand.Pending}
 	if fresh.u, err = lastSchemaChange(ctx, q, last.U); err != nil {
 		return err
 	}
@@ -114,7 +100,7 @@ func (t *baseTaker) describeByHandDump(ctx context.Context, earliest fleet.Times
 		t.handDump.CompareAndSwap(kept, nil)
 		return false, nil
 	}
-	t.covers = kept.covers
+	t.covers, t.dumped = kept.covers, true
 	schema := proto.CloneOf(kept.schema)
 	return true, readHistory(ctx, t.conn, func(tx pgx.Tx) error {
 		then, err := history.ContentsAt(ctx, tx, kept.u)
@@ -132,18 +118,18 @@ func (t *baseTaker) describeByHandDump(ctx context.Context, earliest fleet.Times
 	})
 }
 
-// lookForHandChanges sets handBaseAfter if a base snapshot is due for some.
+// lookForHandChanges sets handBaseAfter or sharedBaseAfter if a base snapshot is due for some.
 func (s *shift) lookForHandChanges(ctx context.Context) error {
 	kept := s.handDump.Load()
-	hand, err := readHandChanges(ctx, s.conn)
+	hand, err := history.ReadHandChanges(ctx, s.conn)
 	if err != nil {
 		return err
 	}
-	if kept != nil && !slices.Contains(hand.pending, kept.covers[len(kept.covers)-1]) {
+	if kept != nil && !slices.Contains(hand.Pending, kept.covers[len(kept.covers)-1]) {
 		s.handDump.CompareAndSwap(kept, nil)
 	}
 	switch kept := s.handDump.Load(); {
-	case len(hand.pending) == 0:
+	case len(hand.Pending) == 0:
 		s.handBaseAfter = 0
 	case kept != nil:
 		s.handBaseAfter = kept.u
@@ -155,5 +141,10 @@ func (s *shift) lookForHandChanges(ctx context.Context) error {
 		}
 	}
 	s.handLookedAt = s.newest.U
+	s.handPending.Store(&hand.Pending)
+	s.sharedBaseAfter = 0
+	if shared := s.sharedChanges.Load(); shared != nil && slices.Equal(shared.pending, hand.Pending) {
+		s.sharedBaseAfter = shared.after
+	}
 	return nil
 }

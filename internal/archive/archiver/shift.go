@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -51,8 +52,11 @@ type shift struct {
 	expiredAt                   time.Time
 	justBased                   bool // the last chore was a base snapshot, whether or not it was stored
 	gapSince                    time.Time
-	handBaseAfter, handLookedAt fleet.Timestamp // see lookForHandChanges
-	merging                     bool            // keepMerged has been started
+	handBaseAfter, handLookedAt fleet.Timestamp          // see lookForHandChanges
+	handPending                 atomic.Pointer[[]uint64] // as of that look
+	sharedBaseAfter             fleet.Timestamp
+	sharedChanges               atomic.Pointer[sharedChanges] // see watchTwins
+	merging                     bool                          // keepMerged has been started
 
 	examinedBase, unsealedBase archive.Base // see findUnsealedBase
 	examinedBytes              int64
@@ -65,9 +69,15 @@ type backoff struct {
 }
 
 func (b *backoff) note(failure error) {
-	if b.length = min(max(2*b.length, firstPause), lastPause); failure == nil {
-		b.length = 0
+	if failure == nil {
+		*b = backoff{}
+	} else {
+		b.lengthen()
 	}
+}
+
+func (b *backoff) lengthen() {
+	b.length = min(max(2*b.length, firstPause), lastPause)
 	b.until = time.Now().Add(b.length)
 }
 
@@ -77,6 +87,9 @@ func (s *shift) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer s.chores.Wait()
 	defer cancel()
+	if s.role.SideOf(s.server.Cluster) == fleet.Standby {
+		s.chores.Go(func() { s.watchTwins(ctx) })
+	}
 	return supervise.Every(ctx, min(pollEvery, s.config.Archive.Every), func(ctx context.Context) error {
 		var flushes []chan struct{}
 		s.update(func(*Progress) { flushes, s.flushes = s.flushes, nil })
@@ -287,11 +300,12 @@ func (s *shift) review(ctx context.Context) {
 		// A base snapshot that fails, or takes longer than the period, is due again at once, and must leave expiry a turn.
 		outdated := s.cursor.U.Sub(base.At.U) >= period || base == s.unsealedBase && s.cursor.Number > base.At.Number
 		baseDue := outdated && !(s.justBased && expiryDue)
+		byHand := cmp.Or(s.handBaseAfter, s.sharedBaseAfter)
 		switch {
 		case !s.gapSince.IsZero() && !twinOwes:
 			s.startBase(ctx, run.From)
-		case standby && anchored && s.handBaseAfter != 0 && s.cursor.U > max(s.handBaseAfter, base.At.U):
-			s.startBase(ctx, archive.Point{Number: base.At.Number + 1, U: max(s.handBaseAfter, base.At.U) + 1}) // as early as it can be
+		case standby && anchored && byHand != 0 && s.cursor.U > max(byHand, base.At.U):
+			s.startBase(ctx, archive.Point{Number: base.At.Number + 1, U: max(byHand, base.At.U) + 1}) // as early as it can be
 		case standby && anchored && baseDue:
 			s.startBase(ctx, s.cursor)
 		case standby && anchored && expiryDue:

@@ -2,6 +2,7 @@ package restore_test
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,6 +44,48 @@ func TestWhatAnOperatorSuppliesToAFailedStatementIsRestored(t *testing.T) {
 	second := s.note("after the next one")
 	s.awaitBaseAfter(before.Number)
 	s.expect(first, second)
+}
+
+func (s *site) byHand(cluster, sql string) {
+	s.Helper()
+	pgtest.Must(s.T, trial.Exec(s.Context(), s.Leaders(cluster)[0].AdminConninfo, `SET tidemark.internal = on`, sql))
+}
+
+func TestRowsThatRestOnAChangeByHandOnBothSidesAreRestored(t *testing.T) {
+	s := startSite(t, rig.Options{}, createNotes, `CREATE UNIQUE INDEX once ON shard_0000.notes (note)`)
+	s.note("twice")
+	before := s.archived()
+	s.byHand("west", `DROP INDEX shard_0000.once`)
+	s.byHand("east", `DROP INDEX shard_0000.once`)
+	again := s.note("twice")
+	s.awaitBaseAfter(before.Number)
+	s.expect(again)
+
+	// While the twins differ no base snapshot is taken, and a switchover would end all hope of one.
+	s.byHand("east", `COMMENT ON TABLE shard_0000.notes IS 'one'`)
+	s.byHand("west", `COMMENT ON TABLE shard_0000.notes IS 'another'`)
+	pgtest.Eventually(t, "a switchover is refused", func() bool {
+		code, said := s.try(nil, "switchover --to west --dry-run --deadline 2s")
+		return code == refused && strings.Contains(said, "changed by hand")
+	})
+}
+
+func TestARestoreLeavesOutTheStandbysOwnObjectsUnlessAStatementNeedsThem(t *testing.T) {
+	s := startSite(t, rig.Options{}, createNotes)
+	before := s.archived()
+	const function = `CREATE FUNCTION public.reference() RETURNS text RETURN 'x'`
+	s.byHand("west", `CREATE TABLE public.saved (id serial PRIMARY KEY); CREATE VIEW public.report AS SELECT note FROM shard_0000.notes;`+function)
+	s.write(`ALTER TABLE shard_0000.notes ADD amount int`)
+	first := s.note("after a migration")
+	s.awaitBaseAfter(before.Number)
+	s.expect(first)
+	if extra := ask[string](s, s.target(), `SELECT concat(to_regclass('public.saved'), to_regclass('public.report'), to_regproc('public.reference'))`); extra != "" {
+		t.Fatalf("the restore has %s, which the primary never had", extra)
+	}
+
+	s.byHand("east", function)
+	s.write(`ALTER TABLE shard_0000.notes ALTER note SET DEFAULT public.reference()`)
+	s.expect(s.note("after a statement that needs the function"))
 }
 
 func TestBaseSnapshotsGoOnWhileNoDumpCanEnd(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // outOfMemory is also what PostgreSQL says when its table of locks is full.
@@ -55,7 +56,15 @@ func (n *node) runRehearsal(ctx context.Context, cfg *config.Config) error {
 	if err != nil {
 		return err
 	}
-	r, err := initcopy.BeginRehearsal(ctx, n.seedEnv(), it.Manifest.Schema)
+	// Once the rows have begun, the schema has been built.
+	if err = n.rehearseSchema(ctx, n.primarysSchema(), weight); n.stage != StageRows && n.mayNeedStandbysObjects(err) {
+		err = n.rehearseSchema(ctx, n.Manifest.Schema, weight)
+	}
+	return err
+}
+
+func (n *node) rehearseSchema(ctx context.Context, schema *wire.CopySchema, weight int64) error {
+	r, err := initcopy.BeginRehearsal(ctx, n.seedEnv(), schema)
 	if err != nil {
 		return err
 	}

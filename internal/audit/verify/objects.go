@@ -29,12 +29,17 @@ const (
 // object names one thing in a schema, or one aspect of a role, by pg_dump's word for its kind where there is one.
 type object struct{ kind, schema, name string }
 
+func objectOf(step *wire.CopyStep) object {
+	return object{step.Kind, step.Schema, strings.TrimPrefix(step.Name, step.Schema+".")}
+}
+
 // inventory is what one server has besides rows.
 type inventory struct {
 	digests  map[object]fleet.Digest
 	ownRoles []string // which are left out, with the privileges that they have
 	// Every schema change up to from is in it, and none after through.
 	from, through fleet.Timestamp
+	handChanges   int64 // only if nothing else was asked for
 }
 
 // readRoles describes the roles and what else pg_dump leaves out, apart from the roles named in $1.
@@ -231,7 +236,7 @@ func readInventory(ctx context.Context, server config.Server, conn *pgx.Conn, ow
 		}
 		steps, err := initcopy.PlainDump(ctx, server, tx, export, dumpPurpose)
 		for _, step := range steps {
-			o := object{step.Kind, step.Schema, strings.TrimPrefix(step.Name, step.Schema+".")}
+			o := objectOf(step)
 			if comparable := comparableTexts(step, quotedRoles); len(comparable) > 0 {
 				texts[o] = append(texts[o], comparable...) // overloaded operators share a name
 			}
