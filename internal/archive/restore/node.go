@@ -194,7 +194,7 @@ func (n *node) prepareTables(ctx context.Context) error {
 		return nil
 	}
 	n.enter(StageSchema)
-	if err := n.createPrimarysSchema(ctx); err != nil {
+	if err := n.withStandIns(ctx, n.createPrimarysSchema); err != nil {
 		return err
 	}
 	return n.switchIndexesOff(ctx)

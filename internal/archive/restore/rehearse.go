@@ -79,8 +79,7 @@ func (n *node) rehearseSchema(ctx context.Context, schema *wire.CopySchema, weig
 	return err
 }
 
-// rehearse takes the stages of run in the same order, on one connection.
-func (n *node) rehearse(ctx context.Context) error {
+func (n *node) rehearseStatements(ctx context.Context) error {
 	if err := n.rehearsal.Install(ctx); err != nil {
 		return err
 	}
@@ -93,6 +92,14 @@ func (n *node) rehearse(ctx context.Context) error {
 		if err := n.replay(ctx, n.conn, i); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// rehearse takes the stages of run in the same order, on one connection.
+func (n *node) rehearse(ctx context.Context) error {
+	if err := n.withStandIns(ctx, n.rehearseStatements); err != nil {
+		return err
 	}
 	if err := n.switchIndexesOff(ctx); err != nil {
 		return err
