@@ -108,6 +108,11 @@ func TestATargetThatHasAnythingToLoseIsRefused(t *testing.T) {
 	on(s.target(), `CREATE SCHEMA dba`, `CREATE FUNCTION dba.report() RETURNS int RETURN 1`)
 	s.fails(refused, "dba.report", "drill", into)
 	s.fails(refused, "dba.report", "restore --point", point.Number, into)
+
+	t.Log("another database's role has the name of one that was made after the base snapshot")
+	on(s.target(), `DROP SCHEMA dba CASCADE`, `CREATE DATABASE warehouse`, `CREATE ROLE billing LOGIN`, `ALTER ROLE app RENAME TO aside`)
+	s.fails(refused, "billing", "drill", into)
+	on(s.target(), `DROP DATABASE warehouse`, `DROP ROLE billing`, `ALTER ROLE aside RENAME TO app`)
 	s.restore(point)
 
 	t.Log("the roles of that restore stay, and may now be another database's")

@@ -82,6 +82,9 @@ func (n *node) inspect(ctx context.Context, shard string) error {
 	switch {
 	case n.replacesDrill:
 		n.record = record{}
+		if err := n.requireNoHarm(ctx, refusal); err != nil {
+			return err
+		}
 	case n.stage != "" && n.continues(n.record, shard) && !emptied:
 	case n.plan.At != 0 && (table != nil || n.stage != StageDone):
 		return refusal.WithDetail("It holds a restore of node %q as of %s, in the stage %q.", n.node, n.plan.At.Time().Format(time.RFC3339Nano), n.stage).
@@ -96,16 +99,29 @@ func (n *node) inspect(ctx context.Context, shard string) error {
 			WithHint("Add tidemark to shared_preload_libraries, set tidemark.database to this database's name, and restart the server.")
 	default:
 		n.record = record{}
-		if why, err := initcopy.InstallWouldHarm(ctx, n.conn, n.Manifest.Schema, n.Manifest.ExcludedSchemas); err != nil {
+		if err := n.requireNoHarm(ctx, refusal); err != nil {
 			return err
-		} else if why != "" {
-			return refusal.WithDetail("%s", why).WithHint("Name an empty database with --into, on a server that has no other.")
 		}
 	}
 	if n.archive != nil && n.archive.Format0 {
 		return n.requireEncoding(ctx, refusal)
 	}
 	return database.RequireLocale(ctx, n.conn, n.server.Name, database.Locale(n.Manifest.Locale))
+}
+
+// requireNoHarm refuses a target on which a new restore would destroy or change anything but an earlier drill.
+func (n *node) requireNoHarm(ctx context.Context, refusal *problem.Error) (err error) {
+	var why string
+	if !n.replacesDrill {
+		why, err = initcopy.InstallWouldDrop(ctx, n.conn, n.Manifest.ExcludedSchemas)
+	}
+	if err == nil && why == "" {
+		why, err = initcopy.RestoreWouldAlterRole(ctx, n.conn, n.Manifest.Schema, n.SchemaChanges, n.replacesDrill)
+	}
+	if err != nil || why == "" {
+		return err
+	}
+	return refusal.WithDetail("%s", why).WithHint("Name an empty database with --into, on a server that has no other.")
 }
 
 // requireEncoding is for a manifest of format 0, which has only the name of the encoding in the place of the locale.
