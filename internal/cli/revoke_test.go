@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -76,6 +77,10 @@ func TestRevokingAnAgentKeepsItsArchive(t *testing.T) {
 	mustRun()
 	first := writer()
 	first("honest")
+	// The folder is made again from a copy, so it has no record of that key. A certificate's dates are in whole seconds.
+	pgtest.Must(t, os.RemoveAll(filepath.Join(cfg.TLS.Dir, "issued")))
+	time.Sleep(time.Second)
+	mustRun("issue", "west-n0-a")
 	mustRun("revoke", "west-n0-a")
 	first("planted")
 	expect("honest", true)

@@ -158,10 +158,18 @@ func (a *Authority) Retire() error {
 // Issue writes NAME.pem, in place of any earlier one.
 func (a *Authority) Issue(to Applicant, lifetime time.Duration) error {
 	role, name := to.Role, to.Name
+	revoked, err := ReadRevocations(a.dir)
+	if err != nil {
+		return err
+	}
 	now := time.Now()
+	issued := now
+	if last := revoked.ofName(name); last.After(now) { // by a clock that was ahead of this one
+		issued = last
+	}
 	template := &x509.Certificate{
 		Subject:   pkix.Name{Organization: []string{a.deployment}, CommonName: role.CommonName()},
-		NotBefore: now.Add(-backdate), NotAfter: now.Add(lifetime),
+		NotBefore: issued.Add(-backdate), NotAfter: now.Add(lifetime),
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 	template.URIs = append(template.URIs, Identity{a.deployment, role, name, to.Cluster, to.Node}.uri())
@@ -211,7 +219,11 @@ func (a *Authority) Revoke(name string) error {
 	if err = cmp.Or(a.requireSharedFiles(), err); err != nil {
 		return err
 	}
-	return a.revoke(issued)
+	serials := []*big.Int{serialOfName(name)}
+	for _, holder := range issued {
+		serials = append(serials, holder.certificate.SerialNumber)
+	}
+	return a.revoke(serials)
 }
 
 // AddVouched adds to the end of a folder's VouchedFile, which it creates if need be. Package archive knows the format.
@@ -224,14 +236,14 @@ func AddVouched(dir string, more []byte) error {
 	return writeFile(path, append(vouched, more...), 0o644)
 }
 
-func (a *Authority) revoke(holders []Holder) error {
+func (a *Authority) revoke(serials []*big.Int) error {
 	entries, err := readRevoked(a.dir)
 	if err != nil {
 		return err
 	}
 	now := time.Now()
-	for _, holder := range holders {
-		entries = append(entries, x509.RevocationListEntry{SerialNumber: holder.certificate.SerialNumber, RevocationTime: now})
+	for _, serial := range serials {
+		entries = append(entries, x509.RevocationListEntry{SerialNumber: serial, RevocationTime: now})
 	}
 	der, err := x509.CreateRevocationList(rand.Reader, &x509.RevocationList{
 		RevokedCertificateEntries: entries, Number: big.NewInt(now.UnixMicro()), ThisUpdate: now, NextUpdate: now.Add(authorityLifetime),
