@@ -48,6 +48,11 @@ func TestSchemaRolesAndPasswords(t *testing.T) {
 	w.exec(w.admin, "REASSIGN OWNED BY rob TO app; DROP OWNED BY rob; DROP ROLE rob, ann")
 	w.replicates()
 	w.expect(w.reader, "SELECT string_agg(rolname || ' ' || rolcanlogin, ',') FROM pg_roles WHERE rolname IN ('rob', 'ann')", "ann false")
+
+	// A refill leaves such roles behind too.
+	w.exec(w.admin, "CREATE ROLE heir LOGIN; ALTER ROLE heir RENAME TO ann")
+	w.replicates()
+	w.expect(w.reader, "SELECT string_agg(rolname || ' ' || rolcanlogin, ',' ORDER BY rolname) FROM pg_roles WHERE rolname ~ '^ann'", "ann true,ann_local false")
 }
 
 // An application can make the standby run its code, through a check or an index. That code must gain nothing there.

@@ -636,6 +636,18 @@ give_role_to_creator(const char *name)
 #endif
 }
 
+static void
+rename_aside(const char *name, const char *event)
+{
+	char	   *aside = NULL;
+
+	for (int tries = 0; aside == NULL || OidIsValid(get_role_oid(aside, true)); tries++)
+		aside = makeObjectName(name, NULL, tries == 0 ? "local" : psprintf("local%d", tries));
+	ereport(WARNING, (errmsg("role \"%s\" %s on the primary, so this server's own role of that name is now \"%s\"", name, event, aside)));
+	tm_query("SELECT tidemark.take_back_rights($1)::text", false, 1,
+			 &(TmArgument) {TEXTOID, CStringGetTextDatum(psprintf("ALTER ROLE %s RENAME TO %s", quote_identifier(name), quote_identifier(aside)))});
+}
+
 /*
  * From 16 on a creator that is no superuser gets the role that it has made, and nothing
  * else.  If only this server has a role of that name, and that has rights, adopting it
@@ -645,7 +657,6 @@ static bool
 move_own_role_aside(const char *name)
 {
 	Oid			role = get_role_oid(name, false);
-	char	   *aside = NULL;
 
 	if (PG_VERSION_NUM < 160000 || tm_replayed_batch() == 0 || superuser() || has_rolreplication(role) ||
 		tm_query("SELECT max(rolname::text) FROM pg_authid r WHERE oid = $1 AND oid NOT IN (TABLE tidemark.replicated_roles)"
@@ -653,12 +664,24 @@ move_own_role_aside(const char *name)
 				 "      OR (tableoid, oid) IN (SELECT refclassid, refobjid FROM pg_shdepend))",
 				 true, 1, &(TmArgument) {OIDOID, ObjectIdGetDatum(role)}) == 0)
 		return false;
-	for (int tries = 0; aside == NULL || OidIsValid(get_role_oid(aside, true)); tries++)
-		aside = makeObjectName(name, NULL, tries == 0 ? "local" : psprintf("local%d", tries));
-	ereport(WARNING, (errmsg("role \"%s\" was created on the primary, so this server's own role of that name is now \"%s\"", name, aside)));
-	tm_query("SELECT tidemark.take_back_rights($1)::text", false, 1,
-			 &(TmArgument) {TEXTOID, CStringGetTextDatum(psprintf("ALTER ROLE %s RENAME TO %s", quote_identifier(name), quote_identifier(aside)))});
+	rename_aside(name, "was created");
 	return true;
+}
+
+/*
+ * A refill goes back to a base snapshot, and drops the roles that came later.  One that
+ * owns something local to this server stays, disabled, and would be in the way when the
+ * rename that gave it its name is replayed.  So would one that drop_roles has left.
+ */
+static void
+move_leftover_role_aside(const char *name)
+{
+	Oid			role = get_role_oid(name, true);
+
+	if (OidIsValid(role) &&
+		tm_query("SELECT max(rolname::text) FROM pg_authid WHERE oid = $1 AND NOT rolcanlogin AND oid IN (TABLE tidemark.replicated_roles)"
+				 " AND oid NOT IN (SELECT tidemark.own_roles())", true, 1, &(TmArgument) {OIDOID, ObjectIdGetDatum(role)}) != 0)
+		rename_aside(name, "got its name");
 }
 
 /* Operators often create a role on both sides. */
@@ -913,6 +936,10 @@ tm_adapt_statement(Node *tree, const char *bound)
 		case T_CreateRoleStmt:
 			if (OidIsValid(get_role_oid(((CreateRoleStmt *) tree)->role, true)) && !move_own_role_aside(((CreateRoleStmt *) tree)->role))
 				return adopt_role((CreateRoleStmt *) tree);
+			break;
+		case T_RenameStmt:
+			if (((RenameStmt *) tree)->renameType == OBJECT_ROLE)
+				move_leftover_role_aside(((RenameStmt *) tree)->newname);
 			break;
 		case T_DropRoleStmt:
 			return drop_roles((DropRoleStmt *) tree);
