@@ -113,7 +113,10 @@ before it follows the primary there.`,
 	return cmd
 }
 
-func isInStandby(m verify.Mismatch) bool { return m.In == verify.InStandby }
+// isInStandby includes misplaced rows, which a damaged key may be behind.
+func isInStandby(m verify.Mismatch) bool {
+	return m.In == verify.InStandby || m.In == verify.InPartitions
+}
 
 // requireNoDivergence fails if a node cannot apply its stream. A scan sees only the rows that are stored, so it can find
 // nothing wrong with a node that is stuck at a change which does not fit them.

@@ -175,9 +175,13 @@ func (s *Service) forgive(ctx context.Context, a *audit, tables []int64) error {
 		if err := s.load(ctx, conn, a.role.Reign); err != nil {
 			return err
 		}
-		left := slices.DeleteFunc(append([]Mismatch{}, s.Scans().Mismatches...), func(old Mismatch) bool {
-			checked := old.In == InMarkers || (old.In == InStandby || old.In == InPrimary) && slices.Contains(tables, int64(old.TableID))
-			return checked && !slices.ContainsFunc(a.found, func(m Mismatch) bool { return m.TableID == old.TableID })
+		known := s.Scans().Mismatches
+		wasRead := func(m Mismatch) bool {
+			return (m.In == InStandby || m.In == InPrimary) && slices.Contains(tables, int64(m.TableID))
+		}
+		left := slices.DeleteFunc(append([]Mismatch{}, known...), func(old Mismatch) bool {
+			checked := old.In == InMarkers || wasRead(old) || slices.ContainsFunc(known, func(m Mismatch) bool { return wasRead(m) && old.mayComeFrom(m) })
+			return checked && !slices.ContainsFunc(a.found, old.isRepeatedBy)
 		})
 		if _, err := conn.Exec(ctx, `UPDATE tidemark.scans SET mismatches = $1`, left); err != nil {
 			return err

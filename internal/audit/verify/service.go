@@ -202,6 +202,8 @@ func (s *Service) Mend(ctx context.Context, request *wire.MendRequest) (*wire.Ch
 			return nil, err
 		}
 	}
+	// Rows that were misplaced before the mend are counted anew.
+	a.found = slices.DeleteFunc(a.found, func(m Mismatch) bool { return m.In == InPartitions })
 	// Also the tables that are not on the list yet, so that no scan from before the mend can put them there.
 	if _, err := a.examine(ctx, request.Tables); err != nil {
 		return nil, err
