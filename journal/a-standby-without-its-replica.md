@@ -84,4 +84,4 @@ A node's digest follows from the one before and the stream, and the stream's che
 The node waits until that very batch is published, since the coordinator may pass over a target. That showed another flaw: a repair in a batch that was passed over was left out when the node applied the next sync point again.
 
 A rebuild keeps the notes. **What is left:** etcd has lost them, the node's disk has gone back to before the repair, and another node's has too. The node then sees just what it would see had there been no repair.
-Only one of the first three options could do more, at their cost.
+We thought that only one of the first three options could do more. [A flag in the marker](bugs/N99b-every-note-of-a-repair-was-gone.md) does.

@@ -57,7 +57,8 @@ CREATE TABLE tidemark.markers (
     back_to  bigint, -- in the record of a fork: the sync point whose rows it has
     skipped  bigint      NOT NULL DEFAULT 0,
     commits  bytea, -- the roll-up of the nodes' chains of commits; NULL in a marker of version 1
-    lost_until bigint -- a failover may have given up commits above the sync point before, up to this timestamp
+    lost_until bigint, -- a failover may have given up commits above the sync point before, up to this timestamp
+    departs  boolean -- true if it is the first after a repair or a copy of some node
 ) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000, vacuum_truncate = false);
 CREATE INDEX markers_d ON tidemark.markers (d);
 

@@ -293,6 +293,10 @@ func TestNoNumberIsRepeatedThoughNobodyRemembersTheLedger(t *testing.T) {
 			return first > 0
 		})
 		pointAfter(t, lab, statement)
+		pgtest.Eventually(t, "a marker says that it follows the copy", func() bool {
+			flagged, _ := trial.Ask[bool](ctx, west, `SELECT bool_or(departs) FROM tidemark.markers WHERE u >= (SELECT ready_at FROM tidemark.copy)`)
+			return flagged
+		})
 		skipped, err := trial.Ask[int64](ctx, west, `SELECT sum(skipped)::bigint FROM tidemark.markers`)
 		pgtest.Must(t, err)
 		return first, skipped

@@ -464,12 +464,15 @@ func (e evidence) contents(role fleet.Role) store.Contents {
 	}
 	if u, nodes := e.furthestCommon(role, head); u != 0 {
 		var parts, links []checksum.Part
+		var departs bool
 		for _, r := range nodes {
+			departs = departs || slices.Max(append([]fleet.Timestamp{r.readyAt}, r.mended...)) > head.U
 			parts = append(parts, checksum.Part{Name: string(r.Node), Digest: r.sealed[u]})
 			links = append(links, checksum.Part{Name: string(r.Node), Digest: r.links[u]})
 		}
 		head = role.MarkerAfter(head, u, len(nodes), checksum.RollUp(checksum.Fleet, parts), checksum.RollUp(checksum.Chain, links), e.now).
 			NumberedFrom(c.Role.FirstNumber)
+		head.Departs = departs && role.Upgraded()
 		c.Markers = append(c.Markers, head)
 	}
 	for _, node := range role.Nodes {

@@ -88,6 +88,7 @@ type record struct {
 	sealed  map[fleet.Timestamp]fleet.Digest // its newest batches
 	links   map[fleet.Timestamp]fleet.Digest // of the chain of commits, at those
 	noted   []fleet.Marker                   // proposals that it stored before they were sent to etcd, if they were
+	mended  []fleet.Timestamp                // batches with a repair
 	held    []fleet.Timestamp                // batches with a schema change, which are prepared until they are published
 }
 
@@ -235,8 +236,9 @@ func (r *record) readEnrolled(ctx context.Context, conn *pgx.Conn) (err error) {
 	}
 	if err := conn.QueryRow(ctx, `
 		SELECT coalesce((SELECT ready_at FROM tidemark.copy), 0), ARRAY(
-			SELECT split_part(gid, ':', 2)::bigint FROM pg_prepared_xacts WHERE gid LIKE 'tidemark-apply:%' AND database = current_database())`).
-		Scan(&r.readyAt, &r.held); err != nil {
+			SELECT split_part(gid, ':', 2)::bigint FROM pg_prepared_xacts WHERE gid LIKE 'tidemark-apply:%' AND database = current_database()),
+			ARRAY(SELECT u FROM tidemark.mends WHERE u IS NOT NULL)`).
+		Scan(&r.readyAt, &r.held, &r.mended); err != nil {
 		return err
 	}
 	if r.noted, err = history.Proposals(ctx, conn); err != nil {

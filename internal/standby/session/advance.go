@@ -87,7 +87,7 @@ func (s *session) applyAll(ctx context.Context, applier *apply.Applier, frames *
 		}
 		books.note(sealed.Position, applier)
 		seat.tell(func(r *wire.Report) {
-			r.Seals = append(r.Seals, &wire.Seal{U: int64(target), Digest: sealed.Digest[:], Link: sealed.Link[:], Word: sealed.Word})
+			r.Seals = append(r.Seals, &wire.Seal{U: int64(target), Digest: sealed.Digest[:], Link: sealed.Link[:], Word: sealed.Word, Departs: departs})
 		})
 		// The coordinator passes over a target if every node has sealed a later one.
 		if sealed.Held || departs {

@@ -2,6 +2,7 @@ package session
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,6 +21,7 @@ func TestANodeThatCatchesUpFindsTheSyncPointsThatEtcdHasTrimmed(t *testing.T) {
 	var head fleet.Marker
 	for u := range fleet.Timestamp(10) {
 		head = head.Next(1, 100+u, 2, fleet.Digest{}, time.Now())
+		head.Departs = u == 2
 		published = append(published, head)
 	}
 	emptied, other := pgtest.Start(t), pgtest.Start(t)
@@ -44,7 +46,7 @@ func TestANodeThatCatchesUpFindsTheSyncPointsThatEtcdHasTrimmed(t *testing.T) {
 		// The search has a time limit, which a busy machine may pass.
 		pgtest.Eventually(t, "the node finds all ten, of which etcd has four", func() bool {
 			missed, err := s.missedPoints(ctx, 99)
-			return err == nil && len(missed) == len(published)
+			return err == nil && slices.Equal(missed, published)
 		})
 		return nil
 	}))
