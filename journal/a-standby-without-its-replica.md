@@ -62,7 +62,7 @@ The timeline in `tidemark.pins` caught a promotion, but not an old disk, which b
 **What cannot be mended (N99).** Take a running server whose agent hears nobody. In one history etcd and the rest are down, nothing is published, and its rows are the newest, which is when an operator needs them most.
 In the other it is only cut off, and sync points go on through another server of its node. It sees the same in both, so it either answers in both or refuses in both. To refuse takes a lease for reading. Every standby would then be
 unreadable whenever etcd is, and each lost replica or leader would hold the fleet's sync points back for a lease, 2 s where it is now 250 ms. A server whose agent is dead is in the same place.
-A read at a given sync point is right in both histories: the server either has that marker, with the batch before it in the same log, or refuses. The script of N99 now checks that too.
+A read at a given sync point is right in both histories: the server either has that marker, with the batch before it in the same log, or refuses. We have since [paid for the lease](bugs/N99-a-standby-that-is-cut-off-was-still-read.md), though not for the wait.
 
 **Digests.** The comparison of a batch that is applied again was left out if another node took over a second. It now waits, which costs nothing: no new sync point can be published without that node either.
 It was still left out if that node answered, and had lost the digest too. See the last section.

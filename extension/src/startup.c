@@ -62,6 +62,7 @@ init_shared(TmShared *s)
 	pg_atomic_init_u64(&s->released_reign, 0);
 	pg_atomic_init_u64(&s->compared_as, 0);
 	pg_atomic_init_u64(&s->compared_head, 0);
+	pg_atomic_init_u64(&s->readers_until, 0);
 	pg_atomic_init_u64(&s->epoch, 0);
 	pg_atomic_init_u64(&s->sealed_epoch, 0);
 	pg_atomic_init_u64(&s->lease_wall_until, 0);

@@ -5,9 +5,12 @@ import (
 	"context"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/lab/pgserver"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
@@ -314,4 +317,28 @@ func TestAStandbysSnapshotIsStillJudgedOnceItsServerIsThePrimary(t *testing.T) {
 	querying.refuses("40001", wholeSums)
 	copying.refuses("40001", `COPY shard_1.debits TO STDOUT`)
 	begin().expect("-5/5", wholeSums)
+}
+
+func TestPlainReadsEndWithTheirLease(t *testing.T) {
+	t.Parallel()
+	s, finish := wholeStart(t)
+	finish()
+	s.run(`UPDATE tidemark.pins SET follows_ledger = true`)
+	lease := func(length, etcdTakes time.Duration) {
+		pgtest.Must(t, history.LeaseToReaders(t.Context(), s.rowsConn.Conn, history.AsLeader, length, func(context.Context) (fleet.Marker, error) {
+			time.Sleep(etcdTakes)
+			return fleet.Marker{U: 200}, nil
+		}))
+	}
+	reader := s.as(pgserver.Superuser)
+	lease(time.Hour, 0)
+	reader.run(`BEGIN ISOLATION LEVEL REPEATABLE READ; ` + wholeSums)
+	lease(time.Second, time.Second)
+	s.as(pgserver.Superuser).refuses("40001", wholeSums)
+	reader.expect("0", `SELECT v FROM tidemark.at(NULL::shard_1.debits, 101)`)
+	result := wholeRead(t, s, reader, wholeQuery(reader, wholeSums))
+	lease(history.NoLimit, 0)
+	if got, err := result(); got != "-5/5" {
+		t.Fatalf("after a late renewal the read gave %q, error %v", got, err)
+	}
 }

@@ -108,7 +108,7 @@ func (a *Agent) serve(ctx, life context.Context, role fleet.Role) error {
 	group.Go(func() error { return d.whileLeading(ctx, leader) })
 	group.Go(func() error { return d.archiver.Run(ctx, role) })
 	if side == fleet.Standby {
-		d.finish(ctx, group, "admitting readers", d.admitReaders)
+		d.finish(ctx, group, "admitting readers", func(ctx context.Context, _ lease.Env, _ fleet.Role) error { return d.admitReaders(ctx, leader) })
 	}
 	group.Go(func() error {
 		if err := d.takeSide(ctx, conn, side); err != nil {

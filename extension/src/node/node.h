@@ -211,6 +211,7 @@ typedef struct TmShared
 	volatile bool waiver_on_disk;
 	pg_atomic_uint64 compared_as;	/* see past/readers.c */
 	pg_atomic_uint64 compared_head;
+	pg_atomic_uint64 readers_until; /* by tm_monotonic, or 0 for no limit */
 	bool		handed_back;	/* see workers/hand_back.c */
 
 	/* These four change only if the database is dropped and made again. */

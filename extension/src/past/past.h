@@ -118,6 +118,7 @@ extern bool tm_is_call_of_at(Node *node);
 
 /* May the node have published a sync point above the U that this snapshot reaches? */
 extern bool tm_may_be_behind_ledger(Snapshot snapshot, int64 reached);
+extern bool tm_comparison_has_lapsed(void);
 
 /* rewrites.c */
 extern void tm_rewrites_init(void);

@@ -309,6 +309,14 @@ children_digest(List *tables)
 	return (int64) digest;
 }
 
+static void
+pause_briefly(void)
+{
+	(void) WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, POLL_MS, PG_WAIT_EXTENSION);
+	ResetLatch(MyLatch);
+	CHECK_FOR_INTERRUPTS();
+}
+
 /*
  * Moves a snapshot on to one without a flaw, if that comes in time.  A parallel
  * query may take no new snapshot.  Our locks do not keep a partition from being
@@ -330,9 +338,7 @@ await_sound(Snapshot snapshot, List *tables, Flaw has_flaw, int patience_ms)
 		UnregisterSnapshot(fresh);
 		if (sound || tm_monotonic() > deadline || is_in_the_way(tables))
 			return;
-		(void) WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, POLL_MS, PG_WAIT_EXTENSION);
-		ResetLatch(MyLatch);
-		CHECK_FOR_INTERRUPTS();
+		pause_briefly();
 	}
 }
 
@@ -360,14 +366,22 @@ get_past(Snapshot snapshot, List *tables, Flaw has_flaw, int patience_ms)
 static void
 require_caught_up(Snapshot snapshot, List *tables, Flaw is_behind, Oid relid)
 {
+	int64		deadline;
+
 	if (!is_behind(snapshot))
 		return;
-	get_past(snapshot, tables, is_behind, CATCH_UP_PATIENCE_MS);
+
+	/* A late agent is worth waiting for even with a snapshot that cannot be moved on. */
+	deadline = tm_monotonic() + CATCH_UP_PATIENCE_MS * INT64CONST(1000);
+	while (tm_comparison_has_lapsed() && tm_monotonic() < deadline && !is_in_the_way(tables))
+		pause_briefly();
+	get_past(snapshot, tables, is_behind, (deadline - tm_monotonic()) / 1000);
 	if (is_behind(snapshot))
 		ereport(ERROR,
 				(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
 				 errmsg("could not read \"%s\", because this server has yet to apply any sync points that it had missed", get_rel_name(relid)),
-				 errdetail("After each start and each promotion, a server of the standby waits for its agent to compare it with the ledger."),
+				 errdetail("After each start and each promotion, a server of the standby waits for its agent to compare it with the ledger. "
+						   "If its node has another server, it also does so once that comparison is out of date."),
 				 errhint("Try the transaction again. If this lasts, \"tidemark status\" shows what the server's agent waits for. "
 						 "To read it with no agent or no etcd, see follows_ledger in docs/reference/sql.md.")));
 }
