@@ -29,3 +29,8 @@ An etcd that a rebuild has founded has no majority at first, so for such a head 
 **What no rule can do.** Take two histories. In one, every machine loses its power just after sync point N. In the other the deployment goes on to N + 100, and then every disk is put back as it was at that instant. The time of day and every
 byte are the same in both, so the next number is too. In the first, P2 requires N + 1, since a crash leaves no gap. In the second it forbids N + 1. It is no different if the disks that did not go back are empty or silent.
 The only way out is a gap after every restart of a whole deployment, which gives up P2 for an event that does happen, to cover one that takes a deliberate restore. The case in `test/known-bugs` takes every disk back.
+
+**A try at that gap (2027-01-09).** We let a node vouch for the head only if its server had run since the head was published. That is a few lines in `history.Remembers`, and the case then held in the one run that we made.
+But a plain restart of the whole lab, with every disk intact, skipped 119 numbers. The lab's oracle and the outside check both count a gap without a rebuild as a breach of B5, and so would an auditor's check that follows it.
+The sync points on the disks that went back are lost either way. So the fix would trade repeated numbers after a deliberate restore for a gap after each general loss of power, and we did not keep it.
+After any restore of etcd, [the runbook](../../docs/runbooks/lost-etcd.md) asks for a rebuild, which leaves the gap.

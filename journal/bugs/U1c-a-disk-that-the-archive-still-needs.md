@@ -91,5 +91,12 @@ which never passes, and says nothing of the data, holds the fleet's sync points 
 
 Not tried: a second spool that fails in the middle at every attempt. The rewind may then never get past the change of source, and waits for the operator.
 
-**Still open.** A copied node could join the barrier only once its base snapshot is stored. That was read through, and not built. A base snapshot is taken at a published sync point, so it would need
-a kind without a marker. And with the archive away, a new deployment would have no sync point, and so no failover, at all.
+## A try at holding sync points back
+
+2027-01-09. Still open.
+
+We made a copied node stop after its first sync point until the archive could restore that, and ran the case with the archive away. Sync points stopped for the whole fleet, and the watermark went on. **The one sync point was lost all the same,** since a base snapshot
+is taken at a published one. We did not keep it.
+
+To close that too, a base snapshot would need a kind without a marker. That was not built, because the wait itself risks more than it saves. It lasts about three hours for 670 GB, and for as long as the archive is away. Every other node keeps
+that time's changes unpublished. Once one spool is full, the watermark stops, and a disaster loses every acknowledged commit since. The bug loses no row of the present, and only in a second fault.
