@@ -96,6 +96,7 @@ static void (*const parts[]) (void) = {
 	tm_decision_init,			/* SubXact */
 	tm_receipt_init,			/* settings */
 	tm_logins_init,				/* ProcessUtility, ClientAuthentication, Xact */
+	tm_needed_rights_init,		/* ProcessUtility */
 	tm_stall_init,				/* settings */
 	tm_own_tables_init,			/* ExecutorCheckPerms, set_rel_pathlist, object_access */
 	tm_lock_waits_init,			/* ProcessUtility, emit_log, Xact */

@@ -20,5 +20,7 @@ SELECT tidemark.hide_own_tables();
 UPDATE pg_catalog.pg_init_privs SET initprivs = ARRAY(
     SELECT item FROM unnest(initprivs) item
     WHERE EXISTS (SELECT FROM aclexplode(ARRAY[item]) WHERE grantee IN (0, grantor)))
-WHERE (classoid, objoid) IN (
+WHERE (classoid, objoid) = ('pg_namespace'::regclass, 'tidemark'::regnamespace) OR (classoid, objoid) IN (
     SELECT classid, objid FROM pg_catalog.pg_depend WHERE (refclassid, refobjid) = ('pg_namespace'::regclass, 'tidemark'::regnamespace));
+-- Nothing is left of a column's list then, and PostgreSQL's functions refuse an empty one.
+DELETE FROM pg_catalog.pg_init_privs WHERE array_ndims(initprivs) IS NULL;

@@ -20,15 +20,20 @@ func CreateExtension(ctx context.Context, q Querier, role fleet.Role) error {
 	return err
 }
 
-// operatorsGrants gives the statements that repeat what has been granted on our objects since a script last set their rights.
-// An update's script sets them again. The script's own are in pg_init_privs.
+// operatorsGrants gives the statements that repeat what their owner has granted on our objects since a script last set their rights.
+// An update's script sets them again. The script's own are in pg_init_privs. What another role has passed on is left out: the
+// script's REVOKE does not reach it, and once repeated in the owner's name it would outlive that role's REVOKE.
 const operatorsGrants = `
-	SELECT format('GRANT %s ON %s TO %s %s', privilege_type, name, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END,
+	SELECT format('GRANT %s %s TO %s %s', privilege_type, target, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END,
 	              CASE WHEN is_grantable THEN 'WITH GRANT OPTION' END), id
-	FROM (SELECT tableoid, oid, 'ROUTINE ' || oid::regprocedure, proacl FROM pg_proc WHERE pronamespace = 'tidemark'::regnamespace
-	      UNION ALL SELECT tableoid, oid, 'TABLE ' || oid::regclass, relacl FROM pg_class WHERE relnamespace = 'tidemark'::regnamespace
-	) o (class, id, name, acl), aclexplode(acl) given
-	WHERE NOT EXISTS (SELECT FROM pg_init_privs, aclexplode(initprivs) scripted WHERE (classoid, objoid) = (class, id) AND scripted = given)`
+	FROM (SELECT oid, tableoid, oid, 0, 'ON SCHEMA tidemark', nspowner, nspacl FROM pg_namespace
+	      UNION ALL SELECT pronamespace, tableoid, oid, 0, 'ON ROUTINE ' || oid::regprocedure, proowner, proacl FROM pg_proc
+	      UNION ALL SELECT relnamespace, tableoid, oid, 0, 'ON TABLE ' || oid::regclass, relowner, relacl FROM pg_class
+	      UNION ALL SELECT relnamespace, c.tableoid, oid, attnum, format('(%I) ON TABLE %s', attname, oid::regclass), relowner, attacl
+	                FROM pg_class c JOIN pg_attribute ON attrelid = oid AND NOT attisdropped
+	) o (schema, class, id, part, target, owner, acl), aclexplode(acl) given
+	WHERE schema = 'tidemark'::regnamespace AND grantor = owner AND NOT EXISTS (
+		SELECT FROM pg_init_privs, aclexplode(initprivs) scripted WHERE (classoid, objoid, objsubid) = (class, id, part) AND scripted = given)`
 
 // Commits and apply queue behind a lock that an update waits for. So it soon gives way, and leaves them a pause before it tries again.
 const (
@@ -79,11 +84,12 @@ func tryUpdate(ctx context.Context, conn *pgx.Conn, end func(pgx.Tx, context.Con
 	var again string
 	if err := tx.QueryRow(ctx, `
 		SELECT coalesce(string_agg(statement, ';'), '') FROM unnest($1::text[], $2::oid[]) g (statement, id)
-		WHERE id IN (SELECT objid FROM pg_depend WHERE (refclassid, refobjid) = ('pg_namespace'::regclass, 'tidemark'::regnamespace))`,
+		WHERE id = 'tidemark'::regnamespace
+		   OR id IN (SELECT objid FROM pg_depend WHERE (refclassid, refobjid) = ('pg_namespace'::regclass, 'tidemark'::regnamespace))`,
 		grants, objects).Scan(&again); err != nil {
 		return err
 	}
-	if _, err := tx.Exec(ctx, again); err != nil {
+	if _, err := tx.Exec(ctx, again+`; SELECT tidemark.keep_needed_rights(on_database => false)`); err != nil {
 		return err
 	}
 	return end(tx, ctx)

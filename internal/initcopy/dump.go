@@ -127,9 +127,13 @@ func plainScript(ctx context.Context, server config.Server, q database.Querier, 
 		name, isAbout := strings.CutPrefix(s.Name, "EXTENSION ")
 		return (s.Kind == "EXTENSION" || s.Kind == "COMMENT" && isAbout) && slices.Contains(localExtensions, strings.Trim(name, `"`))
 	})
+	split.steps = slices.DeleteFunc(split.steps, func(s *wire.CopyStep) bool { return s.Schema == "tidemark" && rightsOnSetAside.MatchString(s.Name) })
 	split.steps, err = keepTraits(ctx, q, split.steps)
 	return split, err
 }
+
+// rightsOnSetAside names the entries that a GRANT on all our tables leaves for those in which only this server has set rows aside.
+var rightsOnSetAside = regexp.MustCompile(`^tidemark\.(TABLE|COLUMN) set_aside_\d`)
 
 // withoutProgress leaves out what a verbose pg_dump has said before it failed.
 func withoutProgress(complaints string) string {

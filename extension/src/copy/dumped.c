@@ -216,12 +216,35 @@ run_permitted(PlannedStmt *statement, const char *sql)
 		run_utility(&(Dumped) {statement, sql});
 }
 
+static List *
+parse_dumped(const char *sql)
+{
+	List	   *statements = NIL;
+	ListCell   *cell;
+	ListCell   *part;
+
+	foreach(cell, pg_parse_query(sql))
+	{
+		RawStmt    *raw = lfirst_node(RawStmt, cell);
+
+		foreach(part, IsA(raw->stmt, GrantStmt) ? tm_fit_grant((GrantStmt *) raw->stmt) : list_make1(raw->stmt))
+		{
+			RawStmt    *fitted = makeNode(RawStmt);
+
+			*fitted = *raw;
+			fitted->stmt = lfirst(part);
+			statements = lappend(statements, fitted);
+		}
+	}
+	return statements;
+}
+
 static void
 run_statements(const char *sql)
 {
 	ListCell   *cell;
 
-	foreach(cell, pg_parse_query(sql))
+	foreach(cell, parse_dumped(sql))
 	{
 		RawStmt    *raw = lfirst_node(RawStmt, cell);
 		Query	   *query;

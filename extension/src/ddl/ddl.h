@@ -127,6 +127,13 @@ extern void tm_share_roles(void);
 extern void tm_unshare_roles(void);
 extern void tm_await_logged_role(Oid role);
 
+/* needed_rights.c */
+extern void tm_needed_rights_init(void);
+
+/* own_rights.c */
+extern bool tm_is_own_grant_target(GrantStmt *grant, Node *object);
+extern List *tm_fit_grant(GrantStmt *grant);
+
 /* query.c */
 extern bool tm_in_helper;
 extern Datum tm_query(const char *sql, bool read_only, int nargs, TmArgument *args);

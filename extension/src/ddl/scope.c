@@ -39,7 +39,6 @@
 #include "libpq/pqformat.h"
 #include "miscadmin.h"
 #include "nodes/makefuncs.h"
-#include "parser/parse_func.h"
 #include "parser/parse_type.h"
 #include "storage/lmgr.h"
 #include "tcop/utility.h"
@@ -52,6 +51,7 @@
 
 #include "ddl/ddl.h"
 #include "gate/gate.h"
+#include "node/node.h"
 #include "tables/tables.h"
 
 static AlterTableCmd *
@@ -459,22 +459,10 @@ move_scope(AlterObjectSchemaStmt *move)
 		address_scope(move->objectType, move->relation ? (Node *) move->relation : move->object);
 }
 
-/* Is it our schema, or one of our relations or functions? */
-static bool
-is_our_own(ObjectType type, Node *object)
-{
-	Oid			schema = InvalidOid;
-
-	if (type == OBJECT_SCHEMA)
-		schema = get_namespace_oid(strVal(object), true);
-	else if (IsA(object, RangeVar))
-		schema = get_rel_namespace(RangeVarGetRelid((RangeVar *) object, NoLock, true));
-	else if (IsA(object, ObjectWithArgs))
-		schema = get_func_namespace(LookupFuncWithArgs(type, (ObjectWithArgs *) object, true));
-	return OidIsValid(schema) && schema == tm_own_schema();
-}
-
-/* Our own objects are local, but every server has them, and a copy carries their privileges.  So the stream does too. */
+/*
+ * Our own objects are local, but every server has them, and a copy carries their
+ * privileges.  So the stream does too, once the twin is sure to have own_rights.c.
+ */
 static int
 grant_scope(GrantStmt *grant)
 {
@@ -483,7 +471,7 @@ grant_scope(GrantStmt *grant)
 	ListCell   *cell;
 
 	foreach(cell, grant->objects)
-		scope |= is_our_own(type, lfirst(cell)) ? TM_REPLICATED : address_scope(type, lfirst(cell));
+		scope |= tm_is_own_grant_target(grant, lfirst(cell)) && tm_catalog_updated() ? TM_REPLICATED : address_scope(type, lfirst(cell));
 	return scope;
 }
 

@@ -952,7 +952,7 @@ tm_adapt_statement(Node *tree, const char *bound)
 		case T_GrantStmt:
 			if (((GrantStmt *) tree)->objtype == OBJECT_DATABASE)
 				((GrantStmt *) tree)->objects = list_make1(makeString(database));
-			break;
+			return tm_fit_grant((GrantStmt *) tree);
 		case T_CommentStmt:
 			if (((CommentStmt *) tree)->objtype == OBJECT_DATABASE)
 				((CommentStmt *) tree)->object = (Node *) makeString(database);
