@@ -80,7 +80,6 @@ type Archiver struct {
 
 	runsUnder  atomic.Pointer[fleet.Role] // nil unless Run is archiving
 	notedUnder atomic.Value               // the identity of the etcd that is known to have the note on the archive
-	handDump   atomic.Pointer[handDump]   // nil unless a base snapshot is due for it
 	relist     atomic.Bool                // the archive may have got a base snapshot or segments that the shift does not know of
 
 	mu        sync.Mutex
@@ -90,6 +89,7 @@ type Archiver struct {
 	// See RequireHandChangesKept.
 	handSeen       []uint64
 	handDumpWanted bool
+	handDumps      []*handDump // for which base snapshots are due, the oldest first
 
 	flushes []chan struct{} // at most one for each session that is waiting
 }

@@ -37,6 +37,25 @@ type handDump struct {
 	schema *wire.CopySchema
 }
 
+// mostHandDumps bounds the dumps that wait in memory, each for a base snapshot of its own.
+const mostHandDumps = 16
+
+// keptDumps gives nil if none is waiting.
+func (a *Archiver) keptDumps() (oldest, newest *handDump) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.handDumps) == 0 {
+		return nil, nil
+	}
+	return a.handDumps[0], a.handDumps[len(a.handDumps)-1]
+}
+
+func (a *Archiver) forgetDump(dump *handDump) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.handDumps = slices.DeleteFunc(a.handDumps, func(d *handDump) bool { return d == dump })
+}
+
 // RequireHandChangesKept fails, once, if the schema has been changed by hand since KeepHandChanges last looked. A batch that replays a
 // statement calls it before it is sealed, and is then applied again by the next session.
 func (a *Archiver) RequireHandChangesKept(ctx context.Context, q database.Querier) error {
@@ -64,7 +83,7 @@ func (a *Archiver) KeepHandChanges(ctx context.Context, q database.Querier, hasF
 	}
 	hand, err := history.ReadHandChanges(ctx, q)
 	a.update(func(*Progress) { a.handSeen = hand.Pending })
-	kept := a.handDump.Load()
+	_, kept := a.keptDumps()
 	if err != nil || len(hand.Pending) == 0 || kept != nil && slices.Equal(kept.covers, hand.Pending) {
 		return err
 	}
@@ -72,32 +91,42 @@ func (a *Archiver) KeepHandChanges(ctx context.Context, q database.Querier, hasF
 	if err != nil || last.Number == 0 {
 		return err
 	}
+	var needless *handDump
 	if kept != nil {
-		if changed, err := lastSchemaChange(ctx, q, kept.u); err != nil || changed != kept.u {
-			return err // that dump is still needed, for the statements since
+		if changed, err := lastSchemaChange(ctx, q, kept.u); err != nil {
+			return err
+		} else if changed == kept.u { // no statement rests on it
+			needless = kept
 		}
 	}
 	fresh := &handDump{covers: hand.Pending}
 	if fresh.u, err = lastSchemaChange(ctx, q, last.U); err != nil {
 		return err
 	}
-	if fresh.schema, err = initcopy.Describe(ctx, a.server); err == nil {
-		a.handDump.Store(fresh)
+	if fresh.schema, err = initcopy.Describe(ctx, a.server); err != nil {
+		return err
 	}
-	return err
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.handDumps = slices.DeleteFunc(a.handDumps, func(d *handDump) bool { return d == needless })
+	if len(a.handDumps) == mostHandDumps {
+		return errors.New("too many earlier changes by hand are waiting for their base snapshots")
+	}
+	a.handDumps = append(a.handDumps, fresh)
+	return nil
 }
 
 // describeByHandDump is describe for the first sync point after the dump that KeepHandChanges has made. The result is false if there is none
 // to which the node's history leads.
 func (t *baseTaker) describeByHandDump(ctx context.Context, earliest fleet.Timestamp) (bool, error) {
-	kept := t.handDump.Load()
+	kept, _ := t.keptDumps()
 	if kept == nil {
 		return false, nil
 	}
 	if intact, err := t.historyLeadsFrom(ctx, kept.u); err != nil {
 		return false, err
 	} else if !intact {
-		t.handDump.CompareAndSwap(kept, nil)
+		t.forgetDump(kept)
 		return false, nil
 	}
 	t.covers, t.dumped = kept.covers, true
@@ -120,15 +149,15 @@ func (t *baseTaker) describeByHandDump(ctx context.Context, earliest fleet.Times
 
 // lookForHandChanges sets handBaseAfter or sharedBaseAfter if a base snapshot is due for some.
 func (s *shift) lookForHandChanges(ctx context.Context) error {
-	kept := s.handDump.Load()
+	kept, _ := s.keptDumps()
 	hand, err := history.ReadHandChanges(ctx, s.conn)
 	if err != nil {
 		return err
 	}
 	if kept != nil && !slices.Contains(hand.Pending, kept.covers[len(kept.covers)-1]) {
-		s.handDump.CompareAndSwap(kept, nil)
+		s.forgetDump(kept)
 	}
-	switch kept := s.handDump.Load(); {
+	switch kept, _ := s.keptDumps(); {
 	case len(hand.Pending) == 0:
 		s.handBaseAfter = 0
 	case kept != nil:

@@ -326,7 +326,7 @@ func (s *shift) review(ctx context.Context) {
 	case s.baseAt.Number != 0:
 		prunable = min(prunable, s.baseAt.U)
 	}
-	if kept := s.handDump.Load(); kept != nil && standby {
+	if kept, _ := s.keptDumps(); kept != nil && standby {
 		prunable = min(prunable, kept.u)
 	}
 	restore := s.restoreTime(base)

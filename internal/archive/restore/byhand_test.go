@@ -2,6 +2,8 @@ package restore_test
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -49,6 +51,28 @@ func TestWhatAnOperatorSuppliesToAFailedStatementIsRestored(t *testing.T) {
 func (s *site) byHand(cluster, sql string) {
 	s.Helper()
 	pgtest.Must(s.T, trial.Exec(s.Context(), s.Leaders(cluster)[0].AdminConninfo, `SET tidemark.internal = on`, sql))
+}
+
+func TestEachOfTwoChangesByHandIsKeptWhileNoBaseSnapshotCanBeStored(t *testing.T) {
+	s := startSite(t, rig.Options{}, createNotes)
+	s.archived()
+	folder := filepath.Join(s.Dir, "archive")
+	pgtest.Must(t, os.Rename(folder, folder+"-away"))
+	var moments []moment
+	for _, name := range []string{"first", "second"} {
+		function := `CREATE FUNCTION public.` + name + `() RETURNS text RETURN 'x'`
+		s.byHand("east", function)
+		s.byHand("west", function)
+		s.write(`ALTER TABLE shard_0000.notes ALTER note SET DEFAULT public.` + name + `()`)
+		moments = append(moments, s.note(name))
+	}
+	s.write(`ALTER TABLE shard_0000.notes ADD amount int`)
+	s.fresh()
+	pgtest.Must(t, os.Rename(folder+"-away", folder))
+	pgtest.Eventually(t, "base snapshots have both changes", func() bool {
+		return ask[bool](s, s.Leaders("west")[0], `SELECT bool_and(archived) FROM tidemark.hand_changes`)
+	})
+	s.expect(moments...)
 }
 
 func TestRowsThatRestOnAChangeByHandOnBothSidesAreRestored(t *testing.T) {
