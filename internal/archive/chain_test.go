@@ -4,10 +4,15 @@ import (
 	"context"
 	"path"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark-db/tidemark/internal/checksum"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -15,25 +20,35 @@ func TestTheChainFromAHeldPointOutlivesItsSegments(t *testing.T) {
 	t.Parallel()
 	s, a := newShelf()
 	ctx := t.Context()
-	s.addBase("n", 1)
 	s.addBase("n", 41)
-	last := fleet.Marker{}.Next(1, point(1).U, 1, fleet.Digest{}, point(1).U.Time())
+	store := func(key string, blocks ...proto.Message) {
+		w, err := a.Create(key, t.TempDir())
+		must(t, err)
+		defer w.Close()
+		for _, block := range blocks {
+			must(t, w.Block(block))
+		}
+		must(t, w.Store(ctx))
+	}
+	empty := history.NewContents()
+	sum := checksum.RollUp(checksum.Fleet, []checksum.Part{{Name: "n", Digest: empty.Digest()}})
+	last := fleet.Marker{}.Next(1, point(1).U, 1, sum, point(1).U.Time())
+	store(Base{Node: "n", At: point(1)}.Key(), &wire.BaseManifest{Marker: wire.NewMarker(last), Batch: NewBatch(last.U, empty), Schema: &wire.CopySchema{}})
 	for range 6 {
 		segment := Segment{Node: "n", From: PointOf(last)}
 		index := &wire.SegmentIndex{Markers: []*wire.Marker{wire.NewMarker(last)}}
+		books := &wire.SegmentBooks{}
 		for range 10 {
 			u := point(int(last.Number) + 1).U
-			last = last.Next(1, u, 1, fleet.Digest{}, u.Time())
+			last = last.Next(1, u, 1, sum, u.Time())
+			books.Batches = append(books.Batches, NewBatch(u, empty))
 			index.Markers = append(index.Markers, wire.NewMarker(last))
 		}
 		segment.To = PointOf(last)
-		w, err := a.Create(segment.Key(), t.TempDir())
-		must(t, err)
-		must(t, w.Block(index))
-		must(t, w.Store(ctx))
-		w.Close()
+		store(segment.Key(), index, books)
 	}
-	must(t, a.Place(ctx, Hold{Point: point(5), Name: "h"}))
+	hold := Hold{Point: point(5), Name: "h"}
+	must(t, a.Place(ctx, hold))
 	deleted, err := a.Expire(ctx, "n", 10*time.Second, time.Now())
 	if err != nil || deleted == 0 {
 		t.Fatalf("%d objects expired: %v", deleted, err)
@@ -46,20 +61,25 @@ func TestTheChainFromAHeldPointOutlivesItsSegments(t *testing.T) {
 	}
 
 	t.Log("a check finds an object of the chain that is damaged or gone")
-	held, err := view.Marker(ctx, 5)
-	must(t, err)
-	_, err = view.followChain(ctx, held)
-	must(t, err)
+	finds := func(is func(Finding) bool) bool {
+		view, err := a.View(ctx)
+		must(t, err)
+		audit, err := view.Check(ctx, Expected{Holds: []Hold{hold}}, func(context.Context, uint64) (fleet.Marker, bool) { return fleet.Marker{}, false })
+		must(t, err)
+		return slices.ContainsFunc(audit.Findings, is)
+	}
+	if finds(func(f Finding) bool { return strings.Contains(f.Detail, "It is held") }) {
+		t.Fatal("the check blames a hold that has all its objects")
+	}
 	victim := Segment{Node: "n", From: point(21), To: point(31), markersOnly: true}.Key()
 	s.objects[path.Join("d", victim)][40] ^= 1
-	audit, err := view.Check(ctx, Expected{}, func(context.Context, uint64) (fleet.Marker, bool) { return fleet.Marker{}, false })
-	if err != nil || !slices.ContainsFunc(audit.Findings, func(f Finding) bool { return f.Object == victim }) {
-		t.Errorf("the check gives %+v, %v", audit.Findings, err)
+	if !finds(func(f Finding) bool { return f.Object == victim }) {
+		t.Error("the check does not name the damaged object")
 	}
 	must(t, a.delete(ctx, victim))
-	view, err = a.View(ctx)
-	must(t, err)
-	if reached, err := view.followChain(ctx, held); err == nil || reached.Number != 21 {
-		t.Errorf("the chain leads to sync point %d: %v", reached.Number, err)
+	if !finds(func(f Finding) bool {
+		return f.First == 5 && strings.Contains(f.Detail, "cannot be tied to the ledger")
+	}) {
+		t.Error("the check does not miss the object that is gone")
 	}
 }

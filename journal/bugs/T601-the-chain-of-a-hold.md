@@ -13,4 +13,4 @@ Expiry may be moving markers meanwhile, so a failure counts only if a new listin
 
 **The test.** `TestTheChainFromAHeldPointOutlivesItsSegments`.
 
-**The test covers half of the fix.** It passes with `followChain` and `followOnward` taken out of `followHold`, so it does not show that `archive check` finds a removed chain object.
+At first that passed with `followChain` taken out of `followHold`. It now runs the whole check with a hold that can be restored, and fails without that call.

@@ -16,4 +16,4 @@ can still pass off such commits as another table's. `proof check` reads no archi
 
 **The test.** `TestTheVerifierDoesNotTakeTheSignersWordForAnInstant`.
 
-**The test is too weak.** Without `check_ids` it fails only on the wording, since the verifier rejects its forgery anyway. A forgery that would pass must renumber the books of both sides.
+At first that failed without the fix only on the wording. It now renumbers the books of both sides, and shows that the verifier accepts this forgery once `check_ids` is taken out.

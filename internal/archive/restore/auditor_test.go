@@ -73,7 +73,7 @@ func TestTheVerifierDoesNotTakeTheSignersWordForAnInstant(t *testing.T) {
 	}
 	pgtest.Eventually(t, "two commits lie between the same sync points", func() bool {
 		pgtest.Must(t, s.Kill(t.Context(), "coordinator:west"))
-		both := s.commit(s.connect(), `UPDATE odd.t SET spare = 'pay 100' WHERE id = 1`, `UPDATE odd.t SET spare = 'pay 900' WHERE id = 1`)
+		both := s.commit(s.connect(), `UPDATE odd.t SET spare = 'pay 100' WHERE id = 1`, `UPDATE odd.t SET spare = NULL WHERE id = 1`)
 		pgtest.Must(t, s.Start(t.Context(), "coordinator:west"))
 		s.archived()
 		paid, undone = both[0], both[1]
@@ -115,6 +115,15 @@ func TestTheVerifierDoesNotTakeTheSignersWordForAnInstant(t *testing.T) {
 	pgtest.Must(t, err)
 	pgtest.Must(t, os.WriteFile(s.bundlePath(), bundle, 0o644))
 	s.verifierSays("odd.t: the commits do not lead through its rows")
+
+	t.Log("the signer also gives the table another id in the books of both sync points, so that no commit seems to touch it")
+	const renumberBoth = `
+		books_at = instant.books_at
+		instant.books_at = lambda *where: instant.Books(*({id + 999: x for id, x in part.items()} for part in books_at(*where)))
+		`
+	s.auditorsPythonSays("which its books lack", renumberBoth+`sys.exit(instant.main())`)
+	// Nothing else stops that forgery.
+	s.auditorsPythonSays(verified, renumberBoth+`instant.check_ids = lambda *books: None; sys.exit(instant.main())`)
 
 	t.Log("a key comes twice, far apart")
 	pgtest.Must(t, trial.Exec(t.Context(), s.target().AdminConninfo, `ALTER TABLE odd.t DROP CONSTRAINT t_pkey`, `INSERT INTO odd.t (id) VALUES (2)`))
