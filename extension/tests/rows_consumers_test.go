@@ -156,3 +156,14 @@ func TestPrivilegesOnOurObjectsAreReplicated(t *testing.T) {
 	w.ship()
 	w.expect(w.reader, rights, "(f,f)")
 }
+
+// PostgreSQL 18 refuses that for a table with REPLICA IDENTITY FULL.
+func TestAnUpsertReachesAPublishedPartitionWithAGeneratedColumn(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "primary")
+	s.define(`CREATE TABLE t (id int PRIMARY KEY, v int, g int GENERATED ALWAYS AS (v) STORED) PARTITION BY LIST (id); CREATE TABLE part PARTITION OF t DEFAULT`)
+	s.run(`CREATE PUBLICATION changes FOR TABLE part; INSERT INTO t VALUES (1, 1)`)
+	if g := rowsValue[int](s.as("postgres"), `INSERT INTO t VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET v = 2 RETURNING g`); g != 2 {
+		t.Errorf("the upsert left %d", g)
+	}
+}

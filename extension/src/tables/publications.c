@@ -13,6 +13,7 @@
  */
 #include "postgres.h"
 
+#include "access/genam.h"
 #include "access/table.h"
 #include "access/xact.h"
 #include "catalog/pg_inherits.h"
@@ -77,15 +78,28 @@ on_process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, P
 
 static ExecutorCheckPerms_hook_type next_check_permissions;
 
-/* The executor asks the relation cache, so we leave the answer there.  Gives true if the table needs that, or its partitions do. */
+static bool
+has_publications(void)
+{
+	Relation	publications = table_open(PublicationRelationId, AccessShareLock);
+	SysScanDesc scan = systable_beginscan(publications, InvalidOid, false, NULL, 0, NULL);
+	bool		found = systable_getnext(scan) != NULL;
+
+	systable_endscan(scan);
+	table_close(publications, AccessShareLock);
+	return found;
+}
+
+/* The executor asks the relation cache, so we leave the answer there.  Gives true if the table has such columns, as its partitions then do. */
 static bool
 excuse_generated_columns(Oid relid)
 {
 	Relation	rel = table_open(relid, NoLock);
 	TupleConstr *traits = RelationGetDescr(rel)->constr;
-	PublicationDesc published = {0};
+	bool		generates = traits != NULL && (traits->has_generated_stored || traits->has_generated_virtual);
+	PublicationDesc published;
 
-	if (traits != NULL && (traits->has_generated_stored || traits->has_generated_virtual))
+	if (generates)
 	{
 		RelationBuildPublicationDesc(rel, &published);
 		if (!(published.gencols_valid_for_update && published.gencols_valid_for_delete) && tm_has_registry() && tm_table_id(relid) != 0)
@@ -95,7 +109,7 @@ excuse_generated_columns(Oid relid)
 		}
 	}
 	table_close(rel, NoLock);
-	return published.pubactions.pubupdate;
+	return generates;
 }
 
 static bool
@@ -109,7 +123,8 @@ on_check_permissions(TM_CHECK_PERMISSIONS_PARAMETERS)
 			continue;
 
 		/* The plan of an INSERT lists no partitions, and ON CONFLICT may update any. */
-		if (entry->relkind == RELKIND_PARTITIONED_TABLE && (~tm_required_rights(entry, permissions) & (ACL_INSERT | ACL_UPDATE)) == 0)
+		if (entry->relkind == RELKIND_PARTITIONED_TABLE && (~tm_required_rights(entry, permissions) & (ACL_INSERT | ACL_UPDATE)) == 0 &&
+			has_publications())
 			foreach_oid(partition, find_all_inheritors(entry->relid, RowExclusiveLock, NULL))
 				(void) excuse_generated_columns(partition);
 	}
