@@ -696,7 +696,10 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 
 	require_known_format(&change->root);
 	if (!restoring)
+	{
+		tm_shed_locks();
 		clear_spares(&change->root);
+	}
 	exclude_readers(&change->root);
 	replayed_batch = u;
 	is_replacement = member(&change->root, "replaces") != NULL;

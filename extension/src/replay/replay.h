@@ -52,6 +52,9 @@ extern bool tm_is_passed_over(AlterTableStmt *alter, Oid relid, ColumnDef *colum
 extern bool tm_is_still_due(AlterTableStmt *postponed);
 extern List *tm_postpone_defaults(Node *tree, JsonbContainer *births);
 
+/* shedding.c */
+extern void tm_shed_locks(void);
+
 /* temporary.c */
 extern List *tm_replay_past_temporary_objects(TmReplayer run, JsonbContainer *record);
 
