@@ -150,7 +150,8 @@ BEGIN
         END LOOP;
     END IF;
     IF changes AND side = 'standby' THEN
-        PERFORM tidemark.retire_publications();
+        -- Its subscribers were promised the primary's own changes. A standby deletes a dropped table's rows, and empties a table to rewrite it.
+        PERFORM tidemark.retire_publications(ARRAY(SELECT relid::oid FROM tidemark.tables WHERE n.side = 'primary'));
     END IF;
     IF side = 'primary' THEN
         -- In the same commit, so that a crash cannot leave a primary whose clock is below what it was advanced to.

@@ -116,7 +116,27 @@ func TestAStandbyRetiresThePublicationsThatItCannotKeepRight(t *testing.T) {
 		CREATE PUBLICATION filtered FOR TABLE s.part WHERE (id > 0);
 		CREATE PUBLICATION inserts FOR TABLE s.part WITH (publish = insert); CREATE PUBLICATION root FOR TABLE s.parted WITH (publish_via_partition_root)`,
 		`SELECT tidemark.take_side('standby', 2)`)
-	w.expect(w.admin, live, "own whole")
+	w.expect(w.admin, live, "own")
+}
+
+func TestAFormerPrimarysSubscriberGetsWhatCameBeforeAndThenStops(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "primary")
+	s.define(`CREATE TABLE t (id int)`)
+	s.run(`CREATE PUBLICATION reports FOR TABLE t`)
+	s.run(`SELECT pg_create_logical_replication_slot('reports', 'pgoutput')`)
+	s.run(`INSERT INTO t VALUES (1)`)
+	before := rowsValue[string](s.rowsConn, `SELECT pg_current_wal_insert_lsn()::text`)
+	s.run(`SELECT tidemark.take_side('standby', 2)`)
+	s.run(`DELETE FROM t`)
+	changes := func(through string) string {
+		return `SELECT string_agg(chr(get_byte(data, 0)), '')
+			FROM pg_logical_slot_get_binary_changes('reports', ` + through + `, NULL, 'proto_version', '1', 'publication_names', 'reports')`
+	}
+	if sent := rowsValue[string](s.rowsConn, changes(`'`+before+`'`)); sent != "BRIC" {
+		t.Errorf("the subscriber got the messages %s, and not one insert", sent)
+	}
+	s.refuses("42704", changes("NULL"))
 }
 
 func TestAStandbyRetiresThePublicationsOfATableThatIsMadeUnlogged(t *testing.T) {

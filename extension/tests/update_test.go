@@ -144,6 +144,15 @@ func TestTheLibraryDoesNoWorkOnTheFormerCatalog(t *testing.T) {
 	}
 }
 
+func TestTheUpdateRetiresAFormerPrimarysPublications(t *testing.T) {
+	t.Parallel()
+	commitExpect(t, pgtest.Start(t).Connect(pgserver.Superuser), `SET tidemark.internal = on`, "", `DROP EXTENSION tidemark`, "",
+		`CREATE EXTENSION tidemark VERSION '2.0'`, "", `SELECT tidemark.enrol('test', 'east', 'n0', 'primary', 1, 'shard_*', '{}')`, "",
+		`CREATE TABLE t (id int)`, "", `SELECT count(tidemark.track(u)) FROM tidemark.untracked() u`, "1", `CREATE PUBLICATION reports FOR TABLE t`, "",
+		fmt.Sprintf(commitGrant, 1, 600_000), "t", `SELECT tidemark.take_side('standby', 2)`, "",
+		`ALTER EXTENSION tidemark UPDATE`, "", `SELECT pubname LIKE 'retired%' FROM pg_publication`, "t")
+}
+
 // Every commit needs the keeper to write to that table, the update's own commit too.
 func TestARollingUpdateDoesNotLockOutTheKeeper(t *testing.T) {
 	admin := pgtest.Start(t).Connect(pgserver.Superuser)

@@ -15,6 +15,9 @@ ALTER TABLE tidemark.markers ADD departs boolean;
 -- By hand: changes to rows.
 SELECT tidemark.hide_own_tables();
 
+-- A step down under 2.0 retired no publication. Only a server that has been the primary has an epoch.
+SELECT tidemark.retire_publications(ARRAY(SELECT relid::oid FROM tidemark.tables WHERE n.epoch > 0)) FROM tidemark.node n WHERE side = 'standby';
+
 -- Each REVOKE in a script records the object's whole list of rights as the extension's own, an operator's grants included. DROP ROLE
 -- leaves those records behind, and pg_dump then writes a statement that no copy can run. We grant only to the owner and to PUBLIC.
 UPDATE pg_catalog.pg_init_privs SET initprivs = ARRAY(

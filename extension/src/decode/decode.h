@@ -37,6 +37,9 @@ extern bool tm_is_our_decoder(LogicalDecodingContext *ctx);
 /* read_ahead.c */
 extern void tm_read_ahead_init(void);
 
+/* retired.c */
+extern void tm_watch_for_retirement(LogicalDecodingContext *ctx);
+
 /* savepoints.c */
 extern void tm_forget_replaced_catalog_rows(ReorderBuffer *buffer, TransactionId xid);
 

@@ -109,8 +109,12 @@ decode_transaction(LogicalDecodingContext *ctx, XLogRecordBuffer *record)
 		prepare_commit(ctx, record->record);
 		prepare_abort(ctx, record->record);
 	}
-	else if (XLogRecGetOrigin(record->record) == DoNotReplicateId)
-		record->record->record->record_origin = InvalidRepOriginId;
+	else
+	{
+		tm_watch_for_retirement(ctx);
+		if (XLogRecGetOrigin(record->record) == DoNotReplicateId)
+			record->record->record->record_origin = InvalidRepOriginId;
+	}
 	next_decode_transaction(ctx, record);
 }
 
