@@ -56,6 +56,8 @@ The code or an entry shows these to be mended already:
 
 A materialized view after a full disk is T2010, and an advisory lock on a former primary is T3405. There was no trial of the rest:
 
+- The standby's `held` after an agent's restart; a salvage with no base snapshot and a silent partner; a woken leader's order to drop a second spool.
+- The secrets that stay in `tidemark.copy.schema`; a retry under `max_loss = 0` that ends in `ROLLBACK`.
 - A spare index that `before_delta` marks valid; a checkpoint of 500,000 columns; the memory of `countPast`.
 - A unique violation under a savepoint that waits with the outer locks; the recipe's `pause` when PgBouncer is paused already.
 - `DETACH PARTITION CONCURRENTLY` beside PostgreSQL's own bug; a plain read amid a failed undo; a ticket of epoch 0; NULL for a large old value in a replica's slot.
