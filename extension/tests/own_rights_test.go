@@ -22,6 +22,14 @@ func TestOurLoginsKeepWhatPublicLoses(t *testing.T) {
 	}
 }
 
+func TestOurLoginsHaveTheirFunctionsWhateverTheDefaultPrivilegesAre(t *testing.T) {
+	t.Parallel()
+	s := pgtest.Start(t)
+	s.Exec(`SET tidemark.internal = on; DROP EXTENSION tidemark`)
+	s.Exec(`SET tidemark.internal = on; CREATE ROLE tidemark_lease LOGIN; ALTER DEFAULT PRIVILEGES REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC; CREATE EXTENSION tidemark`)
+	commitExpect(t, s.Connect(database.LeaseLogin), `SELECT tidemark.lease_sees_agent('')`, "f")
+}
+
 // Format 2 left each twin with its own privileges on our objects, and only one of them has a given table of rows that are set aside.
 func TestAGrantPassesOverWhatTheStandbyCannotGrantOfOurs(t *testing.T) {
 	w := startSchemaTwins(t)

@@ -33,6 +33,8 @@ may_leave_us_without_rights(Node *tree)
 		foreach(cell, ((GrantStmt *) tree)->objects)
 			if (tm_is_own_grant_target((GrantStmt *) tree, lfirst(cell)))
 				return true;
+	if (IsA(tree, CreateExtensionStmt)) /* default privileges may give PUBLIC no new function */
+		return strcmp(((CreateExtensionStmt *) tree)->extname, "tidemark") == 0;
 	return IsA(tree, CreateRoleStmt) && tm_is_our_login(((CreateRoleStmt *) tree)->role);
 }
 
