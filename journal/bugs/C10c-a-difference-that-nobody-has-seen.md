@@ -64,3 +64,22 @@ A coordinator of the other region is too far away to compare clocks.
 that were cut off together would vouch for each other in turn.
 
 What is left is what the proof covers: commits that take their timestamps before the server next hears from another machine. The script shows only that now.
+
+## Asking before each timestamp
+
+2027-01-09. The way out that the proof names was built. `tm_order_await_clock` first called `tm_lease_is_confirmed(-1)`, on a cluster of several nodes and unless `tidemark.order_delay` is 0. The partner's answer then shows a pause before the timestamp is taken.
+
+**It closed the script's case,** three times of three. For that the script no longer required the write to commit before the agents start; so changed, it still showed the bug without the call.
+
+**The cost** was measured twice for 3 s each, on a very busy machine, against sessions of the same server with `order_delay = 0`. The figures are shares of those sessions' rate.
+
+| | Without the call | With it |
+|---|---|---|
+| One client inserts | 74%, 77% | 48%, 52% |
+| 16 clients insert | 105%, 110% | 65%, 61% |
+| 16 clients update one row | 137%, 93% | 37%, 25% |
+
+The short scenarios `hot` and `killed-agent` passed. In one run of the latter the median commit took 815 ms, against 15 ms, and 896 of 1,000 transfers a second were committed, against 999.
+
+**It is not applied, and did not fail.** No other test has been run with it, and two things are unsolved. A commit now waits with its locks held, for a renewal if the partner is silent. And if the pause has also changed the partner, the lost time is unknown,
+while the wait for a comparison ends after 350 ms. So this is a fix left to finish. The other proposal, to allow no sync point inside a pause once it is known, needs a new message from the mark to the barrier, and was not tried.

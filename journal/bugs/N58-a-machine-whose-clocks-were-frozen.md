@@ -48,3 +48,12 @@ the short forms of 19 scenarios; and three minutes of the outside check.
 A frozen server still answers reads. And after a forced failover the old etcd allows the renewal, which is [N58d](N58d-frozen-clocks-hide-a-forced-failover.md).
 
 **What an application can do without it.** A session that has learned of the new epoch, and states it in `tidemark.epoch`, is refused by the old primary whatever the clocks say.
+
+## A second look
+
+2027-01-09. A partner on the server's own host [now comes last](T4302-a-partner-beside-its-server.md). No other fix was tried, and the argument above stands.
+
+**The script can no longer show the bug.** It used a replica as the second machine, and [a replica no longer counts](../every-node-has-a-partner.md). It then said `HOLDS`, only because the partner stayed frozen. The lab cannot set a partner's clocks back,
+since Go reads them without the C library. So the script now says `UNKNOWN` at that point.
+
+With the setting on, a woken server was seen to give a value from `nextval` in an open transaction. Its commit got no reply, and the new primary's values lay beyond the gap.

@@ -19,3 +19,6 @@ The commit is then on two servers, and the partner notices if the next leader la
 **The cost.** A look at the WAL senders in each commit of such a node. A node that lists several servers and names only an archiver commits nothing.
 
 **The test.** `TestNoOtherConsumerOfTheLogPassesForTheReplica`.
+
+**The replica that is not listed** was tried later. The listed replica was down, the setting was `*`, and a base backup that streamed from the leader confirmed three commits. `status` said degraded, and `doctor` warned of the `*`.
+With the leader and that copy gone, the listed replica was promoted. It was refused as `old_disk`, and took no write. So nothing is lost unnoticed.
