@@ -10,7 +10,7 @@
 whose net effect is the same as another table's, such as none. For those it checks the agent's signature on the books, under the deployment's `ca.crt`.
 
 **What was tried or left.** Putting the id into the checksum would need no signature, but would change every checksum, which a rolling upgrade cannot do. So a signer who also has an agent's key or `ca.key`
-can still pass off such commits as another table's. `proof check` reads no archive, and does not claim to check this.
+can still pass off such commits as another table's ([T4503](T4503-an-agents-key-swaps-ids.md)). `proof check` reads no archive, and does not claim to check this.
 
 **The cost.** The auditor needs `ca.crt`. Without it the script says what it could not rule out.
 
