@@ -180,7 +180,7 @@ func (s *Service) Mend(ctx context.Context, request *wire.MendRequest) (*wire.Ch
 		}
 		if d.delta != nil && d.In == InStandby {
 			err := a.rewrite(ctx, d.TableID)
-			if rowsConflict(err) {
+			if database.ServerError(err).Code == uniqueViolation {
 				rewriteLater = append(rewriteLater, d.TableID) // once the mend has taken the wrong rows out
 			} else if err != nil {
 				return nil, err
@@ -219,12 +219,7 @@ func (s *Service) Mend(ctx context.Context, request *wire.MendRequest) (*wire.Ch
 	return a.reply(), s.forgive(ctx, a, request.Tables)
 }
 
-// rowsConflict reports whether an index could not be built because of two of the table's rows.
-func rowsConflict(err error) bool {
-	const uniqueViolation, exclusionViolation = "23505", "23P01"
-	code := database.ServerError(err).Code
-	return code == uniqueViolation || code == exclusionViolation
-}
+const uniqueViolation = "23505"
 
 // rewrite gives a damaged table and its indexes new files, with the rows that it can read now. Damage to a disk does not go through
 // the log. So the indexes may still point at rows that are gone, and would find whatever is stored there next. And the node's replicas
@@ -236,7 +231,7 @@ func (a *audit) rewrite(ctx context.Context, id change.TableID) (err error) {
 			return err
 		}
 		_, err = conn.Exec(ctx, `SELECT tidemark.rewrite_table(relid) FROM tidemark.tables WHERE id = $1`, int64(id))
-		if rowsConflict(err) {
+		if database.ServerError(err).Code == uniqueViolation {
 			return nil // another try would find the same
 		}
 		return err
