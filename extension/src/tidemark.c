@@ -68,7 +68,6 @@ static void (*const parts[]) (void) = {
 	/* Schema changes. */
 	tm_capture_init,			/* ProcessUtility, object_access, ExecutorCheckPerms, Xact, SubXact */
 	tm_recoded_init,			/* Xact, SubXact */
-	tm_departed_init,			/* syscache, Xact, ExecutorFinish */
 	tm_size_init,				/* settings */
 	tm_strays_init,				/* Xact */
 	tm_truncations_init,		/* Xact */
@@ -110,6 +109,9 @@ static void (*const parts[]) (void) = {
 
 	/* It reads the WAL just before a commit, which it may not do once that has its timestamp. */
 	tm_worker_rows_init,		/* ExecutorRun, ExecutorFinish, ProcessUtility, Xact */
+
+	/* It runs a query just before a commit, which no sync point should wait for. */
+	tm_departed_init,			/* syscache, Xact, ExecutorFinish */
 
 	/* The gate sees every statement first. */
 	tm_gate_init,				/* Xact, SubXact, settings */

@@ -162,3 +162,30 @@ func TestAConcurrentBuildWhoseTableIsShadowedMeanwhile(t *testing.T) {
 	pgtest.Must(t, <-ended)
 	w.replicates()
 }
+
+func TestAShardCannotMoveAwayFromWhatStillWritesToIt(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.app, `CREATE SCHEMA shard_1; CREATE TABLE shard_1.ledger (id int); CREATE VIEW shard_1.payments AS TABLE shard_1.ledger;
+		CREATE VIEW report AS SELECT count(*) FROM shard_1.ledger;
+		CREATE FUNCTION total() RETURNS bigint STABLE RETURN (SELECT count(*) FROM shard_1.ledger)`)
+	const move = `BEGIN; ALTER SCHEMA shard_1 RENAME TO departed; `
+	const prepare = `PREPARE TRANSACTION 'tidemark:n1:move'`
+	other := w.primary.Connect("app")
+	w.exec(other, `BEGIN; SELECT txid_current(); PREPARE TRANSACTION 'tidemark:n0:move'`)
+	decide := fmt.Sprintf(`SELECT tidemark.decide('tidemark:n0:move', '%s'); COMMIT`, w.text(other, `SELECT tidemark.ticket()`))
+	for create, drop := range map[string]string{
+		`CREATE VIEW way AS TABLE shard_1.payments`:                                                                 `DROP VIEW way`,
+		`CREATE PROCEDURE way() BEGIN ATOMIC INSERT INTO shard_1.ledger VALUES (2); END`:                            `DROP PROCEDURE way`,
+		`CREATE TABLE way (id int); CREATE RULE r AS ON INSERT TO way DO INSTEAD DELETE FROM shard_1.ledger`:        `DROP TABLE way`,
+		`CREATE TABLE way (id int) PARTITION BY LIST (id); ALTER TABLE way ATTACH PARTITION shard_1.ledger DEFAULT`: `ALTER TABLE way DETACH PARTITION ledger; DROP TABLE way`,
+	} {
+		drop = `SET LOCAL search_path = s, shard_1, departed; ` + drop
+		w.exec(w.app, create)
+		w.fails(w.app, move+prepare, "2BP01")
+		w.fails(w.app, move+decide, "2BP01")
+		// A rename on one node alone moves nothing, and nor does one that was taken back.
+		w.exec(w.app, move+`COMMIT`, `ALTER SCHEMA departed RENAME TO shard_1`,
+			`BEGIN; SAVEPOINT a; ALTER SCHEMA shard_1 RENAME TO departed; ROLLBACK TO a; `+prepare, `ROLLBACK PREPARED 'tidemark:n1:move'`,
+			move+drop+`; `+prepare, `ROLLBACK PREPARED 'tidemark:n1:move'`, drop)
+	}
+}

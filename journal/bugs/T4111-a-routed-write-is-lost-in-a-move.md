@@ -10,6 +10,6 @@
 
 **What else was tried or considered.** One check of all locked tables at the commit would have been a single place. But the commit is in flight by the time that our callback runs, and may run no query then.
 
-**The cost.** A `COPY` into the parent also fails if a partition that it did not write to moved meanwhile. A write that begins after the move still reaches a partition that the mover left attached, as in PostgreSQL. The guide now says to detach it, and to disable a subscription into the shard, which we did not try.
+**The cost.** A `COPY` into the parent also fails if a partition that it did not write to moved meanwhile. A mover that leaves the partition attached is refused (T4703). The guide says to disable a subscription into the shard, which we did not try.
 
 **The test.** `TestAWriteThatFoundItsWayBeforeItsShardLeft`.

@@ -220,6 +220,7 @@ prepare(void)
 	tm_check_before(tm_statement);
 	if (!tm_statement->may_replicate)
 		return;
+	tm_note_renamed_shard(tree);
 	tm_images_before(tm_change, tree);
 	if (IsA(tree, AlterTableStmt) || IsA(tree, TruncateStmt))
 		tm_note_invalid_indexes(tm_change);

@@ -39,6 +39,7 @@ extern void tm_refuse_collation_import(void);
 
 /* departed.c */
 extern bool tm_schemas_have_changed(void);
+extern void tm_note_renamed_shard(Node *tree);
 extern void tm_require_shard_in_place(Oid relid);
 extern void tm_require_shards_of_copy(const CopyStmt *copy);
 extern void tm_departed_init(void);

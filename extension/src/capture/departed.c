@@ -12,6 +12,9 @@
  *
  * A session hears of it, at the latest, when it gets its lock.  If a statement is in progress
  * then, each later write of the transaction checks that its schema has not lost a shard's name.
+ *
+ * A write that begins after the move finds the shard's own views and functions gone.  One
+ * in another schema would still reach the tables, so a move may leave no such thing behind.
  */
 #include "postgres.h"
 
@@ -25,15 +28,18 @@
 #include "catalog/pg_type.h"
 #include "executor/executor.h"
 #include "storage/proc.h"
+#include "utils/array.h"
 #include "utils/builtins.h"
 #include "utils/inval.h"
 #include "utils/lsyscache.h"
+#include "utils/memutils.h"
 #include "utils/plancache.h"
 #include "utils/rel.h"
 #include "utils/snapmgr.h"
 #include "utils/syscache.h"
 
 #include "capture/capture.h"
+#include "commit/commit.h"
 
 /* Beyond so many, every schema is taken to have changed. */
 #define MAX_CHANGED 32
@@ -49,6 +55,9 @@ static int	nchanged;
 static int	renames;			/* a change announces an OID and a name, and a rename one name more */
 static bool any_changed;
 static Oid	last_checked;
+
+/* The OIDs of the shards' schemas that it has renamed itself. */
+static List *renamed_shards;
 
 static bool
 has_changed(uint32 hash)
@@ -73,9 +82,48 @@ on_schema_change(Datum arg, int cache, uint32 hash)
 		changed[nchanged++] = hash;
 }
 
+/*
+ * For a transaction across nodes that is about to end.  The schemas that it has left with no
+ * shard's name have moved.  A view that cannot be updated and a function that is not volatile
+ * write nothing, and may stay.
+ */
+static void
+require_no_way_in(void)
+{
+	ArrayBuildState *schemas = NULL;
+	ListCell   *cell;
+	Datum		way;
+
+	foreach(cell, renamed_shards)
+		schemas = accumArrayResult(schemas, ObjectIdGetDatum(lfirst_oid(cell)), false, OIDOID, CurrentMemoryContext);
+	PushActiveSnapshot(GetTransactionSnapshot());
+	way = tm_query("WITH moved AS (SELECT oid FROM pg_namespace WHERE oid = ANY ($1) AND nspname NOT IN (SELECT name FROM tidemark.shards)),"
+				   " inside AS (SELECT tableoid, oid FROM pg_class WHERE relnamespace IN (TABLE moved) AND relkind IN ('r', 'p', 'v') UNION ALL"
+				   "  SELECT tableoid, oid FROM pg_proc WHERE pronamespace IN (TABLE moved) AND provolatile = 'v'),"
+				   " users AS (SELECT classid, objid FROM pg_depend WHERE (refclassid, refobjid) IN (TABLE inside)),"
+				   " rules AS MATERIALIZED (SELECT ev_class, ev_type FROM pg_rewrite WHERE (tableoid, oid) IN (TABLE users))"
+				   " SELECT min(pg_describe_object(class, object, 0)) FROM ("
+				   "  SELECT tableoid, oid, pronamespace FROM pg_proc"
+				   "  WHERE (tableoid, oid) IN (TABLE users) AND provolatile = 'v' UNION ALL"
+				   "  SELECT c.tableoid, c.oid, relnamespace FROM rules JOIN pg_class c ON c.oid = ev_class"
+				   "  WHERE ev_type <> '1' OR pg_relation_is_updatable(ev_class, false) <> 0 UNION ALL"
+				   "  SELECT c.tableoid, c.oid, relnamespace FROM pg_inherits JOIN pg_class c ON c.oid = inhparent WHERE (c.tableoid, inhrelid) IN (TABLE inside)"
+				   " ) way (class, object, schema) WHERE schema NOT IN (TABLE moved)",
+				   true, 1, &(TmArgument) {OIDARRAYOID, makeArrayResult(schemas, CurrentMemoryContext)});
+	PopActiveSnapshot();
+	if (way != 0)
+		ereport(ERROR,
+				(errcode(ERRCODE_DEPENDENT_OBJECTS_STILL_EXIST),
+				 errmsg("cannot move a shard away while %s can still write to its tables", TextDatumGetCString(way)),
+				 errdetail("Such writes would stay on this node, and be dropped with the schema that is left behind."),
+				 errhint("Drop, replace or detach it in the transaction that moves the shard. Declare a function that only reads STABLE.")));
+}
+
 static void
 on_transaction_event(XactEvent event, void *arg)
 {
+	if (renamed_shards != NIL && (event == XACT_EVENT_PRE_PREPARE || (event == XACT_EVENT_PRE_COMMIT && tm_decision_pending())))
+		require_no_way_in();
 	if (event != XACT_EVENT_COMMIT && event != XACT_EVENT_ABORT && event != XACT_EVENT_PREPARE)
 		return;
 	/* A statement that was being prepared as the news came has the old names' meaning, and counts as valid. */
@@ -84,6 +132,7 @@ on_transaction_event(XactEvent event, void *arg)
 	horizon = RecentXmin;
 	nchanged = renames = 0;
 	any_changed = false;
+	renamed_shards = NIL;
 }
 
 /* Did another transaction write this version of a schema's row, after this session may have looked at it? */
@@ -106,6 +155,22 @@ is_name_of_shard(const char *name)
 	return tm_query("SELECT max($1) FROM tidemark.node"
 					" WHERE $1 LIKE translate(regexp_replace(shard_pattern, '[!%_]', E'!\\\\&', 'g'), '*?', '%_') ESCAPE '!'",
 					true, 1, &(TmArgument) {TEXTOID, CStringGetTextDatum(name)}) != 0;
+}
+
+/* Call this before a statement runs. */
+void
+tm_note_renamed_shard(Node *tree)
+{
+	RenameStmt *rename = (RenameStmt *) tree;
+
+	if (IsA(tree, RenameStmt) && rename->renameType == OBJECT_SCHEMA && is_name_of_shard(rename->subname))
+	{
+		Oid			schema = get_namespace_oid(rename->subname, true);
+		MemoryContext caller = MemoryContextSwitchTo(TopTransactionContext);
+
+		renamed_shards = lappend_oid(renamed_shards, schema);
+		MemoryContextSwitchTo(caller);
+	}
 }
 
 /* If the row's earlier versions have been pruned, we cannot tell.  We then say yes, unless a client could be routed to the schema as it is. */
