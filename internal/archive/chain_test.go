@@ -2,9 +2,11 @@ package archive
 
 import (
 	"context"
+	"io"
 	"path"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -81,5 +83,35 @@ func TestTheChainFromAHeldPointOutlivesItsSegments(t *testing.T) {
 		return f.First == 5 && strings.Contains(f.Detail, "cannot be tied to the ledger")
 	}) {
 		t.Error("the check does not miss the object that is gone")
+	}
+}
+
+// fullShelf takes no more bytes until some object has gone.
+type fullShelf struct {
+	*shelf
+	until string
+}
+
+func (s fullShelf) Put(ctx context.Context, key string, content io.Reader, size int64) error {
+	if _, isFull := s.objects[s.until]; isFull && size > 0 {
+		return syscall.ENOSPC
+	}
+	return s.shelf.Put(ctx, key, content, size)
+}
+
+func TestAFullArchiveMakesRoomForTheChainOfAHold(t *testing.T) {
+	t.Parallel()
+	s, a := newShelf()
+	for _, at := range []int{1, 21, 41} {
+		s.addBase(testedNode, at)
+	}
+	storeSegments(t, a, 1, 61)
+	must(t, a.Place(t.Context(), Hold{Point: point(5), Name: "h"}))
+	full := New(fullShelf{s, path.Join("d", Base{Node: testedNode, At: point(21)}.PartKey("0"))}, "d")
+	_, err := full.Expire(t.Context(), testedNode, 10*time.Second, time.Now())
+	must(t, err)
+	chain, err := a.listChain(t.Context(), testedNode, 0, Newest)
+	if must(t, err); len(chain.Segments) == 0 {
+		t.Error("no segment has given way to its markers")
 	}
 }

@@ -99,16 +99,18 @@ func (a *Archive) ExpireAsOf(ctx context.Context, node fleet.NodeName, retention
 		}
 		bases, segments = c.Surplus(horizon, holds)
 	}
-	if len(segments) > 0 {
-		if err := a.keepChain(ctx, node, segments, holds); err != nil {
-			return 0, err
-		}
-	}
 	for _, b := range bases {
 		if err := a.delete(ctx, b.Key()); err != nil {
 			return deleted, err
 		}
 		deleted++
+	}
+	// A full archive needs the room of their parts for the chain.
+	unswept := a.sweep(ctx, node, horizon)
+	if len(segments) > 0 {
+		if err := a.keepChain(ctx, node, segments, holds); err != nil {
+			return deleted, err
+		}
 	}
 	for _, s := range segments {
 		if err := a.delete(ctx, s.Key()); err != nil {
@@ -116,7 +118,7 @@ func (a *Archive) ExpireAsOf(ctx context.Context, node fleet.NodeName, retention
 		}
 		deleted++
 	}
-	return deleted, a.sweep(ctx, node, horizon)
+	return deleted, unswept
 }
 
 func (a *Archive) liveHolds(ctx context.Context, now time.Time) ([]Hold, error) {
