@@ -95,6 +95,8 @@ type Voucher struct {
 	Node    fleet.NodeName
 	// Keys says whether a revoked certificate is one of those that are meant.
 	Keys func(*x509.Certificate) bool
+	// OnlyLook leaves the file as it is.
+	OnlyLook bool
 
 	seen map[string]bool // the objects that have been read
 }
@@ -154,7 +156,9 @@ func (v *Voucher) Vouch(ctx context.Context) (objects []string, err error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	slices.Sort(objects)
+	if slices.Sort(objects); v.OnlyLook {
+		return objects, nil
+	}
 	return objects, identity.AddVouched(v.Archive.trustDir, hashes)
 }
 

@@ -110,9 +110,14 @@ func TestRevokingAnAgentKeepsItsArchive(t *testing.T) {
 	pgtest.Must(t, os.Remove(folder))
 	pgtest.Must(t, os.Rename(folder+"-away", folder))
 	expect("last", false)
+	if said, ok := certs("revoke", "west-n0-a"); ok || !strings.Contains(said, "certs vouch west-n0-a") {
+		t.Fatalf("the repeat of a revocation that did not end said: %s", said)
+	}
+	expect("last", false)
 	if said := mustRun("vouch", "west-n0-a"); !strings.Contains(said, "bases/last") || strings.Contains(said, "bases/honest") {
 		t.Fatalf("vouch said: %s", said)
 	}
+	mustRun("revoke", "west-n0-a")
 	expect("last", true)
 	expect("honest", true)
 
