@@ -9,6 +9,6 @@
 **The fix.** It waits only for the server's own disk. A verification that has found anything but damaged rows of that server still waits for the replica
 before it ends, after the quarantine has begun.
 
-**The cost.** A replica that is promoted before it has caught up lacks the entry. It has its own disk, and its own scans.
+**The cost.** A replica that is promoted before it has caught up lacks the entry. We thought that harmless, since it has its own disk. It was not (T4208).
 
 **The test.** `TestDamageIsQuarantinedWhileTheReplicaIsDown`.

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -37,6 +38,8 @@ type quarantine struct {
 	// writing is held while a verdict is stored and copied to etcd. Of two looks at a table, the one that began later counts.
 	writing sync.Mutex
 	judged  map[change.TableID]time.Time
+	// inherited says that the list has got the entries of etcd's copy, since this server last began to lead.
+	inherited bool
 
 	mu       sync.Mutex
 	tables   []store.DamagedTable
@@ -99,6 +102,11 @@ func (s *Service) suspectOwnPast(ctx context.Context, a *audit) error {
 // etcd that failed, or that a predecessor did not live to make. It does nothing while the node is well.
 func (s *Service) guard(ctx context.Context, newAudit func() *audit) error {
 	q := s.quarantine
+	defer func() {
+		q.writing.Lock()
+		defer q.writing.Unlock()
+		q.inherited = false
+	}()
 	for first, pause := true, time.Duration(0); supervise.Pause(ctx, pause) == nil; first = false {
 		q.mu.Lock()
 		suspects := maps.Clone(q.suspects)
@@ -297,11 +305,46 @@ func (a *audit) queueQuarantineOfPast(statements *pgx.Batch, table change.TableI
 		ON CONFLICT (table_id, damaged) DO UPDATE SET below_u = excluded.below_u`, int64(table), InHistory, int64(a.role.Reign))
 }
 
+// inherit puts the tables of etcd's copy on the list, until examine has looked at them. An entry does not wait for a replica, so one
+// that has been promoted may have the damage and lack the entry.
+func (a *audit) inherit(ctx context.Context) error {
+	listed, err := a.Store.Quarantine(ctx, a.role)
+	if listed = slices.DeleteFunc(listed, func(d store.DamagedTable) bool { return d.Node != a.Server.Node }); err != nil || len(listed) == 0 {
+		return err
+	}
+	return a.connected(ctx, func(conn *pgx.Conn) error {
+		_, contents, err := newestPublished(ctx, conn)
+		if problem.Has(err, problem.NoSuchPoint) {
+			return nil // a new copy has begun
+		} else if err != nil {
+			return err
+		}
+		statements := &pgx.Batch{}
+		for _, d := range contents.Definitions {
+			if d.IsTable() && slices.ContainsFunc(listed, func(t store.DamagedTable) bool { return t.Shard == d.Schema && t.Table == d.Name }) {
+				a.queueQuarantine(statements, inTable(d, InStandby, ""), math.MaxInt64)
+			}
+		}
+		if err := database.CommitLocally(ctx, conn); err != nil {
+			return err
+		}
+		return conn.SendBatch(ctx, statements).Close()
+	})
+}
+
 // amendQuarantine changes the list, and copies it to etcd. Damaged history does not matter to a handoff, and is left out.
 func (a *audit) amendQuarantine(ctx context.Context, queue func(*pgx.Batch)) error {
 	q := a.quarantine
 	q.writing.Lock()
 	defer q.writing.Unlock()
+	// With no retry here: the lock is held, and the caller knows whether its verdict is still good.
+	once := a.aside()
+	once.patience = 0
+	var uninherited error
+	if !q.inherited {
+		uninherited = once.inherit(ctx)
+		q.inherited = uninherited == nil
+	}
 	statements := &pgx.Batch{}
 	statements.Queue(`DELETE FROM tidemark.quarantine WHERE reign < $1`, int64(a.role.Reign))
 	queue(statements)
@@ -319,9 +362,6 @@ func (a *audit) amendQuarantine(ctx context.Context, queue func(*pgx.Batch)) err
 		FROM tidemark.scans, jsonb_array_elements(mismatches) m
 		WHERE reign = $2 AND m ->> 'in' IN ($3, $4) ORDER BY 2, 3`, a.Server.Node, int64(a.role.Reign), InPrimary, InBoth, a.role.Upgraded()).
 		Query(collect(&onPrimary))
-	// With no retry here: the lock is held, and the caller knows whether its verdict is still good.
-	once := a.aside()
-	once.patience = 0
 	err := once.connected(ctx, func(conn *pgx.Conn) error {
 		// Nobody would see the entry while its commit waited for a replica that is down.
 		if err := database.CommitLocally(ctx, conn); err != nil {
@@ -337,7 +377,7 @@ func (a *audit) amendQuarantine(ctx context.Context, queue func(*pgx.Batch)) err
 		q.tables = tables
 	}
 	q.mu.Unlock()
-	if err == nil {
+	if err = cmp.Or(err, uninherited); err == nil {
 		err = a.Store.SetQuarantine(ctx, a.role.Reign, a.Server.Node, slices.Concat(tables, onPrimary))
 	}
 	q.mu.Lock()

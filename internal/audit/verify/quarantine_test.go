@@ -3,6 +3,7 @@ package verify_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -218,6 +219,11 @@ func TestDamageIsQuarantinedWhileTheReplicaIsDown(t *testing.T) {
 	s := startSite(t, rig.Options{Replicas: 1})
 	before := s.fresh()
 	s.tamper(`UPDATE shard_0000.cold SET note = 'x' WHERE id = 7`)
+	replica := s.Servers()[slices.IndexFunc(s.Servers(), func(server rig.Server) bool { return server.Name == "west-n0-b" })]
+	pgtest.Eventually(t, "the replica has the damage", func() bool {
+		note, _ := trial.Ask[string](t.Context(), replica.AdminConninfo, `SELECT note FROM shard_0000.cold WHERE id = 7`)
+		return note == "x"
+	})
 	pgtest.Must(t, s.Kill(t.Context(), "west-n0-b"))
 	scan := s.Tidemark(t.Context(), "verify", "--deep")
 	pgtest.Must(t, scan.Start())
@@ -227,4 +233,12 @@ func TestDamageIsQuarantinedWhileTheReplicaIsDown(t *testing.T) {
 	if !s.refusesCold(before) {
 		t.Fatal("a table that is known to be wrong was read")
 	}
+
+	pgtest.Must(t, s.Kill(t.Context(), "west-n0-a"))
+	pgtest.Must(t, s.Start(t.Context(), "west-n0-b"))
+	pgtest.Must(t, s.Promote(t.Context(), "west-n0-b"))
+	pgtest.Eventually(t, "the new leader has the table in quarantine", func() bool {
+		listed, _ := trial.Ask[bool](t.Context(), replica.AdminConninfo, `SELECT EXISTS (SELECT FROM tidemark.quarantine WHERE name = 'cold')`)
+		return listed
+	})
 }
