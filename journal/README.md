@@ -158,6 +158,11 @@ The entries are records of their day. [docs/internals/architecture.md](../docs/i
 - [What was taken from 886049a4](what-was-taken-from-886049a4.md)
 - [Review of the changes to existing tests](review-of-the-tests-that-format-3-changed.md)
 - [Testing the changelog's repairs](testing-the-changelogs-repairs.md)
+- [Sixteen contradictions between the documents](contradictions-between-documents.md)
+- [Suspects among leases, partners, fences and clocks](suspects-of-leases-and-fences.md)
+- [Suspicions about SQL, the stream and the clients](suspects-of-sql-and-clients.md)
+- [Suspects of the archive](suspects-of-the-archive.md)
+- [Tests that were made more lenient after they failed](tests-that-were-made-lenient.md)
 
 ## Bugs
 
@@ -722,3 +727,64 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [T3403: a publication loses its table in silence](bugs/T3403-a-publication-loses-its-table-in-silence.md)
 - [T3404: a recopy empties a publication in silence](bugs/T3404-a-recopy-empties-a-publication-in-silence.md)
 - [T3405: a pooled connection locks on the former primary](bugs/T3405-a-pooled-connection-locks-on-the-former-primary.md)
+- [N55b: after a repair, the time before a dropped column cannot be read](bugs/N55b-a-repair-after-a-dropped-column.md)
+- [N99: a standby's server that was cut off went on giving old rows](bugs/N99-a-standby-that-is-cut-off-was-still-read.md)
+- [N99b: a sync point was applied again without its repair](bugs/N99b-every-note-of-a-repair-was-gone.md)
+- [P18: on PostgreSQL 18 an upsert failed in a published partition](bugs/P18-an-upsert-into-a-published-partition.md)
+- [T712: a point of format 1 that named a former table did not restore](bugs/T712-a-former-table.md)
+- [T901: migrations during another node's copy exhausted the standby's locks](bugs/T901-migrations-during-a-copy-exhaust-the-locks.md)
+- [T1104: the console's smaller false statements](bugs/T1104-smaller-false-statements.md)
+- [T4101: a retired publication stopped nobody on PostgreSQL 18](bugs/T4101-a-retired-publication-stops-nobody-on-18.md)
+- [T4102: a dropped partition emptied the subscribers](bugs/T4102-a-dropped-partition-empties-the-subscribers.md)
+- [T4103: a split TRUNCATE stopped a subscriber](bugs/T4103-a-split-truncate-stops-a-subscriber.md)
+- [T4104: a rewrite emptied a subscriber's table that had other sources](bugs/T4104-a-rewrite-empties-a-shared-subscriber.md)
+- [T4105: a rejoin emptied a publication](bugs/T4105-a-rejoin-empties-a-publication.md)
+- [T4106: a GRANT passed for a shard's move](bugs/T4106-a-grant-passes-for-a-shards-move.md)
+- [T4107: the changelog gave too high a limit for a load](bugs/T4107-a-small-load-is-refused.md)
+- [T4108: a procedure that had committed to an unlogged table was told that nothing was written](bugs/T4108-a-commit-to-an-unlogged-table-is-denied.md)
+- [T4109: the Go package went on rounding after a column was widened](bugs/T4109-commit-rounds-after-a-widening.md)
+- [T4110: Transact did not follow a shard whose enum it had bound](bugs/T4110-transact-does-not-follow-a-shard-with-an-enum.md)
+- [T4111: a row that was routed to a partition was lost when its shard moved](bugs/T4111-a-routed-write-is-lost-in-a-move.md)
+- [T4112: a call just after a shard's move was lost](bugs/T4112-a-write-just-after-a-move-is-lost.md)
+- [T4113: a statement that was prepared amid a shard's move wrote to the old tables for good](bugs/T4113-a-prepared-write-is-lost-in-a-move.md)
+- [T4201: a grant on a function of 2.0 stopped every restore](bugs/T4201-an-old-grant-stopped-every-restore.md)
+- [T4202: a faulty base snapshot of the former release spoils sync points from after the upgrade](bugs/T4202-a-former-base-snapshot-spoils-later-points.md)
+- [T4203: the upgrade made a grant outlive its REVOKE](bugs/T4203-the-upgrade-made-a-grant-irrevocable.md)
+- [T4204: a grant from format 2 stopped the stream](bugs/T4204-an-old-grant-stopped-the-stream.md)
+- [T4205: a second change by hand was not archived](bugs/T4205-a-second-change-by-hand.md)
+- [T4206: a full archive with a hold never expired anything](bugs/T4206-a-full-archive-with-a-hold.md)
+- [T4207: the repeat of an interrupted revocation reported success](bugs/T4207-a-repeated-revoke-disowns-the-archive.md)
+- [T4208: a standby's new leader forgot the quarantine](bugs/T4208-a-new-leader-forgets-the-quarantine.md)
+- [T4209: the upgrade's switchover left a subscriber wrong](bugs/T4209-the-upgrades-switchover-leaves-a-subscriber-wrong.md)
+- [T4210: a REVOKE from PUBLIC stopped the standby](bugs/T4210-a-revoke-from-public-stopped-the-standby.md)
+- [T4211: the upgrade's switchover promoted a function that the former release had copied wrongly](bugs/T4211-the-upgrade-promotes-a-wrong-copy.md)
+- [T4212: a grant on a set-aside table stopped restores](bugs/T4212-a-grant-on-a-set-aside-table-stopped-restores.md)
+- [T4301: a partner's last note from before the upgrade was ignored](bugs/T4301-a-note-from-before-the-upgrade.md)
+- [T4302: the first choice of partner could share its server's machine or zone](bugs/T4302-a-partner-beside-its-server.md)
+- [T4303: an emptied node wrote a report that format 2 cannot read](bugs/T4303-a-report-that-format-2-cannot-read.md)
+- [T4304: a monotonic clock that jumps ahead puts commits out of order](bugs/T4304-a-monotonic-clock-jumps-ahead.md)
+- [T4401: the watermark went on while no partner answered](bugs/T4401-silent-partners-were-passed-over.md)
+- [T4501: a restart forgets the dump of a change by hand](bugs/T4501-a-restart-forgets-a-dump.md)
+- [T4502: `repair` could not mend damage that broke an exclusion constraint](bugs/T4502-repair-and-an-exclusion-constraint.md)
+- [T4503: with an agent's key, a signer can swap two tables' ids](bugs/T4503-an-agents-key-swaps-ids.md)
+- [T4601: a publication that was created on a standby sends changes that nobody made](bugs/T4601-a-standbys-own-publication-deletes-rows.md)
+- [T4602: a copy renames a field of a join's whole row](bugs/T4602-a-copy-renames-a-field-of-a-joins-row.md)
+- [T4701: a spent ticket decided again](bugs/T4701-a-spent-ticket-decided-again.md)
+- [T4702: a wide table with long defaults stopped the decoder](bugs/T4702-a-wide-table-stopped-the-decoder.md)
+- [T4703: a view outside a shard went on writing to it after its move](bugs/T4703-a-view-outside-a-shard-writes-on.md)
+- [T4704: the Go package did not follow a shard that it called through the search path](bugs/T4704-a-call-through-the-search-path.md)
+- [T4705: an open REINDEX on the standby stopped all sync points](bugs/T4705-an-open-reindex-stopped-sync-points.md)
+- [T4706: a worker's transaction outlived the step down](bugs/T4706-a-worker-outlived-the-step-down.md)
+- [T4707: the standby's catalog named a dropped domain](bugs/T4707-the-catalog-named-a-dropped-domain.md)
+- [T4708: a whole row of the past could not be returned by an UPDATE](bugs/T4708-a-whole-row-of-the-past-in-returning.md)
+- [T4709: enrolling unloaded a library in silence](bugs/T4709-init-unloaded-a-library.md)
+- [T4710: a drop of the extension failed only by accident](bugs/T4710-a-drop-of-the-extension-failed-by-accident.md)
+- [T4711: a write to another node through postgres_fdw is in a sync point by halves](bugs/T4711-postgres-fdw-between-nodes.md)
+- [T4712: a change to a type needs locks for every file that was set aside with it](bugs/T4712-many-set-aside-tables-exhaust-the-locks.md)
+- [T4713: a table's name could erase an operator's screen](bugs/T4713-a-name-could-erase-the-screen.md)
+- [T4714: no instant can be proved or restored while a node is added or retired](bugs/T4714-an-instant-while-a-node-is-added.md)
+- [T4801: the upgrade lost grants on our schema and on columns](bugs/T4801-the-upgrade-lost-grants-on-columns.md)
+- [T4802: a REVOKE of CONNECT shut out our own logins on both sides](bugs/T4802-a-revoke-of-connect-shut-out-our-logins.md)
+- [V10b: a function that computes an OID names another object on the standby](bugs/V10b-a-body-that-computes-an-oid.md)
+- [Y5b: the time before a node's new copy cannot be restored](bugs/Y5b-an-instant-before-a-new-copy.md)
+- [Y5e: a rejoin copies the node after a schema was renamed](bugs/Y5e-a-rejoin-after-a-renamed-schema.md)
