@@ -788,3 +788,9 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [V10b: a function that computes an OID names another object on the standby](bugs/V10b-a-body-that-computes-an-oid.md)
 - [Y5b: the time before a node's new copy cannot be restored](bugs/Y5b-an-instant-before-a-new-copy.md)
 - [Y5e: a rejoin copies the node after a schema was renamed](bugs/Y5e-a-rejoin-after-a-renamed-schema.md)
+- [T5001: the read guard stays off after an outage](bugs/T5001-the-read-guard-stays-off-after-an-outage.md)
+- [T5002: a function in a parallel worker reads a stale standby](bugs/T5002-a-parallel-function-reads-a-stale-standby.md)
+- [T5003: a former primary's replica is read without bound](bugs/T5003-a-former-primarys-replica-is-read-without-bound.md)
+- [T5004: a replica that missed a rebuild hangs when promoted](bugs/T5004-a-replica-that-missed-a-rebuild-hangs.md)
+- [T5005: a paused standby forgets its replica](bugs/T5005-a-paused-standby-forgets-its-replica.md)
+- [T5006: a deposed leader blocks a forced failover](bugs/T5006-a-deposed-leader-blocks-a-forced-failover.md)
