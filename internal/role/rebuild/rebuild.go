@@ -158,7 +158,12 @@ func (b Rebuilder) Run(ctx context.Context, shown Plan) (Result, error) {
 			answering = append(answering, r.Server)
 		}
 	}
-	env := lease.Env{Config: b.Config, Store: etcd, Transport: b.Transport, Time: b.Time, ByOperator: true}
+	// The hook has stopped only those. A standby that has fallen silent since the survey may have been promoted.
+	stopped := slices.ContainsFunc(role.Nodes, func(node fleet.NodeName) bool {
+		_, answered := after.leaderOf(role.Standby, node)
+		return !answered
+	})
+	env := lease.Env{Config: b.Config, Store: etcd, Transport: b.Transport, Time: b.Time, ByOperator: stopped}
 	result.Fenced = Unfence(ctx, env, result.Role, answering)
 	if result.Fenced != nil && role.Reign == role.Epoch {
 		result.Fenced = Unfence(ctx, env, result.Role, answering) // in a new reign their agents have to find this etcd, and open them first
