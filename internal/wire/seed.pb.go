@@ -620,15 +620,13 @@ func (x *SchemaSecrets) GetSteps() map[int32]string {
 
 // CopyStep is one entry of pg_dump's script.
 type CopyStep struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Kind       string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
-	Name       string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Owner      string                 `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
-	Sql        string                 `protobuf:"bytes,4,opt,name=sql,proto3" json:"sql,omitempty"`
-	KeyChoices string                 `protobuf:"bytes,5,opt,name=key_choices,json=keyChoices,proto3" json:"key_choices,omitempty"` // for a foreign key: what tidemark.key_choices gave, if anything
-	Schema     string                 `protobuf:"bytes,6,opt,name=schema,proto3" json:"schema,omitempty"`                           // which the name starts with, if the object is in one
-	// Only in the archive, from format 3 on: the standby that was dumped had the object, and its primary did not.
-	StandbyOnly   bool `protobuf:"varint,7,opt,name=standby_only,json=standbyOnly,proto3" json:"standby_only,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Owner         string                 `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	Sql           string                 `protobuf:"bytes,4,opt,name=sql,proto3" json:"sql,omitempty"`
+	KeyChoices    string                 `protobuf:"bytes,5,opt,name=key_choices,json=keyChoices,proto3" json:"key_choices,omitempty"` // for a foreign key: what tidemark.key_choices gave, if anything
+	Schema        string                 `protobuf:"bytes,6,opt,name=schema,proto3" json:"schema,omitempty"`                           // which the name starts with, if the object is in one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -705,13 +703,6 @@ func (x *CopyStep) GetSchema() string {
 	return ""
 }
 
-func (x *CopyStep) GetStandbyOnly() bool {
-	if x != nil {
-		return x.StandbyOnly
-	}
-	return false
-}
-
 var File_internal_wire_seed_proto protoreflect.FileDescriptor
 
 const file_internal_wire_seed_proto_rawDesc = "" +
@@ -774,7 +765,7 @@ const file_internal_wire_seed_proto_rawDesc = "" +
 	"\n" +
 	"StepsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb6\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x93\x01\n" +
 	"\bCopyStep\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -782,8 +773,7 @@ const file_internal_wire_seed_proto_rawDesc = "" +
 	"\x03sql\x18\x04 \x01(\tR\x03sql\x12\x1f\n" +
 	"\vkey_choices\x18\x05 \x01(\tR\n" +
 	"keyChoices\x12\x16\n" +
-	"\x06schema\x18\x06 \x01(\tR\x06schema\x12!\n" +
-	"\fstandby_only\x18\a \x01(\bR\vstandbyOnly2\xb2\x01\n" +
+	"\x06schema\x18\x06 \x01(\tR\x06schema2\xb2\x01\n" +
 	"\x04Seed\x124\n" +
 	"\x04Open\x12\x15.tidemark.v1.SeedOpen\x1a\x13.tidemark.v1.Parcel0\x01\x124\n" +
 	"\x04Read\x12\x15.tidemark.v1.SeedRead\x1a\x13.tidemark.v1.Parcel0\x01\x12>\n" +

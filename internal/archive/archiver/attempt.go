@@ -56,9 +56,6 @@ func (t *baseTaker) begin(ctx context.Context, reign fleet.Epoch, earliest archi
 	if err := t.describe(ctx, earliest.U); err != nil {
 		return err
 	}
-	if err := t.markStandbysObjects(ctx); err != nil {
-		return err
-	}
 	manifest, err := proto.Marshal(t.manifest)
 	t.attempt = &attempt{Base: t.base, Reign: reign, ClosesGap: t.closesGap, Manifest: manifest}
 	return err

@@ -55,8 +55,6 @@ type baseTaker struct {
 	resumed []share
 	// covers are the changes by hand that its schema has. After a restart that is not known, and another snapshot follows.
 	covers []uint64
-	// dumped says that its schema is from a dump of this server, and not from the copy or the archive.
-	dumped bool
 }
 
 // takeBase stores a base snapshot at the first stop from earliest on whose schema is known.
@@ -179,7 +177,7 @@ func (t *baseTaker) describeByDump(ctx context.Context, earliest fleet.Timestamp
 	if err != nil {
 		return err
 	}
-	t.covers, t.dumped = hand.Pending, true
+	t.covers = hand.Pending
 	return readHistory(ctx, t.conn, func(tx pgx.Tx) error {
 		if after, err := lastSchemaChange(ctx, tx, before); err != nil {
 			return err

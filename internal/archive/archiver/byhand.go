@@ -129,7 +129,7 @@ func (t *baseTaker) describeByHandDump(ctx context.Context, earliest fleet.Times
 		t.forgetDump(kept)
 		return false, nil
 	}
-	t.covers, t.dumped = kept.covers, true
+	t.covers = kept.covers
 	schema := proto.CloneOf(kept.schema)
 	return true, readHistory(ctx, t.conn, func(tx pgx.Tx) error {
 		then, err := history.ContentsAt(ctx, tx, kept.u)

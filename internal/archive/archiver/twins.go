@@ -7,30 +7,22 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/supervise"
-	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // The archive is to have the primary's schema, but it is the standby that is dumped. After a change by hand, only a comparison of the twins
 // tells whether the change belongs there. If it was made on both sides, the next row may rest on it, so a base snapshot is due at once.
-// If it made an object that the primary lacks, a restore should leave that out.
 
 // Twins compares a standby's node with its primary.
 type Twins interface {
 	// PrimarysHandChanges counts the primary's history.HandChanges that are pending. It is cheap.
 	PrimarysHandChanges(ctx context.Context) (int64, error)
-	// StandbysObjects dumps both. alike says that the standby has all of the primary's objects, as the primary has them. If so,
-	// isStandbys tells the steps of a dump that create any others.
-	StandbysObjects(ctx context.Context) (isStandbys func(*wire.CopyStep) bool, alike bool, err error)
+	// Alike dumps both, and says whether the standby has all of the primary's objects, as the primary has them.
+	Alike(ctx context.Context) (bool, error)
 }
 
-const (
-	// askPrimaryEvery paces watchTwins.
-	askPrimaryEvery = 2 * time.Second
-	// comparePatience is the longest that a comparison delays a base snapshot.
-	comparePatience = 5 * time.Minute
-)
+// askPrimaryEvery paces watchTwins.
+const askPrimaryEvery = 2 * time.Second
 
 // sharedChanges are changes by hand that the primary has too. The batches above after have met all of them.
 type sharedChanges struct {
@@ -65,7 +57,7 @@ func (s *shift) watchTwins(ctx context.Context) {
 }
 
 func (s *shift) noteIfShared(ctx context.Context, pending []uint64) error {
-	if _, alike, err := s.Twins.StandbysObjects(ctx); err != nil || !alike {
+	if alike, err := s.Twins.Alike(ctx); err != nil || !alike {
 		return err
 	}
 	conn, err := database.Connect(ctx, s.server, "archive")
@@ -80,25 +72,4 @@ func (s *shift) noteIfShared(ctx context.Context, pending []uint64) error {
 		s.sharedChanges.Store(shared)
 	}
 	return err
-}
-
-// markStandbysObjects marks the steps of the manifest's schema that the primary lacks. They stay in it, since a statement may yet turn
-// out to need one. Sync points may depend on this snapshot, so it goes ahead unmarked if the primary cannot be asked.
-func (t *baseTaker) markStandbysObjects(ctx context.Context) error {
-	if hand, err := history.ReadHandChanges(ctx, t.conn); err != nil || !hand.Ever || !t.dumped {
-		return err
-	}
-	comparing, cancel := context.WithTimeout(ctx, comparePatience)
-	defer cancel()
-	isStandbys, alike, err := t.Twins.StandbysObjects(comparing)
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	} else if err != nil || !alike {
-		t.log.Warn(`a base snapshot takes a schema that was changed by hand, and may not be the primary's: run "tidemark verify --schemas"`, "error", err)
-		return nil
-	}
-	for _, step := range t.manifest.Schema.Steps {
-		step.StandbyOnly = isStandbys(step)
-	}
-	return nil
 }

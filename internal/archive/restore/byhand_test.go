@@ -94,22 +94,20 @@ func TestRowsThatRestOnAChangeByHandOnBothSidesAreRestored(t *testing.T) {
 	})
 }
 
-func TestARestoreLeavesOutTheStandbysOwnObjectsUnlessAStatementNeedsThem(t *testing.T) {
+// A base snapshot falls between the two halves of the change.
+func TestARestoreHasWhatTheStandbyGotByHandBeforeThePrimary(t *testing.T) {
 	s := startSite(t, rig.Options{}, createNotes)
 	before := s.archived()
-	const function = `CREATE FUNCTION public.reference() RETURNS text RETURN 'x'`
-	s.byHand("west", `CREATE TABLE public.saved (id serial PRIMARY KEY); CREATE VIEW public.report AS SELECT note FROM shard_0000.notes;`+function)
+	const index = `CREATE UNIQUE INDEX once ON shard_0000.notes (note)`
+	s.byHand("west", index)
 	s.write(`ALTER TABLE shard_0000.notes ADD amount int`)
-	first := s.note("after a migration")
+	s.note("after a migration")
 	s.awaitBaseAfter(before.Number)
-	s.expect(first)
-	if extra := ask[string](s, s.target(), `SELECT concat(to_regclass('public.saved'), to_regclass('public.report'), to_regproc('public.reference'))`); extra != "" {
-		t.Fatalf("the restore has %s, which the primary never had", extra)
+	s.byHand("east", index)
+	s.expect(s.note("after both have the index"))
+	if !ask[bool](s, s.target(), `SELECT to_regclass('shard_0000.once') IS NOT NULL`) {
+		t.Fatal("the restore lacks an index that both sides had")
 	}
-
-	s.byHand("east", function)
-	s.write(`ALTER TABLE shard_0000.notes ALTER note SET DEFAULT public.reference()`)
-	s.expect(s.note("after a statement that needs the function"))
 }
 
 func TestBaseSnapshotsGoOnWhileNoDumpCanEnd(t *testing.T) {

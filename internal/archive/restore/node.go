@@ -21,7 +21,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/sealing"
-	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // The stages, as tidemark.restore stores them.
@@ -194,7 +193,7 @@ func (n *node) prepareTables(ctx context.Context) error {
 		return nil
 	}
 	n.enter(StageSchema)
-	if err := n.withStandIns(ctx, n.createPrimarysSchema); err != nil {
+	if err := n.withStandIns(ctx, n.createSchema); err != nil {
 		return err
 	}
 	return n.switchIndexesOff(ctx)
@@ -217,9 +216,9 @@ func (n *node) seedEnv() initcopy.Env {
 
 // createSchema leaves the indexes until the rows are in. A schema change may name them, however, and so may the statements
 // of another shard, so with either it creates them at once. It does so too if rows could conflict in one, or if one may have to stay
-// unbuilt, since only a rebuild can allow that, or if the schema may have to be built again.
-func (n *node) createSchema(ctx context.Context, schema *wire.CopySchema) error {
-	if err := initcopy.Install(ctx, n.seedEnv(), n.workers, schema); err != nil {
+// unbuilt, since only a rebuild can allow that.
+func (n *node) createSchema(ctx context.Context) error {
+	if err := initcopy.Install(ctx, n.seedEnv(), n.workers, n.Manifest.Schema); err != nil {
 		return err
 	}
 	if !n.needsWholeSchema() {
@@ -251,7 +250,7 @@ func (n *node) createSchema(ctx context.Context, schema *wire.CopySchema) error 
 
 // needsWholeSchema reports whether the indexes must be created before the rows. See createSchema.
 func (n *node) needsWholeSchema() bool {
-	return len(n.SchemaChanges) > 0 || n.shard != "" || initcopy.RowsMayConflict(n.Manifest.Schema) || n.mayLackSetting() || n.hasStandbysObjects()
+	return len(n.SchemaChanges) > 0 || n.shard != "" || initcopy.RowsMayConflict(n.Manifest.Schema) || n.mayLackSetting()
 }
 
 // replay runs one of the itinerary's schema changes, and notes that it has.

@@ -15,7 +15,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // outOfMemory is also what PostgreSQL says when its table of locks is full.
@@ -56,15 +55,7 @@ func (n *node) runRehearsal(ctx context.Context, cfg *config.Config) error {
 	if err != nil {
 		return err
 	}
-	// Once the rows have begun, the schema has been built.
-	if err = n.rehearseSchema(ctx, n.primarysSchema(), weight); n.stage != StageRows && n.mayNeedStandbysObjects(err) {
-		err = n.rehearseSchema(ctx, n.Manifest.Schema, weight)
-	}
-	return err
-}
-
-func (n *node) rehearseSchema(ctx context.Context, schema *wire.CopySchema, weight int64) error {
-	r, err := initcopy.BeginRehearsal(ctx, n.seedEnv(), schema)
+	r, err := initcopy.BeginRehearsal(ctx, n.seedEnv(), it.Manifest.Schema)
 	if err != nil {
 		return err
 	}

@@ -125,7 +125,7 @@ func (r *Reload) remakeSchemas(ctx context.Context) error {
 		return nil
 	}
 	n := r.node
-	if err := initcopy.Reinstall(ctx, n.seedEnv(), n.workers, n.primarysSchema(), r.Schemas); err != nil {
+	if err := initcopy.Reinstall(ctx, n.seedEnv(), n.workers, n.Manifest.Schema, r.Schemas); err != nil {
 		return err
 	}
 	changed, renamed := []string{}, []string{}

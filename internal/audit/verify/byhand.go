@@ -50,24 +50,24 @@ func (s *Service) PrimarysHandChanges(ctx context.Context) (int64, error) {
 	return primary.handChanges, err
 }
 
-// StandbysObjects implements archiver.Twins. Roles are no steps of a dump, and do not count.
-func (s *Service) StandbysObjects(ctx context.Context) (isStandbys func(*wire.CopyStep) bool, alike bool, err error) {
+// Alike implements archiver.Twins. Roles are no steps of a dump, and do not count.
+func (s *Service) Alike(ctx context.Context) (bool, error) {
 	a, err := s.auditForArchiver()
 	if err != nil {
-		return nil, false, err
+		return false, err
 	}
 	// A primary that is gone should cost one short question, and not every round of a comparison.
 	if _, err := s.PrimarysHandChanges(ctx); err != nil {
-		return nil, false, err
+		return false, err
 	}
 	differences, err := a.lastingDifferences(ctx)
 	if err != nil {
-		return nil, false, err
+		return false, err
 	}
 	for o, how := range differences {
 		if how != onStandbyOnly && o.mismatch(how).In != InRoles {
-			return nil, false, nil
+			return false, nil
 		}
 	}
-	return func(step *wire.CopyStep) bool { return differences[objectOf(step)] == onStandbyOnly }, true, nil
+	return true, nil
 }
