@@ -1,6 +1,6 @@
 # T901: migrations during another node's copy exhausted the standby's locks
 
-2027-01-09. Mended.
+2027-01-09. Mended for a node without replicas.
 
 **Found by** a model's independent test under stress.
 
@@ -16,3 +16,5 @@ as constraints. It keeps one for each table, TOAST table, view and sequence that
 **The cost.** Each replayed schema change reads the table of locks once. Above the threshold it also looks up each relation that it has locked.
 
 **The test.** `TestABatchOfManyMigrationsFitsInTheTableOfLocks`.
+
+**Open for a node with replicas.** The fix shut a replica down (T5101), so it no longer runs there. `test/known-bugs/T901` shows what is left.

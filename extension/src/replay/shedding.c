@@ -9,6 +9,9 @@
  * Most of its locks keep nobody out.  Other sessions cannot see a relation that it has made,
  * reach an index by way of its table, and change no schema on a standby.  Without those it
  * needs a lock for each table, TOAST table, view and sequence that was there when it began.
+ *
+ * A replica keeps each exclusive lock until the transaction ends, and shuts down for good if
+ * it has no room for one.  So a leader that has replicas keeps all too, and fails first.
  */
 #include "postgres.h"
 
@@ -23,6 +26,7 @@
 #include "catalog/pg_index.h"
 #include "catalog/pg_namespace.h"
 #include "miscadmin.h"
+#include "replication/syncrep.h"
 #include "storage/lock.h"
 #include "utils/fmgroids.h"
 #include "utils/resowner.h"
@@ -73,11 +77,14 @@ is_needless(const LOCKTAG *tag, Snapshot of_others)
 void
 tm_shed_locks(void)
 {
-	LockData   *locks = GetLockStatusData();
+	LockData   *locks;
 	ResourceOwner owner = CurrentResourceOwner;
 	Snapshot	of_others;
 	int			held = 0;
 
+	if (SyncRepStandbyNames != NULL && SyncRepStandbyNames[0] != '\0')
+		return;
+	locks = GetLockStatusData();
 	for (int i = 0; i < locks->nelements; i++)
 		if (locks->locks[i].pid == MyProcPid)
 			locks->locks[held++] = locks->locks[i];
