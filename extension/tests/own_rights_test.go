@@ -10,6 +10,8 @@ import (
 
 func TestOurLoginsKeepWhatPublicLoses(t *testing.T) {
 	w := startSchemaTwins(t)
+	const notes = `SELECT count(*) FROM tidemark.hand_changes`
+	before := w.text(w.admin, notes)
 	w.exec(w.admin, `CREATE ROLE tidemark_lease LOGIN`, `REVOKE ALL ON ALL FUNCTIONS IN SCHEMA tidemark FROM PUBLIC`,
 		`REVOKE ALL ON SCHEMA tidemark FROM PUBLIC, tidemark_lease`, `CREATE ROLE tidemark_peer LOGIN`, `REVOKE ALL ON DATABASE postgres FROM PUBLIC`)
 	w.exec(w.app, `CREATE TABLE later (id serial PRIMARY KEY)`, `INSERT INTO later DEFAULT VALUES`)
@@ -20,6 +22,7 @@ func TestOurLoginsKeepWhatPublicLoses(t *testing.T) {
 		commitExpect(t, s.Connect(pgserver.Superuser), `SELECT has_function_privilege('app', 'tidemark.admit'::regproc, 'EXECUTE')`, "t",
 			`SELECT has_schema_privilege('app', 'tidemark', 'USAGE') OR has_function_privilege('app', 'tidemark.clock()', 'EXECUTE')`, "f")
 	}
+	w.expect(w.admin, notes, before)
 }
 
 func TestOurLoginsHaveTheirFunctionsWhateverTheDefaultPrivilegesAre(t *testing.T) {

@@ -23,6 +23,7 @@
 #include "utils/xid8.h"
 
 #include "copy/copy.h"
+#include "ddl/ddl.h"
 #include "gate/gate.h"
 #include "node/node.h"
 
@@ -57,8 +58,8 @@ static void
 process_utility(PlannedStmt *statement, const char *sql, bool read_only_tree, ProcessUtilityContext context,
 				ParamListInfo params, QueryEnvironment *environment, DestReceiver *dest, QueryCompletion *completion)
 {
-	/* Tidemark's own sessions make only what history or a copy has too. */
-	bool		by_hand = tm_internal && context != PROCESS_UTILITY_SUBCOMMAND && strncmp(application_name, "tidemark ", 9) != 0 &&
+	/* Tidemark's own sessions and queries make only what history or a copy has too. */
+	bool		by_hand = tm_internal && !tm_in_helper && context != PROCESS_UTILITY_SUBCOMMAND && strncmp(application_name, "tidemark ", 9) != 0 &&
 		GetCommandLogLevel(statement->utilityStmt) == LOGSTMT_DDL && tm_mode() != TM_UNENROLLED;
 
 	(next_process_utility ? next_process_utility : standard_ProcessUtility)
