@@ -794,3 +794,16 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [T5004: a replica that missed a rebuild hangs when promoted](bugs/T5004-a-replica-that-missed-a-rebuild-hangs.md)
 - [T5005: a paused standby forgets its replica](bugs/T5005-a-paused-standby-forgets-its-replica.md)
 - [T5006: a deposed leader blocks a forced failover](bugs/T5006-a-deposed-leader-blocks-a-forced-failover.md)
+- [T5101: a long batch shut down the standby's replica](bugs/T5101-a-long-batch-kills-the-replica.md)
+- [T5102: A copy renames the keys of a view's JSON (A8, A5)](bugs/T5102-a-copy-renames-the-keys-of-a-views-json.md)
+- [T5103: A later implicit cast stops every copy (A8, L7; T3001 in another form)](bugs/T5103-a-later-implicit-cast-stops-every-copy.md)
+- [T5104: A copy gives a CHECK the later cast (A8, A5; T3001 in another form)](bugs/T5104-a-copy-gives-a-check-the-later-cast.md)
+- [T5105: A REVOKE from another database shuts out our logins (security.md:47; T4802 in another form)](bugs/T5105-a-revoke-from-another-database-shuts-out-our-logins.md)
+- [T5106: a REVOKE passed for a change by hand](bugs/T5106-a-revoke-passes-for-a-change-by-hand.md)
+- [T5107: A grant of tidemark.at is not enough (security.md:47)](bugs/T5107-a-grant-of-at-is-not-enough.md)
+- [T5108: The client still narrows after a migration (S12; T4109 in other forms)](bugs/T5108-the-client-still-narrows-after-a-migration.md)
+- [T5109: Commit ignores a batch's lock_timeout (L3)](bugs/T5109-commit-ignores-a-lock-timeout.md)
+- [T5201: a restore lacked an index that both sides had got by hand](bugs/T5201-a-restore-lacks-what-both-got-by-hand.md)
+- [T5202: a rebuild that had stalled gave a deposed primary its leases back](bugs/T5202-a-stalled-rebuild-revives-a-deposed-primary.md)
+- [T5204: a revocation at a rebuilt desk disowns what an earlier one vouched for (a lead of t-ops)](bugs/T5204-a-revocation-disowns-an-earlier-ones-archive.md)
+- [T5205: a restore failed for want of a function that it had left out](bugs/T5205-a-row-needs-an-object-that-is-left-out.md)
