@@ -807,3 +807,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [T5202: a rebuild that had stalled gave a deposed primary its leases back](bugs/T5202-a-stalled-rebuild-revives-a-deposed-primary.md)
 - [T5204: a revocation at a rebuilt desk disowns what an earlier one vouched for (a lead of t-ops)](bugs/T5204-a-revocation-disowns-an-earlier-ones-archive.md)
 - [T5205: a restore failed for want of a function that it had left out](bugs/T5205-a-row-needs-an-object-that-is-left-out.md)
+- [T5301: a statement with an old snapshot reached a partition that was being detached](bugs/T5301-an-old-snapshot-meets-a-detach.md)

@@ -189,3 +189,21 @@ func TestAShardCannotMoveAwayFromWhatStillWritesToIt(t *testing.T) {
 			move+drop+`; `+prepare, `ROLLBACK PREPARED 'tidemark:n1:move'`, drop)
 	}
 }
+
+// PostgreSQL counts a partition that is being detached for a snapshot from before that began.
+func TestAStatementWithAnOldSnapshotMeetsAHalfDetachedPartition(t *testing.T) {
+	w := startSchemaTwins(t)
+	late, reader := w.primary.Connect("app"), w.primary.Connect("app")
+	w.replicates("CREATE TABLE t (id int) PARTITION BY LIST (id); CREATE TABLE t1 PARTITION OF t FOR VALUES IN (1); INSERT INTO t VALUES (1)")
+	w.exec(late, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+	w.exec(reader, "BEGIN; TABLE s.t")
+	ended := w.startBlocked(w.app, "ALTER TABLE t DETACH PARTITION t1 CONCURRENTLY")
+	w.exec(w.admin, fmt.Sprintf("SELECT pg_cancel_backend(%d)", w.app.PgConn().PID()))
+	<-ended
+	w.exec(reader, "COMMIT")
+	if _, err := late.Exec(t.Context(), "ALTER TABLE s.t ADD chance float8 DEFAULT random()"); err != nil && database.ServerError(err).Code != "0A000" {
+		t.Fatal(err)
+	}
+	w.exec(late, "COMMIT")
+	w.ship()
+}
