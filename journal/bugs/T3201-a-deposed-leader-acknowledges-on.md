@@ -23,3 +23,6 @@ goes on. Such a successor now waits for a silent partner, as one on another mach
 the bug lasts until every process has been restarted. If an operator goes on without a silent partner, by `tidemark unfence`, that partner is not told.
 
 **The tests** are `TestALeaderAcknowledgesNothingOnceItsSuccessorIsAdmitted` and `TestASuccessorWaitsForAPartnerThatCouldStillAnswerItsLeader`, in `internal/lease`.
+
+**A test that it outdated.** `TestAServerTakesOverFromADeadOneWhoseTimelineHasTheSameNumber` kills the coordinators before it promotes a primary's replica. It failed in a run where the leader had found its partner among them half a second earlier,
+since the successor now waits for that partner. The test now always waits for the partner, and starts the primary's coordinators again before the promotion.
