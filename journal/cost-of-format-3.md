@@ -29,3 +29,13 @@ The newer commit had the quieter host in every pair, and still used more CPU and
 | Age p99, ms | 299, 140, 131 | 150, 143, 138 |
 | Primary's CPU, µs a transfer | 885, 900, 871 | 954, 1,012, 1,018 |
 | Agents' CPU, µs a transfer | 369, 391, 373 | 557, 587, 591 |
+
+The same again at 1a158a83, with the later fixes. No run had a violation.
+
+| | 4978ca28 | 1a158a83 |
+|---|---|---|
+| Commit p50, ms | 2.88, 2.71, 2.53 | 4.31, 3.77, 3.79 |
+| Commit p99, ms | 74.0, 11.4, 9.9 | 26.5, 16.4, 18.1 |
+| Age p99, ms | 384, 140, 136 | 149, 141, 148 |
+| Primary's CPU, µs a transfer | 958, 891, 856 | 1,030, 986, 999 |
+| Agents' CPU, µs a transfer | 412, 396, 375 | 607, 579, 592 |
