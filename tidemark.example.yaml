@@ -20,11 +20,11 @@ exclude_schemas: [scratch]
 state_dir: /var/lib/tidemark
 
 # Optional. The least time between two sync points. Shorter keeps the standby fresher, and costs more work.
-# With hundreds of nodes, 100ms keeps the coordinator under one core.
+# With hundreds of nodes, 100ms keeps the coordinator under one core. It is fixed by "tidemark init".
 interval: 20ms
 
 # Optional. How long a server may go on committing without hearing from etcd. A failover waits this long, and etcd can
-# be away for about two thirds of it before writes stop.
+# be away for about two thirds of it before writes stop. It is fixed by "tidemark init".
 lease: 6s
 
 # Optional. What each agent may use.
@@ -66,14 +66,14 @@ tls:
   dir: /etc/tidemark/tls # "tidemark certs" fills it; a relative path starts at this file
   disabled: false        # true sends plain text and lets anyone who can connect do anything
 
-# Optional. Commands for /bin/sh. docs/hooks.md says when each runs, and what it is told. By default there are none.
+# Optional. Commands for /bin/sh. docs/operating/hooks.md says when each runs, and what it is told. By default there are none.
 hooks:
   before_seal: "" # just before a switchover stops writes; if it fails, the switchover is aborted
   after_open: ""  # once $TIDEMARK_TO takes writes in a new epoch; it is run until it succeeds
   fence: ""       # stops the cluster or server in $TIDEMARK_FENCE, before a command relies on your word that it is down
   timeout: 1m     # then a hook is killed, and counts as failed
 
-# Optional. The standby's coordinator can begin a failover by itself. Read docs/automatic-failover.md first.
+# Optional. The standby's coordinator can begin a failover by itself. Read docs/operating/automatic-failover.md first.
 failover:
   automatic: false # true gives up the commits that had not crossed the link, without asking anybody
   after: 7s        # for so long no node of the primary has renewed its lease; at least the lease

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/jackc/pgx/v5"
 )
 
 // maxRebuffs bounds the retries of a refusal that a handoff does not explain: the same server says again and again that
@@ -52,14 +50,15 @@ func (c *Client) run(ctx context.Context, shards []string, work func(*attempt) e
 		case lost:
 			retry = sleep(ctx, probeEvery)
 		case isOvertaken(err): // it has waited a second already
-		case isMissing(err):
-			retry = c.haveMoved(ctx, t)
-		case isFenced(err) || isStalePlan(err):
+		case errors.Is(err, errMoved):
+		case isFenced(err) || isStalePlan(err) || isOutdated(err):
 			if servers := t.servers(); servers != rebuffedBy {
 				rebuffs, rebuffedBy = 0, servers
 			}
 			rebuffs++
 			retry = rebuffs <= maxRebuffs
+		case isMissing(err):
+			retry = c.haveMoved(ctx, t)
 		default:
 			retry = false
 		}
@@ -83,10 +82,13 @@ func (t *attempt) try(ctx context.Context, deadline time.Time, work func(*attemp
 		failed := err != nil && t.receipt.Outcome == Refused && !isFenced(err)
 		t.finish(ctx, failed)
 		cause := err
-		wasFenced := slices.ContainsFunc(t.legs, func(l *leg) bool { return l.foundFenced })
-		if failed && wasFenced && !errors.Is(err, ctx.Err()) {
+		var doubt error
+		for _, l := range t.legs {
+			doubt = firstOf(doubt, l.notPrimary)
+		}
+		if failed && doubt != nil && !errors.Is(err, ctx.Err()) {
 			// The caller must not take it for an answer, such as that there is no such account. So it is not wrapped.
-			err = fmt.Errorf("%w, so this may rest on old rows: %v", errFenced, cause)
+			err = fmt.Errorf("%w, so this may rest on old rows: %v", doubt, cause)
 		}
 		for _, l := range t.legs {
 			if isFenced(err) && l.route != nil {
@@ -116,12 +118,10 @@ func (t *attempt) connect(ctx context.Context, deadline time.Time) error {
 	}
 	t.home = t.legOf[0]
 	t.receipt.Node = t.home.node.name
-	if len(t.legs) > 1 {
-		// A node without a primary must not keep the others' connections from their other users.
-		for _, l := range t.legs {
-			if _, err := l.node.primary(ctx, deadline); err != nil {
-				return err
-			}
+	// A node without a primary must not keep the others' connections from their other users.
+	for i, l := range t.legOf {
+		if err := t.client.awaitOwner(ctx, deadline, l.node, t.shards[i]); err != nil {
+			return err
 		}
 	}
 	for _, l := range t.legs {
@@ -238,14 +238,7 @@ func (t *attempt) finish(ctx context.Context, failed bool) {
 		switch {
 		case !l.prepared:
 			// The caller may act on what it read, even though it did not commit.
-			if conn.PgConn().TxStatus() != 'I' {
-				_, err = conn.Exec(ctx, `ROLLBACK`)
-			}
-			if err == nil {
-				var clock int64
-				err = conn.QueryRow(ctx, `SELECT tidemark.clock(), tidemark.current_epoch() IS NULL`, pgx.QueryExecModeExec).Scan(&clock, &l.foundFenced)
-				t.client.Observe(Timestamp(clock))
-			}
+			t.client.Observe(l.rollBackAndAsk(ctx))
 		case t.receipt.Outcome == Committed:
 			err = t.commitPart(ctx, l, t.receipt.Timestamp)
 		case t.receipt.Outcome == Refused:

@@ -2,9 +2,12 @@ package client
 
 import (
 	"context"
+	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 )
 
@@ -23,8 +26,8 @@ type leg struct {
 	prepared bool
 	ticket   string // of its prepared part
 	err      error
-	// foundFenced says that the server took no writes when it was last asked on this leg.
-	foundFenced bool
+	// notPrimary is or wraps errFenced if the server was asked on this leg whether it takes writes, and did not say yes.
+	notPrimary error
 }
 
 func (l *leg) connect(ctx context.Context, deadline time.Time) (err error) {
@@ -32,8 +35,44 @@ func (l *leg) connect(ctx context.Context, deadline time.Time) (err error) {
 		return err
 	}
 	l.unwatch = l.node.watch()
-	l.conn, err = l.route.pool.Acquire(ctx)
+	if l.conn, err = l.route.pool.Acquire(ctx); err == nil {
+		preparedOn(l.conn.Conn()).forgetBefore(l.node.generation.Load())
+	}
 	return err
+}
+
+// rollBackAndAsk ends the leg's transaction, and sets notPrimary. It gives the server's clock, or 0.
+//
+// Both go in one message, because a pooler could send a second one to another server. A replica has no clock, and answers with an
+// error. That, like any other failure, leaves it open whether the rows that were read are the primary's.
+func (l *leg) rollBackAndAsk(ctx context.Context) Timestamp {
+	clock, open, err := l.ask(ctx)
+	if err != nil {
+		l.notPrimary = fmt.Errorf("%w, or could not say that it is not (%v)", errFenced, err)
+	} else if !open {
+		l.notPrimary = errFenced
+	}
+	return clock
+}
+
+func (l *leg) ask(ctx context.Context) (clock Timestamp, open bool, err error) {
+	conn, sql := l.conn.Conn().PgConn(), `SELECT tidemark.clock(), tidemark.current_epoch()`
+	if conn.IsBusy() {
+		// The caller has left a result open. The pool closes such a connection, which rolls it back.
+		if conn, err = pgconn.ConnectConfig(ctx, &l.route.config.ConnConfig.Config); err != nil {
+			return 0, false, err
+		}
+		defer conn.Close(ctx)
+	} else if conn.TxStatus() != 'I' {
+		sql = `ROLLBACK; ` + sql
+	}
+	results, err := conn.Exec(ctx, sql).ReadAll()
+	if err != nil {
+		return 0, false, err
+	}
+	row := results[len(results)-1].Rows[0]
+	reading, err := strconv.ParseInt(string(row[0]), 10, 64)
+	return Timestamp(reading), row[1] != nil, err
 }
 
 // release gives the connection back, and reports whether err came from losing the server.
@@ -49,12 +88,15 @@ func (l *leg) release(ctx context.Context, err error) (lost bool) {
 	} else {
 		conn := l.conn.Conn()
 		lost = conn.IsClosed() && !isArgumentError(err)
+		if isOutdated(err) {
+			l.node.generation.Add(1)
+		}
 		p := preparedOn(conn)
 		if len(p.untold) > 0 {
 			l.node.repertoire.learn(p.untold)
 			p.untold = nil
 		}
-		if !conn.IsClosed() && (isStalePlan(err) || len(p.statements) > maxPrepared) {
+		if !conn.IsClosed() && (isStalePlan(err) || len(p.statements)+len(p.forgotten) > maxPrepared) {
 			conn.Close(ctx)
 		}
 		l.conn.Release()

@@ -10,7 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-// What a server says of tidemark.max_loss. docs/reference/sql.md has the meanings.
+// What a server says of tidemark.max_loss. docs/concepts/max-loss.md and docs/reference/sql.md have the meanings.
 const (
 	refusalCode     = "TM001"
 	unprotectedCode = "TM002"

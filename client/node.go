@@ -36,6 +36,7 @@ type node struct {
 	index      int
 	endpoints  []*endpoint
 	repertoire repertoire
+	generation atomic.Int64 // rises whenever a prepared statement may have been outdated by a schema change
 
 	trusted atomic.Pointer[route] // current, or nil while that is in doubt
 

@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -90,5 +91,8 @@ func isOvertaken(err error) bool {
 	return ok && e.Code == "40001" && e.SchemaName == "tidemark"
 }
 
-// isMissing says whether a table or a schema was not there, as after a shard has moved.
-func isMissing(err error) bool { return sqlState(err) == "42P01" || sqlState(err) == "3F000" }
+// isMissing says whether a table, a schema, a function or a type was not there, as after a shard has moved. A prepared statement looks up its
+// parameters' types by their OIDs, which gives an internal error.
+func isMissing(err error) bool {
+	return slices.Contains([]string{"42P01", "3F000", "42883", "42704", "XX000"}, sqlState(err))
+}

@@ -49,13 +49,46 @@ func stepsOf(ctx context.Context, conn *pgx.Conn, batch *pgx.Batch, steps []step
 type prepared struct {
 	statements map[string]*pgconn.StatementDescription // nil if the connection may not keep any
 	untold     []step                                  // prepared since the node's repertoire was last told
+	// forgotten are those that the server still has, and that must be prepared anew before they are used.
+	forgotten map[string]bool
+	// generation is the node's, as of the statements.
+	generation int64
+}
+
+// forgetBefore has every statement prepared anew, if one has been found outdated on the node since they were.
+func (p *prepared) forgetBefore(generation int64) {
+	if p.generation == generation {
+		return
+	}
+	p.generation = generation
+	for sql := range p.statements {
+		p.forgotten[sql] = true
+	}
+	clear(p.statements)
+}
+
+// outdatedError is the failure of a statement that may only have been prepared before a schema change. A prepared statement keeps
+// the types of its parameters, and the server parses it again with those.
+type outdatedError struct{ error }
+
+func (e outdatedError) Unwrap() error { return e.error }
+
+// isTypeMismatch lists a wrong type, a missing or ambiguous operator or function, a missing cast, a value that the type does not take,
+// and a type that is gone.
+func isTypeMismatch(err error) bool {
+	return slices.Contains([]string{"42804", "42883", "42725", "42846", "22P02", "42704", "XX000"}, sqlState(err))
+}
+
+func isOutdated(err error) bool {
+	_, ok := errors.AsType[outdatedError](err)
+	return ok
 }
 
 func preparedOn(conn *pgx.Conn) *prepared {
 	const key = "tidemark.prepared"
 	p, ok := conn.PgConn().CustomData()[key].(*prepared)
 	if !ok {
-		p = &prepared{}
+		p = &prepared{forgotten: map[string]bool{}}
 		if conn.Config().DefaultQueryExecMode == pgx.QueryExecModeCacheStatement {
 			p.statements = map[string]*pgconn.StatementDescription{}
 		}
@@ -75,6 +108,10 @@ func statementName(sql string) string {
 func (p *prepared) add(ctx context.Context, conn *pgx.Conn, steps []step) error {
 	var fresh []step
 	for _, s := range steps {
+		if kept := p.statements[s.sql]; kept != nil && mayRound(kept.ParamOIDs, s.args) {
+			delete(p.statements, s.sql)
+			p.forgotten[s.sql] = true
+		}
 		if p.statements != nil && !s.once && p.statements[s.sql] == nil && !slices.ContainsFunc(fresh, func(f step) bool { return f.sql == s.sql }) {
 			fresh = append(fresh, s)
 		}
@@ -84,12 +121,18 @@ func (p *prepared) add(ctx context.Context, conn *pgx.Conn, steps []step) error 
 	}
 	pipeline := conn.PgConn().StartPipeline(ctx)
 	for _, s := range fresh {
+		if p.forgotten[s.sql] {
+			pipeline.SendDeallocate(statementName(s.sql))
+		}
 		pipeline.SendPrepare(statementName(s.sql), s.sql, s.types)
 	}
 	err := pipeline.Sync()
 	for i := 0; err == nil && i < len(fresh); i++ {
 		var result any
-		result, err = pipeline.GetResults()
+		if result, err = pipeline.GetResults(); err == nil && p.forgotten[fresh[i].sql] {
+			delete(p.forgotten, fresh[i].sql)
+			result, err = pipeline.GetResults()
+		}
 		if description, ok := result.(*pgconn.StatementDescription); ok {
 			description.Name = statementName(fresh[i].sql)
 			description.SQL = fresh[i].sql
@@ -121,8 +164,17 @@ type exchange struct {
 // statement that fails.
 func send(ctx context.Context, conn *pgx.Conn, steps []step) (x exchange) {
 	p := preparedOn(conn)
+	known := len(p.untold)
 	if x.err = firstOf(ctx.Err(), p.add(ctx, conn, steps)); x.err != nil {
 		return x
+	}
+	// blame gives a step's error as that of an outdated statement, if it may be one.
+	blame := func(failed step, err error) error {
+		isFresh := slices.ContainsFunc(p.untold[known:], func(s step) bool { return s.sql == failed.sql })
+		if p.statements[failed.sql] != nil && !isFresh && len(failed.args) > len(failed.types) {
+			return outdatedError{err}
+		}
+		return err
 	}
 	pipeline := conn.PgConn().StartPipeline(ctx)
 	var encoder pgx.ExtendedQueryBuilder
@@ -133,7 +185,7 @@ func send(ctx context.Context, conn *pgx.Conn, steps []step) (x exchange) {
 			conn.PgConn().Conn().Close()
 			pipeline.Close()
 			conn.Close(ctx)
-			return exchange{err: &argumentError{s.sql, err}}
+			return exchange{err: blame(s, &argumentError{s.sql, err})}
 		}
 		if description != nil {
 			pipeline.SendQueryStatement(description, encoder.ParamValues, encoder.ParamFormats, slices.Clone(encoder.ResultFormats))
@@ -162,7 +214,9 @@ func send(ctx context.Context, conn *pgx.Conn, steps []step) (x exchange) {
 		}
 	}
 	if err := pipeline.Close(); x.done < len(steps) {
-		x.err = firstOf(x.err, err)
+		if x.err = firstOf(x.err, err); isTypeMismatch(x.err) {
+			x.err = blame(steps[x.done], x.err)
+		}
 	}
 	return x
 }

@@ -22,6 +22,8 @@ const (
 	relistEvery = 20 * time.Millisecond
 	// secondOpinion is how long a new client waits for a second node's shards, once it has the first one's.
 	secondOpinion = time.Second
+	// lookElsewhereEvery is how often the other nodes are asked for a shard whose own has no primary.
+	lookElsewhereEvery = time.Second
 )
 
 // shardMap remembers which node has each shard. It may be stale: then a statement finds no table, and we look again.
@@ -35,6 +37,7 @@ type shardMap struct {
 	secondOpinion time.Duration
 
 	listing singleflight.Group
+	looking singleflight.Group // by shard, or "" for the one round of listings that those share
 	mu      sync.Mutex
 	listed  [][]string // by node
 	first   *node      // to list its shards
@@ -115,12 +118,13 @@ func (c *Client) list(n *node) <-chan singleflight.Result {
 			l := &leg{node: n}
 			err := l.connect(ctx, deadline)
 			var shards []string
+			var fenced bool
 			if err == nil {
 				err = l.conn.QueryRow(ctx, `SELECT ARRAY(SELECT name::text FROM tidemark.shards ORDER BY 1), tidemark.current_epoch() IS NULL`,
-					pgx.QueryExecModeExec).Scan(&shards, &l.foundFenced)
+					pgx.QueryExecModeExec).Scan(&shards, &fenced)
 			}
 			lost := l.release(ctx, err)
-			if l.foundFenced { // a former primary lacks the shards that have come since
+			if fenced { // a former primary lacks the shards that have come since
 				n.doubt(l.route)
 				lost = true
 				err = errFenced
@@ -260,6 +264,41 @@ func (c *Client) find(ctx context.Context, shard string) (*node, error) {
 			return nil, fmt.Errorf("%w %q", ErrNoShard, shard)
 		}
 	}
+}
+
+// errMoved is the cause when a call has waited for a node that no longer has its shard.
+var errMoved = errors.New("the shard has moved to another node")
+
+// awaitOwner waits until the node that had a shard has a primary. One that is retired or down cannot say that the shard has left it,
+// so the others are asked meanwhile.
+func (c *Client) awaitOwner(ctx context.Context, deadline time.Time, n *node, shard string) error {
+	for n.trusted.Load() == nil {
+		_, err := n.primary(ctx, time.Now().Add(min(lookElsewhereEvery, time.Until(deadline))))
+		if err == nil || errors.Is(err, ErrClosed) {
+			return err
+		}
+		c.lookElsewhere(shard)
+		if ctx.Err() != nil || !time.Now().Before(deadline) {
+			return err
+		}
+		if c.shards.owner(shard) != n {
+			return errMoved
+		}
+	}
+	return nil
+}
+
+// lookElsewhere works in the background, so that a caller with little patience leaves the answer for the next.
+func (c *Client) lookElsewhere(shard string) {
+	c.shards.looking.DoChan(shard, func() (any, error) {
+		<-c.shards.looking.DoChan("", func() (any, error) {
+			for _, n := range c.nodes {
+				c.list(n)
+			}
+			return sleep(c.life, lookElsewhereEvery), nil
+		})
+		return nil, c.settle(c.life, shard)
+	})
 }
 
 // haveMoved asks the nodes of a failed transaction whether they still have its shards.

@@ -136,6 +136,7 @@ func (n *node) warm(s *spare, connections int, steps []step) {
 // schema change that the standby is applying.
 func (n *node) rehearse(s *spare, conn *pgxpool.Conn, steps []step) {
 	p := preparedOn(conn.Conn())
+	p.forgetBefore(n.generation.Load())
 	for i := 0; i < len(steps) && s.idle.Err() == nil && !conn.Conn().IsClosed(); i++ {
 		ctx, cancel := context.WithTimeout(n.client.life, warmTimeout)
 		if err := p.add(ctx, conn.Conn(), steps[i:i+1]); sqlState(err) != "" {

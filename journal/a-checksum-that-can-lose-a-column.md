@@ -123,7 +123,10 @@ Damage was what broke:
 
 - **The agents crashed** as `verify --deep` or `repair` named the damaged rows of a table with no binding and any value of over 512 bytes. The sketch asked such a table for its key. Mended.
 - **A busy row with a damaged large value could not be repaired.** The search for rows assumed that a damaged row stops the stream when it changes. The sketch now also has each row's key and large
-  values as one item, and the mend of a row that has moved on names only those. That does not find a row whose value the damage has made small (N98), nor does it follow a damaged primary.
+  values as one item, and the mend of a row that has moved on names only those. That does not follow a damaged primary.
+- **Nor did it find a row whose value the damage had made small (N98).** Such a row has no such item, and history's outline no longer led to it. A verification now takes the stored value for the omitted one if the
+  rest of the row fits, and one more scan fetches the row by the key that the primary's item gave. A read at D still refuses it.
+  At first, two scans at one U found a row both whole and moved, and the checksum refused the double mend.
 
 ## An independent review of conditions
 

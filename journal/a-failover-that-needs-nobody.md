@@ -53,10 +53,26 @@ A link and a witness that fail together, of which only the witness returns, did 
 | Withhold while the primary's coordinator has its seat in etcd | A region that has lost all its servers and nothing else would need a person. |
 | **The same, but only if that coordinator does not answer** | Chosen (`link_cut`). Nobody may write until the link is mended or an operator decides. |
 
-With all of the primary's coordinators dead as well, it still fires (N110). The model has neither lapses that last nor this rule.
+With all of the primary's coordinators dead as well, it still fired (N110). See below.
 
 **Whoever forgot the setting on etcd's members** was told by `status` that the failover would begin, until the region was lost. The elected coordinator now sends the first fence every 5 s with a comparison that cannot hold, and `status` warns if the guard refuses it.
 
 **`false-alarms` took the cost from `status`,** which counts up to the present while the primary lives. After a late renewal the failover could rightly have begun. It now also waits for a renewal 4 s after shipping has stopped.
 
 What held, under load and with `max_loss: 1s`: a region that is killed, frozen or cut off (8.0 to 8.6 s); a coordinator that dies once it has begun (three times); and a paused standby, which took over only after `resume`.
+
+## Signs of life (N110)
+
+In N110 the primary's agents reached etcd all along, and said nothing there, since a renewal is all that they ever wrote.
+
+| Option | Verdict |
+|---|---|
+| Withhold after any outage of etcd since the last renewal | A lost region often takes an election with it, and a new coordinator knows of no outage. |
+| Renew in etcd, and give the server nothing | `status` would call the primary alive, an operator's failover would wait, and the cost would grow with no commit. |
+| **A key of its own, written once a second while a node has under a third of its lease and its server answers** | Chosen. A healthy fleet writes none, and the lookout reads it in the request that it made anyway. |
+
+The first fence compares those keys too. In `model/automatic.pml` a lease that has lapsed behind a cut link may now stay so, and Spin finds a needless failover without the signs, and without that comparison.
+
+**What cannot be known.** Take two histories. In one the region dies just after a renewal. In the other it is cut off from both other sites at that moment, and acknowledges writes for one more lease.
+The standby and etcd see the same in both, for ever. To wait for a person in the second is to wait in the first. So only the primary can hold the loss to `failover.max_loss`, by withholding replies whenever it has not
+heard of the secured watermark for that long. A cut link or a slow election would then stop replies, which is what `tidemark.max_loss` offers to those who want it.

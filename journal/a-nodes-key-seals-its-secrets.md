@@ -4,8 +4,8 @@
 
 ## The problem
 
-The archive left secrets out, by a list of names. That failed in both directions. A node with a new disk had no passwords ([D4c](D4c-a-refill-on-a-new-disk.md)), and one with an old disk
-had another object's ([D4l](D4l-a-swap-that-an-old-disk-missed.md)). An option called `api_key` ([D4m](D4m-a-secret-that-is-not-named-like-one.md)), `ALTER ROLE ... SET app.jwt_secret`, and every custom setting
+The archive left secrets out, by a list of names. That failed in both directions. A node with a new disk had no passwords ([D4c](bugs/D4c-a-refill-on-a-new-disk.md)), and one with an old disk
+had another object's ([D4l](bugs/D4l-a-swap-that-an-old-disk-missed.md)). An option called `api_key` ([D4m](bugs/D4m-a-secret-that-is-not-named-like-one.md)), `ALTER ROLE ... SET app.jwt_secret`, and every custom setting
 of a session whose default called `current_setting` (G4) were in the archive in clear. Ten fixes had built eight tables to carry secrets past a refill by name.
 
 ## What was chosen

@@ -36,3 +36,50 @@ A kill after the drop led to a copy. A failover back to that node asked for cons
 
 `reach.c` raised one error that PostgreSQL does not: it looked up the source of a `LIKE` inside `CREATE SCHEMA ... AUTHORIZATION` with the caller's rights. It no longer looks that up.
 PostgreSQL's `alter_table`, `privileges`, `create_table_like` and `event_trigger` gave no stop and no difference.
+
+## What the outside check had excused
+
+It let a copy pass if a shard had moved, or `EXPLAIN ANALYZE` had made a table, since the base snapshot. The second was a kind that `reach.c` had overlooked: it is recorded just as `CREATE TABLE AS` is, and now lists its schemas.
+The first is open (Y5e). A rename would have to list both names, and a reload would have to follow a schema from one to the other. That was not tried.
+
+## The rules in full, as of format 2
+
+The manual gives only what a user needs of these.
+
+### Rejoin
+
+The old primary stays fenced and untouched until you run it. Then each of its nodes:
+
+1. finishes its prepared transactions as their homes decided;
+2. reads from its own log every commit above U, and stores it in `tidemark.lost_writes`;
+3. undoes those commits;
+4. scans every table, and compares it with its twin's checksum at the sync point;
+5. follows its twin.
+
+The report has a line for each transaction, in order of timestamp. Values are PostgreSQL's text. One that is not valid UTF-8, as can happen
+in a database with another encoding, is given as `{"hex": "4dfc6c6c6572"}`: the bytes of its [row image](../docs/reference/formats.md).
+
+```json
+{"node": "n0", "timestamp": "1799055703380112", "time": "2027-01-04T09:41:43.380112Z", "lsn": "0/2289CA0", "xid": 7431,
+ "changes": [{"op": "update", "schema": "shard_0017", "table": "accounts",
+              "before": {"id": "34012", "balance": "1000000"}, "after": {"id": "34012", "balance": "999950"}}]}
+```
+
+A report may lack the large values that an update left alone. It then names their columns in `unchanged`.
+
+A transaction across nodes has a line for each node, with the same timestamp, and `lost_transactions` counts lines. The report has
+every transaction above U that was acknowledged. It may also have some whose clients never got an answer.
+
+| If | Then |
+|---|---|
+| a lost transaction truncated a large table | The statement is reported, and that table alone is restored from the archive. If that fails, the node is copied again. |
+| a lost transaction changed the schema | It is reported, with `"op": "schema"` and its SQL. The scan then checks that the report explains every row. The schemas that it reached are restored from the archive, and the rest are rewound. The node is copied again if that fails, if another schema depends on those, or if the change reached `public`, a role or anything else outside a schema. |
+| the same, after certain published changes | Until the next base snapshot, these also cost a copy: a statement whose reach is not known, such as `ALTER SCHEMA ... RENAME` in a shard's move, `CREATE EXTENSION` or `DROP ROLE`; and, after a migration of those schemas, a change to a role or to a schema that the migration names or searches. |
+| the slot is gone or was made anew, the disk is an old one, a page or the log cannot be read, or the scan finds a difference | The report would be incomplete, so the node stops (`unreported_writes`). Save what you need, then pass `--discard-unreported`. |
+| the disk is empty | The node is copied again, and the command says that nothing is known of its losses. Another node that holds a prepared part of a transaction with that home rolls it back, logs its identifier, and is named as incomplete too. |
+| the node had rejoined, and comes back with an older disk | If its report was complete, it saves what that disk shows and is copied again by itself. If not, this disk may hold what was missing, so `status` asks for another `rejoin`. |
+
+The command names the nodes whose report may be incomplete, in JSON as `incomplete`. After a switchover it gives the report of the last failover
+again. It then also names the nodes that have been retired, added or given a new disk since. If the file holds another report, that is kept as `FILE.1`, or under the next free number.
+
+Do not wait too long. Both sides keep their WAL for the rejoin, and beyond `max_slot_wal_keep_size` it needs a copy.

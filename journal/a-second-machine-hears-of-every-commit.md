@@ -6,10 +6,10 @@
 
 Five known issues had one cause. A reply left a server before any other machine knew of the commit.
 
-- [N58](N58-a-machine-whose-clocks-were-frozen.md): a machine that was frozen with its clocks woke with the rest of its lease. The only fix made each commit wait for another site, and was off.
-- [K5b](K5b-the-machine-restarts-too.md): a disk from just before a commit looked like one that had crashed then.
-- [N93](N93-a-restored-etcd-and-an-old-disk.md) and N31c: only etcd knew how far a node had come, and etcd had been restored.
-- [N82](N82-a-rebuild-before-a-new-leaders-first-lease.md): its fix had been undone, because admission was too weak to vouch for a disk.
+- [N58](bugs/N58-a-machine-whose-clocks-were-frozen.md): a machine that was frozen with its clocks woke with the rest of its lease. The only fix made each commit wait for another site, and was off.
+- [K5b](bugs/K5b-the-machine-restarts-too.md): a disk from just before a commit looked like one that had crashed then.
+- [N93](bugs/N93-a-restored-etcd-and-an-old-disk.md) and N31c: only etcd knew how far a node had come, and etcd had been restored.
+- [N82](bugs/N82-a-rebuild-before-a-new-leaders-first-lease.md): its fix had been undone, because admission was too weak to vouch for a disk.
 
 N58's entry argued that only another site can tell a frozen server. That is so only if the whole region is frozen. Any machine whose clock ran on can say that a lease has ended.
 
@@ -84,7 +84,7 @@ and whoever waits takes away what its own clock has gained on that. The long wai
 
 ## Alternating runs against d7e65c0c
 
-[The figures](../docs/performance.md#the-cost-of-hearing-every-commit) are of all the round's rules together, and the exchange was not measured alone. With a replica there is no exchange, and the median
+[The figures](earlier-figures.md#the-cost-of-hearing-every-commit) are of all the round's rules together, and the exchange was not measured alone. With a replica there is no exchange, and the median
 moved from 2.74 to 2.88 ms, inside the spread. So most of the 0.66 ms without one is the exchange, and the goal of 0.5 is missed.
 
 We had expected one exchange to serve many commits. At 2,000 a second on a node it serves about one, and each costs four wake-ups of a sleeping process: about 200 µs of the primary's CPU and 80 of the agent's.
@@ -98,3 +98,37 @@ With seed 14105 two leaders came back with old disks. Their agents refused them 
 The check did as it was told, and erased the only disks of the region that had the commits. `status` now names the disk first, and no advice for a primary's missing replica says to replace one that is ahead.
 
 With seed 14106 a server that had been frozen with its clocks said for 4.6 s that it was the primary, though it acknowledged nothing. Only a commit asks the partner. That is open, as N58f.
+
+## The rules in full, as of format 2
+
+The manual gives only what a user needs of these.
+
+### A second machine hears of every commit
+
+Two faults leave no trace on the machine that they hit. A hypervisor can freeze it with all its clocks until after a failover, so that it wakes with the rest of its lease.
+Or it can restart with a disk from just before a commit. So a reply waits until another machine has heard of the commit, and has said by its own clock that the lease had not ended.
+
+| The node has | Who hears | What it adds to a commit |
+|---|---|---|
+| A synchronous replica | The replica, whose acknowledgement carries its clock | Nothing. A write that changes nothing, and a transaction that only draws from a sequence, wait for the replica as other writes do. |
+| None | Its **partner**: the agent of one of the next two nodes, or else a coordinator of its cluster, or else one of the other cluster | One round trip to the partner, by UDP to the port on which it listens. Commits that are flushed together share it. If that gets no answer, commits use the partner's connection, which is slower. |
+| None, and its partner has been silent for 50 ms | etcd, at a renewal, which also names another partner | One renewal |
+
+There is nothing to configure. `SELECT * FROM tidemark.hearing()` shows a server's partner, which logs in as `tidemark_peer` or `tidemark_lease`, and keeps its notes in its `state_dir`.
+Run neighbouring nodes, and the coordinators, on different hypervisors. The wait comes after the transaction's locks are released.
+
+If neither a partner nor etcd answers, a commit that has been made gets no reply, and its connection is closed when the lease ends. After the first second of that, new writes wait
+before they commit, and fail with SQLSTATE 25006.
+
+A client that looks for the primary waits for the same word: a login for up to a second, and `SHOW transaction_read_only`, `tidemark.current_epoch()` and `GET /primary`.
+
+A partner has a commit's position, and not its rows. It makes sure that a lost commit is noticed. Only a synchronous replica keeps it.
+
+**If both machines are frozen together,** with their clocks, they wake as a healthy pair. The server then acknowledges writes until a wall clock is set right, for up to 6 s. Those would be in the
+report of lost writes (N58). After a forced failover the old etcd may even renew its lease, since nobody has seen a lapse (N58d). Have the hypervisor set the wall clock before the guest runs again,
+and do not resume a primary's machine from a memory snapshot.
+
+If you cannot rule that out, set `tidemark.commit_awaits_renewal = on` on every server of both clusters, and reload. A commit is then acknowledged only after a renewal
+that began once it was durable, which needs no clock. This does not help after a forced failover. It costs much: with a link of 80 ms a commit took 140 to 250 ms, and about 540 ms while the server's agent was down.
+Commits wait through each election in etcd. If renewals stop, every client that writes during the rest of the lease loses its connection, and cannot tell whether it has committed.
+[The journal](bugs/N58-a-machine-whose-clocks-were-frozen.md) has the measurements.

@@ -60,7 +60,7 @@ The cost while all is well was not measured. The compressed stream is encrypted 
 
 ## What is left
 
-The first two have since been [largely mended](U1c-a-disk-that-the-archive-still-needs.md).
+The first two have since been [largely mended](bugs/U1c-a-disk-that-the-archive-still-needs.md).
 
 1. **A disk that is lost before the node's first base snapshot (U1c).** The rows of those sync points are on one disk. The copy would have to write them to the archive as they arrive, and so wait for the archive.
 2. **A node that has been promoted or retired** has the only usable copy of what it owes for 2 s, and for as long as its twin is away too. A restore would have to apply frames.
@@ -105,3 +105,46 @@ spool now counts as fetching from the ledger's head. That was read from the logs
 
 A process remembered only the last identity of etcd. After a rebuild, as in a forced failover, a record from the etcd before it passed for a new deployment's, once the process had restarted. The former identities are
 now kept too. A reign never falls under one identity, and `init` and `rebuild` draw new ones, so we found no way in which the memory stops securing wrongly. `TestANodeWithTablesAndNoSpoolYetIsExpectedToFetch` covers the forecast.
+
+## The rules in full, as of format 2
+
+The manual gives only what a user needs of these.
+
+### The second spool
+
+Each standby node has a *partner* in its region: the next node's agent, or else a coordinator. The leader seals each frame with the node's key, and
+both keep it until the archive has its commits (`internal/standby/second`).
+
+- **A seal is reported once the partner has its frames,** and the primary's slot passes them once it has synced them. If no partner can take them,
+  the slot stays until the archive has them, and sync points wait before that costs the primary much.
+- **A partner that is silent for 300 ms is replaced.** The next gets all that the archive lacks from the leader's copy. The former is dropped only after that.
+- **A partner stands in for a leader that is silent for 300 ms.** The twin decides that, and sends it sealed frames (`ship.Relief`). The partner then tells the
+  coordinator what is secured. It does so only while its spool is *grounded*: a base snapshot or a replica leads to its first frame.
+- **A lost disk is refilled** from the archive and the second spool, also during a failover or after its swap. That needs nothing of the primary.
+
+### The second copy
+
+Until the archive has a commit, the node's *partner* keeps it in a second spool. That is the agent of the first server of the next node, or of the one after, or else
+a coordinator of the same cluster. The rows in it are sealed with the node's key. No sync point is published before the partner has its commits, and the primary's slot
+does not wait for the archive.
+
+The leader keeps the same frames, for the next partner. Each copy takes up to `agent.second_spool_mib` in `state_dir`, and at most a quarter of the room on its disk.
+When there is no more room, a node with no synchronous replica holds sync points back until the archive has caught up (`awaits_archive`).
+If no partner takes frames for another reason, the slot waits for the archive, and sync points wait once it keeps a sixteenth of `max_slot_wal_keep_size` for that.
+Changes are still received and secured meanwhile, until the node's own spool is full. Writes on the primary go on, and a handoff does not wait.
+While the archive fails a node with no replica, its twin also fetches the segments every 2 s, as far as `agent.second_spool_mib` goes, and delivers them later.
+
+### Salvage
+
+A standby node that comes back with an empty disk, or with one that is older than the primary's slot, restores the archive's last sync point into its own
+server. It applies the later ones from the second spool, or else from the primary's log, and then follows as before. `status` shows the stage `salvage`.
+No sync point is published meanwhile, but the secured watermark goes on. A failover waits for the node, and loses nothing.
+
+If the archive has no base snapshot for those sync points, the node is copied, undoes the changes since the first of them, and goes on from there. If the schema has changed, it moves the rows through the archive into the old schema, which it left with its twin after its copy.
+
+A node that has been promoted or retired keeps its second spool until its last sync points are archived. If it loses its disk first, give it an empty server.
+A retired node salvages them at once, and a promoted one when it is a standby again.
+
+The agent waits for an archive that is away, and for a silent partner if the primary's log no longer has those commits (`awaits_archive`). `tidemark recopy --accept-unarchived` ends a salvage, and gives up the sync points that it has not reached.
+The agent gives them up itself, logs an error and copies the node, only if nothing has their commits, or after three failures of another kind. `archive list` then shows the gap.
+It also copies a node whose secrets the archive lacked.

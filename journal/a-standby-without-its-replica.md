@@ -21,7 +21,7 @@ With one node and frozen machines, which reset no connection, D less the previou
 
 **What the first design overlooked.**
 
-- A promoted server that lacks the head was refused while its old leader was silent, since it might be an old backup ([R3](R3-an-empty-server.md)). The leader now notes in etcd from which batch it is solo. A server that has that batch is the true replica.
+- A promoted server that lacks the head was refused while its old leader was silent, since it might be an old backup ([R3](bugs/R3-an-empty-server.md)). The leader now notes in etcd from which batch it is solo. A server that has that batch is the true replica.
   The note is written in the background, because without it the old rule holds.
 - A stale replica may hold a batch that its leader later took back, and that reaches past a published U. Settling at the head would keep it, and that sync point could then be neither read nor archived there. A session now settles below the first sync point
   that has no batch. An old disk had the same flaw.
@@ -61,10 +61,27 @@ The timeline in `tidemark.pins` caught a promotion, but not an old disk, which b
 
 **What cannot be mended (N99).** Take a running server whose agent hears nobody. In one history etcd and the rest are down, nothing is published, and its rows are the newest, which is when an operator needs them most.
 In the other it is only cut off, and sync points go on through another server of its node. It sees the same in both, so it either answers in both or refuses in both. To refuse takes a lease for reading. Every standby would then be
-unreadable whenever etcd is, and each lost replica or leader would hold the fleet's sync points back for a lease, 2 s where it is now 250 ms. A read at a given sync point is right in both histories.
+unreadable whenever etcd is, and each lost replica or leader would hold the fleet's sync points back for a lease, 2 s where it is now 250 ms. A server whose agent is dead is in the same place.
+A read at a given sync point is right in both histories: the server either has that marker, with the batch before it in the same log, or refuses. We have since [paid for the lease](bugs/N99-a-standby-that-is-cut-off-was-still-read.md), though not for the wait.
 
 **Digests.** The comparison of a batch that is applied again was left out if another node took over a second. It now waits, which costs nothing: no new sync point can be published without that node either.
-It is still left out if that node answers, and has lost the digest too (N99b). Refusing there would have both nodes copied again after every loss of two leaders. What would mend it is each node's digest in the marker.
+It was still left out if that node answered, and had lost the digest too. See the last section.
 
 **What a review of this rule found.** A restored database, both sides of a forced failover, and a replica were read as before. Two cases were not: a standby that restarts while etcd has no quorum, and one that
 missed `remove --without-standby`, for good. Neither can know that its disk is current, so both still refuse. The error's hint and the runbook now lead to the statement that lifts the rule.
+
+## When no other node has the digest (N99b)
+
+A node's digest follows from the one before and the stream, and the stream's checksums are always compared. So a batch that is applied again can differ only where a repair or a copy came between.
+
+| Option | Verdict |
+|---|---|
+| Refuse whenever the sum cannot be made | Both nodes would be copied again after every loss of two leaders. |
+| Each node's digest in the marker | 1.9 kB a marker at 60 nodes and 16 kB at 500, which is 4 and 35 GB of ledger a day, sent to every node. |
+| Seal first, and compare once the other node has too | A schema change cannot be taken back, and a mismatch would not say which node is wrong. |
+| **Note the digest in etcd before the first batch after a repair or a copy is published** | Chosen. One write for each of those, and nothing else changes. |
+
+The node waits until that very batch is published, since the coordinator may pass over a target. That showed another flaw: a repair in a batch that was passed over was left out when the node applied the next sync point again.
+
+A rebuild keeps the notes. **What is left:** etcd has lost them, the node's disk has gone back to before the repair, and another node's has too. The node then sees just what it would see had there been no repair.
+We thought that only one of the first three options could do more. [A flag in the marker](bugs/N99b-every-note-of-a-repair-was-gone.md) does.

@@ -39,3 +39,21 @@ a lead which is smaller than the standby's lag. Carrying the primary's own lead 
 **What we saw.** `day-ahead` and `day-behind` step a clock on a running primary, at its start, on a replica that is promoted and on a
 standby that takes over. Every primary clock stayed within the bound, and `status` and `doctor` named the server each time. The lab
 can set only PostgreSQL's clock. A wrong clock under an agent or a coordinator is tested on the vote alone, in `truetime`.
+
+## The rules in full, as of format 2
+
+The manual gives only what a user needs of these.
+
+### Time
+
+No promise about rows or writers rests on a wall clock, while the monotonic clocks run. The meaning of U as a time of day does, and it rests on a majority.
+
+Every few seconds each agent and coordinator reads the wall clocks of etcd's members, the coordinators and a few agents. What most of
+the machines that answer show is the **agreed time**. It runs on by the monotonic clock. A primary slews towards its own wall clock only while
+that is within 250 ms of the agreed time, and gets no lease after a start until it has been told it. So one wrong clock moves no
+timestamp, whether it steps or is wrong from the start. `status`, `doctor` and an alert [name it](../docs/runbooks/wrong-clock.md).
+
+While most clocks are right, **a commit's timestamp is within 3 s of true time**, and as a rule within NTP's error. The rest is for
+what may push a clock ahead: another node by 1 s (`tidemark.max_clock_skew`), and a restart by 1 s. If a sync point's U is more than
+3 s beyond the time of its publication, `tidemark points --json` gives it `clock_ahead_ms`, and `restore --at` refuses that time. A
+lead that is smaller than the standby's lag does not show in this way, but `status` still warns of it.

@@ -84,7 +84,7 @@ A failover to an earlier point and a forced one already set `lost_until`. `hold 
 
 ## What is left
 
-- A node that is copied again has no commits from before its first new sync point. That time is refused (Y5b).
+- A node that is copied again has no commits from before its first new sync point. That time is refused ([Y5b](bugs/Y5b-an-instant-before-a-new-copy.md)).
 
 ## An independent review
 

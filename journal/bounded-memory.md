@@ -32,7 +32,7 @@ marks it and its reader swaps the two.
 Later the collector was told to run less often, to save CPU. The same scenario, with the copy and the archive added, then showed
 408 MiB. The soft limit, at three quarters of the budget, is what holds that.
 
-Still held whole: a row in a command such as `restore`, and in PostgreSQL itself. [U5](U5-a-long-row-in-a-rejoin.md) and [U5b](U5b-a-long-row-in-a-refill.md) mended the rejoin and the refill.
+Still held whole: a row in a command such as `restore`, and in PostgreSQL itself. [U5](bugs/U5-a-long-row-in-a-rejoin.md) and [U5b](bugs/U5b-a-long-row-in-a-refill.md) mended the rejoin and the refill.
 
 ## One transaction
 

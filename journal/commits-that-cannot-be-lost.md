@@ -30,7 +30,7 @@ clock would make every volatile function wait, and fail with a cut link. So they
 | **The watermark in etcd** | 144 ms | The first fence freezes it already. |
 | Only what two machines of the standby hold | The same | After a switchover, `secured_alone` lasted about 3 s, and every such commit would have been refused. With no archive and no replica it could never be used. |
 
-So the promise is that of the watermark, and [the manual](../docs/max-loss.md#what-it-takes-to-lose-one) says when that rests on one machine.
+So the promise was at first that of the watermark. That was [a bug](bugs/T2502-max-loss-rests-on-one-disk.md), and replies now wait for the last two together.
 
 A deposed primary goes on watching etcd. Its successor's sync points lie above the commits that were left behind, and so does the record of a fork, which even has the old epoch. The agent passes on neither.
 

@@ -2,7 +2,7 @@
 
 2027-01-08
 
-**The problem.** [C10c](C10c-a-difference-that-nobody-has-seen.md): a node's agent is down, another node's wall clock steps 200 ms ahead, and sync points hold a
+**The problem.** [C10c](bugs/C10c-a-difference-that-nobody-has-seen.md): a node's agent is down, another node's wall clock steps 200 ms ahead, and sync points hold a
 client's later commit without its earlier one. That entry argued that every reply would have to wait for the worst difference, 500 ms. It assumed that
 a clock follows its wall clock's steps, and that every pair of timestamps must be in order. Neither is needed.
 
@@ -52,3 +52,41 @@ node prevents. That keeps the id C10c and its script. A jump of a monotonic cloc
 A restarted server's clock stands up to 1 s ahead, gossip no longer passes that on, and the hold does not count it. With a lease granted by hand, a reply came 964 ms before other clocks could
 reach its line. In a deployment it holds, because no lease is given until the clock has run past its ceiling: ten restarts and crashes of one node gave no inversion in 3,400 pairs of commits.
 So the order now depends on that rule of the lease. Large fleets and a long silence were only read, and not run.
+
+## The rules in full, as of format 2
+
+The manual gives only what a user needs of these.
+
+### What a sync point keeps in order
+
+A sync point holds all commits up to a timestamp, so it keeps the order of timestamps. Suppose that a client commits A, and then B.
+
+| A and B are | A sync point that holds B holds A |
+|---|---|
+| On one node | Always. |
+| Parts of one transaction across nodes | Always, and the reverse too. |
+| On two nodes, and B's transaction calls `tidemark.observe()` with A's `tidemark.last_commit_ts()` | Always. The Go package does that by itself. |
+| On two nodes, and A's session has set `tidemark.order_delay` | If the second node's clock is behind the first's by less than that delay. |
+| On two nodes, with none of these | If B began after the reply to A, but for the cases below. |
+
+A sync point cuts only at a grid line, which comes every 20 ms. So the reply to a commit that falls just after a line is held until every node's
+clock must have passed that line. Its locks are released as early as ever, and its flush counts towards the wait.
+
+| While | A reply comes no sooner after the line than |
+|---|---|
+| The clocks are level | 3 ms, or 2 ms and a few round trips between the nodes if that is more. A fleet of one node does not wait. |
+| An agent sees a clock lag, or hears nothing of a node | 10 ms more with two nodes, and 2 ms more for each doubling. Keep the wall clocks within 2 ms of each other. |
+| A node is silent, and the wall clocks were seen to differ | 10 ms more for each second of that, up to the difference, which is at most 500 ms. |
+| A server has started with a clock that is ahead, and a node has not followed it yet | As much more as it is ahead. |
+| A server has started, and its agent has met neither a node that was running, nor all nodes that have renewed their lease in the last 6 s. The same holds after its lease has lapsed while a node was out of reach, and once its partner or replica shows that it has lost time. | 350 ms, on that server alone. Each transaction also lasts that long before it commits, and up to 5 s more for lost time. |
+
+A primary's clock does not follow a step of its wall clock. It gains at most 0.1 ms a second, and nothing while a node is silent.
+
+**A failover can still keep B and lose A** in these cases:
+
+- B's client did not wait for the reply to A, but read A while that was held. Such a reader must pass on `tidemark.clock()`.
+- B's machine was paused with all its clocks, and B is among the commits that it takes before it next hears from its partner or replica.
+- A machine's monotonic clock jumps ahead or runs at another rate, and no agent has seen that yet, or most wall clocks step by over 250 ms at once.
+
+`tidemark.order_delay` holds every reply of a session or a role for a fixed time after its timestamp, which also orders the timestamps
+themselves: `ALTER ROLE app SET tidemark.order_delay = '20ms'`. With 0 no reply is held, which suits an application that passes timestamps.

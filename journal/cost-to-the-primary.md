@@ -4,7 +4,7 @@
 
 The goal is a tenth of the peak, and a tenth on commit p99 at half of it. We measured 17 to 29% of the peak. The application's own
 backends used 544 CPU seconds for a million transfers, against 445 beside physical streaming, and no function stood out.
-[docs/performance.md](../docs/performance.md#the-cost-to-the-primary) has the figures as they now stand.
+[The earlier figures](earlier-figures.md#the-cost-to-the-primary) have the runs of that time.
 
 ## The baseline was too slow
 

@@ -4,7 +4,7 @@
 Names of columns came out the same way. Only passwords and options were sealed.
 
 **Decision.** Each block is compressed, encrypted as an age file of its own, and then signed and hashed as before. The keys are more branches of the tree that already sealed secrets,
-and travel in `NAME.pem`. [The manual](../docs/encryption.md) says who has which.
+and travel in `NAME.pem`. [The manual](../docs/operating/encryption.md) says who has which.
 
 ## Where to encrypt
 
@@ -51,4 +51,4 @@ These held on labs: plain and encrypted objects in one archive; a salvage withou
 killed ones; a revocation; a change of authority. No name of a column or a shard stood as plain bytes in the archive or the state folders.
 
 - If a tool takes `unencrypted_archive` out of the configuration again, agents encrypt from their next start. Nothing is lost, and `doctor` names each reader that lacks a key. The guide now warns of it.
-- By reading: `certs recover-key` makes the recovered key the one that writes, even if that was rotated away after a theft. The guide now says to rotate afterwards.
+- By reading: `certs recover-key` makes the recovered key the one that writes, even if that was rotated away after a theft. A test showed it, and the same for an old holder's file that turns up after a rotation. The command now starts a new generation too, and a file counts as later than `ca.key` only if it has that one's newest key.

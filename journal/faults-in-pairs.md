@@ -45,6 +45,6 @@ lease, so the first answer after a loss takes up to 6 s.
 ## Wrong guesses
 
 - We excused every failover with `--accept-loss` from the rule for the secured watermark. Most failovers of the check leave a living
-  primary and so need that flag, which switched the rule off where it was tried most. [A review](../evidence/review-of-the-checks.md)
+  primary and so need that flag, which switched the rule off where it was tried most. A review
   tightened it.
 - The operator first read only a refusal's hint. `rejoin` had put its way out into the detail, so the operator repeated the command without end.

@@ -86,3 +86,66 @@ The copy now adds what a child has given up: `NOT NULL`, storage and compression
 We then drew 300 small families of tables at random, and copied them. All agreed, but only after we had left one thing out: a child of two parents that
 disagree on a column's default or storage. Every seed had failed on that, with PostgreSQL's own error, as a restore of the dump does. To mend it we would have to write
 each `CREATE TABLE` ourselves and join the parents afterwards. It is a clear error with a remedy, so it is in [the limits](../docs/limits.md) instead.
+
+## The rules in full, as of format 2
+
+The manual gives only what a user needs of these.
+
+### The first copy, and `recopy`
+
+A standby node with no sealed batch is copied from its twin: after `init`, on an empty disk that [the archive cannot refill](../docs/reference/archive.md#salvage), when the primary has lost its slot, or
+after `tidemark recopy --node N`. No sync point is published until it has caught up. `status` shows its progress.
+
+- It copies the schemas that are not excluded, their rows, and the positions of sequences. Tablespaces, publications, subscriptions and the
+  rows of unlogged tables and materialized views are not copied.
+- It makes the roles like the primary's, with their passwords, memberships, settings and privileges, and **drops the roles that the primary
+  has dropped**, apart from [the server's own](../docs/auditing/verifying.md#a-servers-own-roles). One that owns something local stays, with no way to log in.
+- An extension gets the primary's version and owner. If that version cannot be installed, it gets the default one, and `verify` reports it.
+- The primary's agent needs the `pg_dump` of its server's version.
+- It drops the standby's replicated schemas first, with `CASCADE`, and then its casts, event triggers, foreign servers and the like. It refuses
+  if the schemas hold a table that Tidemark did not make, or if the cascade would reach values in an excluded schema, such as a column whose
+  type is replicated, or the rows of a materialized view that reads a replicated table (`local_data`). Other local views, indexes and constraints that depend on replicated objects are dropped.
+  That holds too for a table that is made while a copy is unfinished. A standby [keeps no rows](../docs/reference/schema-changes.md) in the unlogged tables
+  and materialized views of its replicated schemas, so those count only on a new node.
+- A session on the standby that keeps the copy waiting for a lock is ended after `agent.reader_patience`.
+- It holds a snapshot on the primary while it reads rows, and for up to 10 minutes after it has stopped making progress. If the standby
+  refuses a statement or a row, the snapshot is let go at once. The copy is tried again under a new one, at most every 30 seconds in the end.
+  If it refuses an index, that table's rows are copied again too, unless the server was short of room or memory.
+- Schema changes wait while the schema is dumped. If they have spoiled a copy twice, they wait up to 15 seconds more.
+- A table that is emptied or rewritten more often than it can be fetched is read at once, into a file in the primary's `state_dir`. Schema changes wait for that one scan.
+  So does the table's next `TRUNCATE`, and its users behind that.
+- The primary keeps its WAL until the copy has caught up. Allow for that in `max_slot_wal_keep_size`.
+
+| If during the copy | Then |
+|---|---|
+| the link, the standby's agent or its server fails | It goes on. The pieces in flight are lost, of up to 128 MiB each. |
+| the primary's agent or server restarts, or an unfinished table is rewritten or truncated | Unfinished tables start again. Finished ones are kept. |
+| the schema changes, and an unfinished table is altered or the snapshot is lost | Everything starts again. Hold migrations back during a long copy. |
+
+After a new copy the node still lists the earlier sync points, but they can be read only from the archive.
+
+### A server's own roles
+
+Some roles belong to a server and not to the database, such as those of Patroni or of monitoring. A copy leaves these as they are on the standby, and
+`verify` does not compare them:
+
+- the superuser that `initdb` made, and the roles that Tidemark's processes log in with;
+- the roles in `tidemark.local_roles`, on either twin.
+
+`init` puts into that table the roles that a standby already has, and those of a primary that have `REPLICATION`. A copy takes out again any that the
+primary has too, unless it is a superuser or has `REPLICATION`. If you make such a role later, or give one another password in each region, list it:
+
+```sql
+SET tidemark.internal = on;
+CREATE ROLE monitor LOGIN IN ROLE pg_monitor;
+INSERT INTO tidemark.local_roles VALUES ('monitor');
+```
+
+If a replicated statement names such a role, as a `GRANT` does, a standby or a restore that lacks it makes one of that name, with no login.
+If such a role runs a migration and has fewer rights on the standby, it is lent the rest while its statement is replayed, and no other session sees that.
+Being a superuser is lent only for a `GRANT` or `REVOKE` of privileges, so make a role that is one on the primary one on the standby too.
+
+A copy drops a role that the primary lacks only if this server knows that it was the primary's: it came with a copy or through the stream, or this
+server had it as the primary. Any other role that is not listed loses its login, its memberships, its members and attributes such as `SUPERUSER`.
+It keeps its password, its settings, and its privileges outside the replicated schemas. The agent logs the SQL that gives the rest back
+(`enable_with`), and `verify` reports the role until you list it or drop it.

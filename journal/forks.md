@@ -53,3 +53,68 @@ would have ended that one for nothing, so it now also requires that the slot rea
 
 A WAL sender is given up on when neither its position nor its process has moved for 10 s. A timeout on silence alone would restart the replay of a large transaction for ever. `pg_terminate_backend` does not
 end a process that a signal has stopped, so the extension wakes it first. In `hung-sender` sync points were fresh again after 12.2 s.
+
+## The rules in full, as of format 2
+
+The manual gives only what a user needs of these.
+
+### Going back to an earlier point
+
+`--point N` or `--at TIME` promotes an earlier sync point, as after [a bad `DELETE` or `DROP`](../docs/runbooks/bad-statement.md). The whole fleet goes
+back, so every later commit is given up, and that needs `--accept-loss`. A node undoes its history, which reaches back for `retention.history`.
+History cannot undo a schema change, so a node that has had one since is restored from the archive. So is a node whose history starts later.
+A node that has tables first rehearses that restore, rows and indexes included, in one transaction that it rolls back. That takes longer than the restore itself,
+a lock for every object, old and new, and free space: 128 MiB and twice the database's size, now or at the sync point, whichever is more.
+It is stopped if the disk of the tables or of the WAL gets down to those 128 MiB. If the rehearsal fails or cannot be completed, the node keeps its tables, stays
+closed and says why. Mend the cause, or run `SET tidemark.internal = on; INSERT INTO tidemark.waived_rehearsals VALUES (N)` on that server, where N is the sync point.
+The node then gives up its tables first, and is left empty if the restore fails. A waiver that is given before the failover also saves the rehearsal's time.
+The point must cover the same nodes as there are now.
+
+This is a **fork**. The ledger is never shortened, because its numbers have been seen and may be in proofs. The failover appends one record,
+whose `back_to` names the earlier point and whose checksum is that point's. It reads as a sync point after one transaction that undid everything
+in between. In the command's JSON, `point` is the earlier point and `fork` is that record.
+
+| What | After a fork |
+|---|---|
+| The sync points that were given up | They stay listed. `restore` and `proof` give what they held when they were published. A node waits up to 10 s for the archive before it undoes them. |
+| Later sync points | They follow the record, and can be restored once the new standby has taken a base backup, which it starts at once. |
+| Timestamps and sequences | They go on above those of the last sync point that was given up. |
+| The writes that were given up | Each node copies that history into `tidemark.abandoned` before it undoes anything. `tidemark lost-writes FILE` lists it, and needs nothing from the old primary. |
+| The old primary | `rejoin` gets that history from the twins, so it needs no copy. |
+
+History holds the net change to each row between two sync points, and not single transactions. So in a report these lines have `"folded": true`,
+the timestamp of their sync point, and no `lsn` or `xid`. A node can save only the history that it has. If it had lost its disk, its twin reads the
+commits from its own log, which it keeps until the archive has them. If a replica or a second spool had them, that is for at most three times `archive.every`, a minute, 256 MB, or a 64th of
+`max_slot_wal_keep_size`. Those lines are single transactions, so the other part of a transaction across nodes is then in the first folded line of its node at or
+after that timestamp. If the log does not reach back to the point either, the old primary's tables are the only record of some writes, and `rejoin` stops to ask
+before it copies that node. `lost-writes` then
+writes what is known, names that node, and exits with 4.
+
+### A failover that is stuck
+
+A node can still turn out to lack the point: it was down when you went ahead, or it lost its disk a moment later. It then stays fenced, and
+`status` says `HANDOFF STUCK`. If it gets its disk back, or a replica that holds the point, or the archive, it opens. Otherwise there are two ways out.
+Each is a failover of its own, which fences the nodes that did open, and needs `--accept-loss` for what they have committed since.
+
+| Command, after a failover from east to west | Needs | Keeps | Gives up |
+|---|---|---|---|
+| `tidemark failover --to east` | Every node of east, with its own disk | All that east ever committed, also above the last sync point | What west committed. `rejoin` lists it. |
+| `tidemark failover --to west --point N` | A point that every node of west can reach. `--dry-run` without `--point` names the newest. | Sync point N | All after N, and what west committed. `lost-writes` lists what west had. |
+
+`rejoin` is refused until every node of the new primary has opened, so that the first way stays open. The same two commands lead out of a switchover
+that is stuck.
+
+To start again, a node that opened undoes its commits from its own log. If the log cannot show them all, the node stays fenced with `unreported_writes`.
+Save what you need, and run the command again with `--discard-unreported`. The node is then restored from the archive.
+
+### The new primary is lost before the old one follows
+
+Until the old primary has followed the new one, nothing that the new one commits crosses the link. `tidemark failover --to east --accept-loss` gives
+all of that up, and `rejoin` lists it if west comes back. It is refused while every node of west is alive, or while a node of east does not answer.
+
+| East | Then |
+|---|---|
+| has undone none of its commits, as after a switchover, before a rejoin, or while its rejoin waits for `--discard-unreported` with nothing undone | It goes on with all that it had committed, also above the last sync point. A node opens once its prepared transactions have ended as their homes decided. |
+| was in the middle of its rejoin | Every node starts from the last sync point, from its tables or from the archive. A node that has not undone its own commits yet loses them unlisted, so that needs `--discard-unreported` too. `lost-writes` lists what the other nodes had undone. |
+
+`model/fork.pml` checks the fork and both ways out with Spin, and shows that each of ten safeguards is needed.

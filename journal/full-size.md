@@ -1,6 +1,6 @@
 # What 60 nodes showed that 4 did not
 
-The figures are in [docs/full-size.md](../docs/full-size.md). This is how we came to them.
+The figures are in [the record of those runs](full-size-runs.md). This is how we came to them.
 
 ## A rehearsal misled us
 
@@ -84,7 +84,7 @@ every worker is then busy and joins a queue, and the state sustains itself. "Pre
 is why age stayed low. It did nothing for the clients.
 
 Were the warm connections to blame? No: without them, 16 workers a node committed 88% of the load. With 8 workers, the same machines
-took all of it and none failed ([figures](../docs/full-size.md#the-second-run)). Fewer workers bound the queue on a hot row. Those are single
+took all of it and none failed ([figures](full-size-runs.md#the-second-run)). Fewer workers bound the queue on a hot row. Those are single
 windows of 30 s. We had kept 16 because it worked on 8 cores; we should have tried both before the window.
 
 What we do not know:

@@ -99,3 +99,102 @@ with the standby 38 s behind. Now it passes, and the new primary has exactly the
 
 Once by hand, on a busy machine: 300 payments a second, and nonstop rewrites of a table whose index was made slow on the standby. It was 3.7 s behind and
 caught up in 2.9 s. From `sealing` to `done` took 0.42 s, and the slowest of 369 inserts made meanwhile took 23 ms.
+
+## The rules in full, as of format 2
+
+The manual gives only what a user needs of these.
+
+### The steps
+
+The record of a handoff lives in etcd. Each move is one compare-and-swap, which the command and every coordinator try to make.
+
+| Move | From | To | When |
+|---|---|---|---|
+| announce | | `announced` | a switchover is asked for |
+| seal | `announced` | `sealing` | a sync point has been published since, and it was at most 0.5 s old or 5 s have passed |
+| close | `sealing` | `closed` | every node has reported its seal, its leader has confirmed it to the driver, and the last sync point has passed all their clocks |
+| abort | `announced`, `sealing` | `aborting` | the deadline is near, or a table has been put in quarantine |
+| choose | none, `announced`, `sealing`, `catching_up` | `closed` | a failover to a chosen point is asked for, or a way out of one that is stuck |
+| revoke | none, `announced`, `sealing` | `catching_up` | a failover is asked for |
+| leave out | `catching_up` | `catching_up` | the watermark is ahead of the ledger, and a node that joined after it cannot take part |
+| narrow | `catching_up` | `catching_up` | the failover is about to give up on a change that fails, and there is a grid line before that change to reach |
+| accept | `catching_up` | `catching_up` | an operator adds `--accept-loss` to a failover that is under way |
+| accept damage | `catching_up` | `catching_up` | an operator adds `--accept-damage` |
+| accept indexes | `catching_up`, `closed`, `swapped` | the same | an operator adds `--accept-outdated-indexes` |
+| accept gaps | `swapped` | `swapped` | an operator adds `--accept-short-gaps` |
+| accept unarchived | `swapped` | `swapped` | an operator adds `--accept-unarchived` |
+| close | `catching_up` | `closed` | the standby has [caught up](../docs/concepts/handoff.md#catching-up), or may fall short, and no table is known to be damaged unless that was accepted |
+| swap | `closed` | `swapped` | a switchover: at once. A failover: 6.3 s after the last renewal that could have been, on the driver's own clock |
+| finish | `swapped`, `aborting` | `done`, `aborted` | every node of the primary takes writes |
+
+After an abort, no node opens the new epoch until every node refuses the old one. So writes pause for a few round trips to etcd, even if no node had
+begun to drain. If a node's agent is away, a coordinator acts for it within about 3 s. If nobody can reach the node, the others wait 6.3 s for its lease to run out.
+
+Every handoff starts a new epoch, an aborted one too. `model/handoff.pml` is the same table for Spin. `make test` searches all its
+states at several small sizes, and shows that removing any one safeguard, such as the wait for the lease or either fence, breaks a promise.
+
+### Statistics
+
+`ANALYZE` is not replicated, and autovacuum analyzes the standby's tables as their rows change. The standby's agents add what it leaves out: partitioned tables and parents, new indexes on
+expressions, new statistics objects, and indexed columns that have none. That `ANALYZE` gives way to any session that waits for it. A new primary completes what is missing once it takes writes.
+A parent of a foreign table is left out.
+
+### Switchover
+
+It is refused unless every leader on both sides answers and has its slot, each node of the standby has its replica, the primary has a coordinator for the way back, every
+leader of the standby can decode its own log, and the standby is within 2 s. It is also refused while a
+[difference of schemas or roles](../docs/auditing/verifying.md#schemas-and-roles) that `verify` found is still there, or while a transaction that is prepared in another database keeps a standby's
+[transaction ids](../docs/start/tools.md#transaction-ids) down. It is aborted if it cannot finish within `--deadline` (60 s). A node that cannot seal keeps the others closed
+until then, so choose a deadline that you could bear as an outage.
+
+Transactions that are open when their node seals fail with SQLSTATE 25006. If one has written, and is still open when its server steps
+down, its locks would hold up the new standby: it gets the same error, and its connection is closed with it. One that has not written stays open, and cannot write
+even if its server becomes the primary again. Commits in flight and prepared transactions finish.
+The old primary then takes its checksums from its twin and follows it, with no copy and no scan.
+
+### During migrations
+
+Migrations that never pause can keep the standby behind for ever. So if it is behind, is otherwise fit, and is replaying schema
+changes, the command makes new ones wait on those nodes of the primary. It says so, and does it only after a yes, never in a dry run.
+
+- The standby gets `--hold-migrations` to catch up: half the deadline, unless you set it. If it does not, the switchover is refused.
+  0 turns the hold off. At least half the deadline is left for the handoff itself.
+- The hold lasts until every node has sealed, or the handoff is aborted, and never longer than those two settings together. A schema
+  change that was waiting then meets the fence, or goes on. One with a shorter `lock_timeout` has failed by then.
+- Other writes do not wait. If one does queue behind a transaction that took locks before its schema change, the hold lets the
+  waiting schema changes through, within about 0.2 s, and is taken again. It gives way to a copy too.
+- It is a lock on the command's own connection, `tidemark switchover hold` in `pg_stat_activity`. It ends when the command does. If the
+  command is frozen or cut off, the server ends it after 5 s.
+
+### Failover
+
+It needs a majority of etcd, and nothing else outside the standby's region. Without a majority it is refused: a lost primary then
+looks just like one that is cut off and still taking payments. It is refused too if the standby has never held a sync point.
+
+It is refused if a server of the standby knows more than etcd does, since etcd must then be [rebuilt](../docs/runbooks/lost-etcd.md). If only one node says so,
+and another agrees with etcd, its records may be forged. `--accept-loss` then goes ahead without it. If it names another etcd, a later sync point or a time as the primary, add
+`--disbelieve NODE`, and only if you know that etcd has not been restored from a snapshot: a true claim of that kind that is passed over can leave two primaries, or use a number twice.
+
+A snapshot of etcd may be from amid a handoff that has ended since. So a coordinator or a command that has connected to etcd anew makes the same comparison before it closes the epoch
+or swaps the clusters. A node whose agent has done so, or that needs a refill, asks its cluster for later sync points before it opens. If a forged claim stops
+the coordinators, run the failover again with the flags above. The command then finishes it by itself. A switchover that is not yet closed is aborted at its deadline instead.
+
+A primary that hears of the failover refuses new writes at once, but nothing waits for that.
+
+Once begun, it cannot be called off. It reports the sync point: its number, U, D, checksum and time. While the lease is waited out,
+the standby [catches up](../docs/concepts/handoff.md#catching-up), and its nodes then undo what they had applied beyond that point. A node that is down does so when it returns, and is fenced until then.
+The others open without it.
+
+Before it revokes anything, it asks every node of the standby whether it can reach the point. `--dry-run --json` lists the answers as `ways`.
+A node that has moved on to a later sync point while it was asked counts as holding the last one.
+
+| A node | Then |
+|---|---|
+| holds the point in its tables, or can undo its way back to it | It opens at once. |
+| does not, but [the archive](../docs/reference/archive.md) has the point for it | It is restored in place, and takes no writes until that is done. It gets [the passwords of that point](../docs/operating/encryption.md), so revoked ones may come back. In `ways` that is `earlier_secrets`, and `lacks_passwords` says that the archive is too old to have them. |
+| has lost its disk, and its [second spool](../docs/reference/archive.md#the-second-copy) leads on from the archive | It is refilled while the standby catches up, and nothing that was secured is lost. `status` says about how long that takes. If its machine is gone, start an empty server and its agent in its place first. |
+| can reach it in none of these ways, as in the middle of a copy | The command names the newest point that every node can reach and what that gives up, and exits with 4. `--accept-loss` takes that point if the primary is lost. If the primary is alive, you must name the point with `--point`. If there is none, it is refused. |
+| does not answer, and the archive cannot stand in for it | The command waits a sixth of its deadline, and exits with 4. `--accept-loss` goes ahead at the risk of [getting stuck](../docs/concepts/handoff.md). Silence alone never makes it go back. |
+
+It says what it costs: the span from the secured watermark to the primary's last renewal of a lease. That is exact to about a second, and does not grow
+while you decide. A primary that is only cut off acknowledges writes for up to one lease more.

@@ -118,3 +118,58 @@ after the server resumed. That estimate used the assumed rate of 10 MiB of recor
 - A frame that passes its checksum but holds a wrong row, as from bad memory on the primary, used to be cured by the next stream. Now it
   stays in the spool, and the node stays `diverged` until it is copied again. We preferred that to dropping secured changes on a guess.
 - The time that catching up will take is estimated from bytes. It knows nothing of an index that has to be built.
+
+## The rules in full, as of format 2
+
+The manual gives only what a user needs of these.
+
+### The spool is kept
+
+Receiving is apart from sessions (`session.Receiver`). It goes on while PostgreSQL is down, locked or paused, and while there is no
+coordinator. A stream that breaks starts again from the spool's last cut, and the twin must show the very mark that closed it.
+
+- **Streams overlap.** The log is not in timestamp order, so a stream's frames hold commits above its last cut, and the next stream
+  sends those again. Each frame therefore counts for a window of timestamps, and a new stream narrows the windows before it.
+- **It is synced in the background,** at most every 40 ms, or at each cut while clients wait. Applying does not wait for that. After a crash or a loss of power, the
+  agent reads the files again and keeps every frame up to the first that is torn. A damaged frame is fetched again.
+- **Frames are freed at publication,** not when they are applied, because a new session undoes what is not published.
+- **Replicas have a copy.** The agent of each replica of a standby node receives from its leader's spool. A leader that finds
+  a longer spool on another server of its node, as after a leader move, takes the rest from there.
+- **A gap in the stream waits its turn.** A node that must be copied again first waits until the secured watermark has been published,
+  unless another node's copy has already put that out of reach.
+- **The secured watermark** is the least, over the nodes, of the newest cut that is synced: on the leader, and on a replica or the partner.
+  The coordinator writes it to etcd under the role record's revision, and only what etcd holds is shown. So it never goes back, and a
+  failover's first fence freezes it. While the standby is in step the sync points are as new, and nothing more is written.
+
+### Catching up
+
+A failover has two fences. The first ends the leases, and freezes the secured watermark. The standby then applies what is in its
+spools and publishes sync points as usual, while the last lease runs out. The second fence ends the sync points, and the last
+one is promoted. A standby that is in step has caught up long before the lease is over, so this costs it no time.
+
+Before it changes anything, the command says how much there is to apply and about how long that will take. The estimate goes by
+bytes, at the rate at which each node last worked off a backlog, so a schema change that builds an index takes longer. Catching up
+may take until `--deadline`, which by default is a minute, or three times the estimate if that is more. It needs a coordinator in
+the standby, and every node's agent and leader. They may restart or move meanwhile.
+
+| What is in the way | What happens |
+|---|---|
+| A session on the standby holds a lock that apply or the promotion needs | It is ended after `agent.reader_patience`. |
+| A schema change is prepared, and waits for its sync point | It is rolled back and applied again, like any other batch. |
+| A spool is full | The watermark had stopped there. The failover reaches it, and loses what was still in the primary's WAL. |
+| A transaction is larger than the spool, or had crossed only in part | It was not secured. The failover stops just before it. |
+| A statement fails on the standby, a table has diverged, or all of a node's spools are lost | If apply has met it already, the command exits with 4 and changes nothing. If not, the failover begins and waits. Mend the cause, or pass `--accept-loss`, which keeps all up to the last grid line before the change that fails. |
+| A node has just been copied again, and no sync point covers it yet | No row is lost once the watermark has moved again, since the failover catches up past the copy. But the sync points that it publishes on the way need a base snapshot, so the command exits with 4 at once. With `--accept-loss` it goes ahead, and that node opens once it has stored one. With `--accept-unarchived`, then or later, it opens at once, and those sync points can never be restored. |
+| A node has stored no base snapshot since its copy | The command waits for half of its deadline, and then exits with 4 and changes nothing. With `--accept-unarchived` it goes ahead at once. No row is lost, but the sync points since the copy can never be restored. |
+| A node is being added | The command asks for `--accept-loss`. The other nodes then catch up to the watermark without it, and it is retired. |
+| A table turns out to be damaged while the standby catches up | The failover waits, and the command exits with 4. Run it again with `--accept-damage`. `handoffs` keeps the list. |
+| The C library or ICU has changed under a node's indexes | The command exits with 4 and changes nothing. A node that could not be asked stays closed. [Build them again](../docs/auditing/verifying.md#schemas-and-roles), or pass `--accept-outdated-indexes`. |
+| A transaction that is prepared in another database keeps a node's [transaction ids](../docs/start/tools.md#transaction-ids) down | The command exits with 4 and changes nothing. End it, or pass `--accept-closed-nodes` to open the other nodes first. |
+| A node's server does not answer | The command waits a little for it, and then exits with 4 and changes nothing. |
+| An agent is down, a node is slow, or there is no coordinator | The failover begins and waits. At the deadline the command exits with 4. |
+
+After such an exit **no cluster takes writes**: the leases are gone, and the standby is still catching up. It is promoted as soon as it
+has, without a further command. To stop waiting, run the command again with `--accept-loss`.
+
+`--accept-loss` never skips the catching up. It lets the second fence close below the watermark at the deadline, or once the lease is
+over and a node's agent is away or has been unable to apply for 5 s. A refill counts as applying, so give it a `--deadline` that is long enough.

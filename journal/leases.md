@@ -69,3 +69,59 @@ reign has no holder to learn. It did cost an aborted one a request, since the se
 Renewals now run for as long as the reign does, and are told of each record. That needs no new argument for safety, since any number of
 processes could already renew with any stale record. A new record is taken up only before etcd is asked, so a lease is always for the
 epoch that etcd allowed. We left alone that etcd refuses a renewal whose record has changed in any way, so a change can still cost one request.
+
+## The rules in full, as of format 2
+
+The manual gives only what a user needs of these.
+
+### The fence
+
+A server commits only while it holds a lease, which lasts 6 s and is renewed each second. The check is inside PostgreSQL, before
+the commit and again once it is durable. So it holds for every client, and for a server that was frozen between the two. A superuser is
+fenced too, unless the session sets `tidemark.internal`, as Tidemark's own do.
+
+One renewal is three steps:
+
+1. The server notes the time on its monotonic clocks, and gives a token.
+2. A write to etcd checks that the role record is unchanged, and that this life of this server leads its node. It records how far the server's commits reach.
+3. The token is redeemed. The lease runs from the time noted in step 1, however late this is.
+
+The server's agent does that. If it misses a renewal, a coordinator of either cluster steps in, or the agent of one of the node's replicas. So
+writes go on through the loss of any agent, of the standby's region, of the link, or of the witness. They stop within 6 s if the
+primary cannot reach a majority of etcd. That is the price of never having two primaries.
+
+A lease is timed on the raw monotonic clock too, and so is every wait for its end. NTP's slewing therefore changes neither. The machines' oscillators must
+differ in rate by less than 5%. A write also waits while the lease has ended by the wall clock alone, until a renewal comes or the lease ends. So does libpq's search for
+the primary, and `GET /primary` answers 503 meanwhile. A wall clock never prolongs a lease, and one that is stepped ahead holds writes until the next renewal.
+
+### Who gets no lease
+
+| Code in the agent's log | The server | What to do |
+|---|---|---|
+| `deposed` | is on an older timeline than its node's leader, or is empty, or on the standby lacks the newest sync point, while another server of the node may hold its data | Make it a replica. |
+| `deposed` | is on a timeline of the same number as the leader's | If that leader is lost, give this server its synchronous replica. It then takes over. |
+| `old_disk` | has another system identifier, or a disk that lacks what etcd, its partner, its replica or the standby has heard of | Bring back the right disk, or fail over. |
+| `disk_unconfirmed` | has crashed with its machine, and its partner or a replica does not answer, or the partner has lost its notes | Start that one. If it is lost for good, take it out of the configuration, or run `tidemark unfence` to go on with the disk as it is. |
+| `foreign_etcd` | is answered by an etcd with another id, by a minority of the members, or by a founder that is alone again after others had joined it | [Rebuild etcd](../docs/runbooks/lost-etcd.md). |
+| `stale_etcd` | knows a later role record than etcd has, or the standby does | [Rebuild etcd](../docs/runbooks/lost-etcd.md). |
+| `lease_lapsed` | belongs to a cluster whose leases have all lapsed, and some node of the standby does not answer | See below. |
+
+A leader that shuts down cleanly hands its lease back in its log, so its successor opens at once. After a crash, a promoted replica waits until 6.3 s after the last renewal, and a restarted server waits up to a second, for its clock.
+A disk records where its log ended with each life of a server. It is refused if that is short of a position that etcd, a partner or a replica has for that life, or of the secured watermark.
+Every possible partner in the region is asked, so this holds after etcd has been restored or rebuilt too. An empty server is not refilled if one of them has heard from its node in this reign.
+The machine's memory also keeps how far the server has acknowledged its log (1.5 MiB in `/dev/shm`). That covers the time before the node's first lease. After a crash of PostgreSQL alone,
+as after a clean shutdown, nobody is waited for.
+
+A primary whose leases have all lapsed asks the standby before it takes writes again. The standby may have been promoted meanwhile, and etcd
+would not know if that was done [by force](../docs/runbooks/lost-etcd.md#forced-failover), or if it was restored since. Every node of the standby must
+answer: by all of its servers, or by a leader that has its synchronous replica. Its silence is enough only after a lapse of less than three lease lengths (18 s), in which a majority of etcd's members did not restart.
+A lapse counts whether the monotonic clock shows it or the wall clock.
+Otherwise `tidemark unfence` gives your word instead. So while the standby's region is down, writes resume by themselves after the restart of a
+server or a leader, after a pause of the witness, and after a restart of the witness that is over before the leases end, in about 5 s.
+
+A new primary gets its first leases without asking, because the old one is silent in etcd. That silence counts only if etcd has had no outage of
+four lease lengths (24 s) since the old primary's last renewal. In a longer one it may have been [given a new etcd](../docs/runbooks/lost-etcd.md#if-a-node-does-not-answer).
+The coordinators and a few agents note in etcd that it has a quorum, so it counts as an outage too if all of those are down. After one, `status` shows
+`primary_unknown` and a failover needs `--force`. A handoff that lay half done through it counts as a lapse.
+
+Never use etcd's own tools to force a new cluster or to restore a snapshot. [`tidemark rebuild`](../docs/runbooks/lost-etcd.md) does it safely.

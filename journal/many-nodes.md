@@ -3,7 +3,7 @@
 **The question.** Can one coordinator and one etcd serve 1,000 agents, each in under a core? If not, reports need a tree.
 
 **How we looked.** `tidemark-lab crowd` runs the real coordinators and etcd, with TLS and an 80 ms link, against stand-in agents
-([docs/benchmark.md](../docs/benchmark.md#many-nodes)). All figures are single runs on a 32-core machine that was busy, with a load
+([the benchmark](../docs/internals/benchmark.md)). All figures are single runs on a 32-core machine that was busy, with a load
 average of 60 to 300. Where we measured it, the stand-ins waited 2 to 11 s for a core for each second on one. So trust the CPU
 figures more than the times.
 
@@ -57,7 +57,7 @@ it. That is from reading it, not from a profile.
 
 ## Towards 1,000 machines
 
-We never got them: two starts of 500 failed, and so did one of 208. [docs/full-size.md](../docs/full-size.md#many-small-machines) has the
+We never got them: two starts of 500 failed, and so did one of 208. [The record of those runs](full-size-runs.md#many-small-machines) has the
 rehearsal, with up to 192 real pairs. To prepare, we read every path whose work grows with the fleet. None of these changes was
 measured against the code before it.
 
@@ -112,3 +112,8 @@ transaction again.
 That run also committed only 178 of 1,000 transfers a second. Its record shows no collapse. The rate was as low in the first seconds,
 before the resolver had acted, and it acted once. One-node transfers took anything from 1 ms to over a second, and the generator has 24
 in flight. The rate rose to nearly 600 by itself, with the queue still full. The same seed later committed 998 a second.
+
+## Format 2 is slower at 500 pairs
+
+[Three alternating runs](../docs/performance.md#500-pairs) put p99 age at two to three and a half times that of d7e65c0c. We took no profile. The primary's coordinators went from 0.35 to 1.05 cores.
+They now ask every node's agent once a second whether it steers its clock, and try to gossip in its place if not. Stand-ins may set that off for every node. That is a guess.

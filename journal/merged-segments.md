@@ -19,7 +19,7 @@ A hold had a third: it keeps one object of markers for each segment that expires
 
 The price of two levels is that each byte is written three times. At 5,000 transfers a second and 343 bytes each, a node writes 3.4 MB/s more and reads 6.9. A backlog is copied only once. What that does to sync point age was not measured.
 
-**Measured** with `tidemark-lab aged-archive` on SeaweedFS: [the figures](../docs/performance.md#an-archive-of-35-days). The old code was not run on such an archive, since it would take 36 million objects.
+**Measured** with `tidemark-lab aged-archive` on SeaweedFS: [the figures](earlier-figures.md#an-archive-of-35-days). The old code was not run on such an archive, since it would take 36 million objects.
 With `--keys`, making it costs 90 CPU seconds a node, and was stopped at 15 nodes. Four plans at once for those took the reader 5.7 to 7.4 CPU seconds. Other work shared the four cores, at a load average of 200,
 and the six wall times were 2.1, 5.9, 15, 19, 31 and 43 s. The start of a restore was not measured with keys.
 
@@ -47,3 +47,6 @@ A build that merges three segments at a time, after a second, held under load th
 that was cut short, and one that was removed. Seven of nine lab tests of forks, copies, retirement, expiry and lost disks passed with it. The test of expiry assumes that a hold keeps only its own segment, and not
 the merged object around it. The test of a node's credentials met a race that has nothing to do with merging: a salvage came before the failover's refill, and took no earlier markers. It now does, which adds
 the reading of `retention.history` of markers to each salvage. That cost was not measured. The salvage then forgot to record where those markers begin, so an audit would have missed the removal of the oldest; an older test caught that. Two archivers at once, and a restore that reads while its objects move, were only read.
+
+**A store that refuses deletion, under load.** Segments, holds, a switchover and restores go on. Merging stops after one object, as meant: to go on would store every byte three times, for good. But a refused expiry
+shared its pause with base snapshots, so the first one after a new copy could wait five minutes. Each now has its own.

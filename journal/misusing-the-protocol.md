@@ -22,6 +22,6 @@ happen while the other part is still prepared, which would then be rolled back i
 
 A rejoin had a second resolver, which committed on any role's decision. Both now end a transaction through one function.
 
-Since [C3b](C3b-two-logins.md) the home is told who prepared, and refuses another decider itself.
+Since [C3b](bugs/C3b-two-logins.md) the home is told who prepared, and refuses another decider itself.
 
 A role can still hold sync points back for about a second with each transaction that it abandons.

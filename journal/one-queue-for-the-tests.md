@@ -22,4 +22,11 @@ A subtest that needs a lab is not known until its parent runs. Listing them in a
 
 **What it costs.** Labs are kept in memory unless the test's name speaks of a disk or a spool, so most no longer wait for a real sync. A test that has no line in `costs.txt` starts early and is charged 1.5 cores.
 
+**Labs that start together.** Two runs each had one failure at a load of 266 and 393. We then sampled `/proc/stat` during a run, and found three causes of such a load.
+- `costs.txt` was stale. The tests that it listed took 599 minutes of CPU, and it said 424.
+- A lab's load shows some seconds after its start. The runner filled all of its cores at once, and 30 s later 280 threads wanted to run, with other work on the machine. Tests of one length also came to their last `verify --deep` together.
+- The host of the virtual machine took up to 32% of the cores' time, and at other moments none. No list of costs can foresee that.
+
+So the costs were measured anew, and each job now gets a head start of up to 6 s before the next. That lets the look at the crowding act. No test's limit, timing, workload or seed was changed.
+
 Not tried: copying one `initdb` for all single servers, which looks like the next largest saving.

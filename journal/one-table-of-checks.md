@@ -35,7 +35,7 @@ the dry run and the failover name the same flags, and that the first attempt wit
 ## An independent review
 
 Each refusal and consent of the old closure was compared with the table, by reading: fences, the unwatched primary, dissent, unreported commits, damage, collations, partitions, schemas, prepared transactions, losses, gaps and the three
-checks of the archive. None is lost, and all are made again after a prompt or a catching up. A forced dry run without a quorum made none of them ([Y4b](Y4b-a-forced-dry-run-made-no-checks.md)).
+checks of the archive. None is lost, and all are made again after a prompt or a catching up. A forced dry run without a quorum made none of them ([Y4b](bugs/Y4b-a-forced-dry-run-made-no-checks.md)).
 
 Since `status` accepts one schema on every node, nothing warned any more that the Go client sent such a shard's writes to whichever node had answered last. It now asks the claimants again for as long as a move can take, and then refuses
 (`TestAShardThatTwoNodesHaveIsRefused`). A new client waits up to a second for a second node's list. The claim of a silent node lapses, so a shard that has moved off a dead node stays usable.

@@ -45,3 +45,74 @@ copied the segments by hand; [the agent does so now](copied-slots.md#a-slot-with
 
 `doctor` cannot read Patroni's file, so it takes for the rewind user any role that was granted what `pg_rewind` needs. Only that user
 needs the setting. We had also asked it of the replication user, but Patroni adds the attribute to that one only in a standby cluster.
+
+## The rules in full, as of format 2
+
+The manual gives only what a user needs of these.
+
+### What happens at a leader move
+
+1. Patroni promotes the synchronous replica. That server starts fenced.
+2. Its agent has it admitted in etcd as the node's leader. A server on an older timeline, or with an older disk, is refused.
+3. On the primary side it gets a lease: at once after a clean shutdown, and otherwise when the old leader's has run out. An old leader that wakes up gets none.
+4. The standby's agent asks the new leader for the stream from its last sync point. The log must hold the very mark that closed it.
+
+With one replica, the node commits nothing until the old leader is back as a replica. With two it need not wait.
+
+### Things to know
+
+- **Patroni copies only half of a slot.** Decoding also needs a saved snapshot, which stays on the leader. Without it PostgreSQL
+  skips commits and says nothing. The replica's agent fetches that file. If it was not running, and the slot has not moved on since,
+  Tidemark finds the gap and copies the twin again. Other readers of logical slots have no such protection.
+- **A replica without the slot** can be promoted safely, but costs a copy of the twin. Before a planned move, check that the
+  candidate lists `tidemark` in `pg_replication_slots`.
+- **A new replica has the slot before it has the slot's WAL.** A base backup starts at its own checkpoint, and the slot restarts earlier,
+  by as much as the standby is behind. The replica's agent fetches those segments from the leader, unless they are larger than 64 MB each.
+  Before a planned move, check that `SELECT tidemark.missing_wal()` is empty on the candidate. If it is promoted sooner, no data is lost.
+  In the primary cluster its twin is copied again, and `status` says that it `lacks WAL that its slot needs`. In the standby it costs nothing.
+- **With no replica, strict mode sets `synchronous_standby_names` to `*`.** Commits then wait for a replica, as they do without
+  Tidemark, and `status` says `no_replica`. Tidemark's own stream never counts as one.
+  Without strict mode Patroni empties the list, and Tidemark refuses the writes. To run on one server, take the lost one out of `tidemark.yaml` on the leader's machine,
+  and turn strict mode off. Put both back once the new replica streams.
+- Patroni logs "cannot write: this server is fenced" once when it changes the synchronous replica of a fenced server. It goes on.
+- **Never promote a replica that was not synchronous,** except [as below](../docs/operating/patroni.md). If it lacks acknowledged commits,
+  Tidemark refuses it (`old_disk`) or stops the stream (`forked`), and leaves the standby as it is.
+  `tidemark failover` then gives you the last sync point.
+
+### A leader that wakes
+
+A machine may freeze for longer than Patroni's `ttl`, be replaced, and wake with its Patroni, its server and its agent all believing
+that they lead. Once its successor has been admitted in etcd, Tidemark gives that server no lease, whatever Patroni does next. If it
+wakes in the second before that, it is still the node's leader and may renew its lease. Its successor has then had none.
+
+| Patroni's store | What it does | Scenario |
+|---|---|---|
+| `etcd` | It renews the leader's key only if that still names it. So it steps down, is rewound, and the node goes on by itself. | `patroni` |
+| `etcd3` | Release 3.0.2 may go by what it remembers, and overwrite the key. The rightful leader then steps down, and is rewound to the old one. | `patroni-usurps` |
+
+In the second case the node takes no writes, sync points stop, and the old leader's agent says `deposed`. Patroni will not mend this,
+and it refuses `patronictl switchover`: the old leader cannot name a synchronous replica while Patroni's `/sync` key is its successor's.
+
+### Giving the node back
+
+These steps are for a node with **one** replica. The rightful leader could commit nothing alone, so the old leader has every
+acknowledged write, and a rewind or a base backup from it loses none. Leave the old leader running throughout.
+
+1. Make the rightful leader a true replica of the old one. The `deposed` message gives both timelines. Judge streaming by
+   `pg_stat_replication` on the old leader: `pg_stat_wal_receiver` says `streaming` for a moment even when it cannot.
+
+   | What you see | Why | Do |
+   |---|---|---|
+   | The old leader's timeline is the lower, and the rightful leader streams from it. | Patroni has rewound it. | Nothing. |
+   | It is the lower, and the rightful leader does not stream once `pg_rewind` has ended. | It was deposed before its first checkpoint, and PostgreSQL 15's `pg_rewind` then sees nothing to do. Or the rewind failed. | `patronictl reinit --force CLUSTER RIGHTFUL` |
+   | The timelines have the same number, whether it streams or not. | Patroni restarted the old leader and promoted it again. Two histories now share a number, and nothing rewinds either. | The same. |
+
+2. Wait until the rightful leader streams, and lists `tidemark` in `pg_replication_slots`. Without the slot its twin is copied again.
+3. Wait until `SELECT tidemark.missing_wal()` is empty there. After a `reinit` its agent has to fetch the slot's WAL first.
+4. Run `patronictl failover --candidate RIGHTFUL CLUSTER`. Do not give `--leader`, which makes it a switchover. If Patroni declines
+   because the replica lags, ask again.
+
+The candidate need not be synchronous here, because the old leader has acknowledged nothing since it was replaced.
+
+With two replicas the rightful leader could commit, and Patroni's rewind would destroy those commits. Do not take these steps. That is
+an [old disk](../docs/operating/fleet.md#old-and-empty-disks) on every server of the node, and takes a `tidemark failover`. None of them gets a lease.

@@ -20,7 +20,7 @@ committing during the failover: those rejoins listed 3,598 and 5,941 transaction
 
 ## What it found
 
-Two runs gave no wrong answer, with 29 losses of power and 3 destroyed machines. [The evidence](../evidence/promise-checks-2027-01-04.md#on-separate-machines) has the figures of later ones.
+Two runs gave no wrong answer, with 29 losses of power and 3 destroyed machines. The evidence has the figures of later ones.
 
 The run before those failed, and the unsynced write was the lab's own. It kept each node's leader in a small file, written and
 renamed but never synced. After all 15 machines lost power, that file was empty on two, and their replicas followed nobody. The

@@ -92,3 +92,32 @@ round trips to the far servers. A forced failover with a lease of 3 s took 34 an
 - The coordinators' memory made `etcd-majority` fail, with nothing wrong in the system. The primary's coordinators now gave the first rebuild
   the whole ledger, so the returning standby needed no second one, and the scenario waited for that advice in vain. It now restarts them first,
   and expects the advice exactly when the standby holds sync points inside the gap.
+
+## The rules in full, as of format 2
+
+The manual gives only what a user needs of these.
+
+### When etcd is lost
+
+etcd needs no backup. Each leader keeps the newest role record that its agent has acted on, in `tidemark.pins`, and the standby's nodes
+keep the ledger. Four rules make an etcd that has gone back harmless until it is rebuilt.
+
+- Each reply of a member carries a **receipt** for how far the log is committed, and agents and coordinators keep their latest. A member that starts asks them, and runs
+  only if it or a peer that answers reaches them all (`internal/witness/gate.go`, `model/members.pml`). The other rules are for clients that were silent then, and for an etcd of your own.
+  Whose word shows that etcd has gone back is decided in `internal/stale`.
+- A server acts on no record that is older than its own, and a standby node never rolls back below a sync point that it has stored. A coordinator
+  stores each marker, and has the standby's first five nodes store it, before it sends it to etcd. It publishes nothing after a head that is behind what any coordinator, or an agent of the primary, has seen.
+- etcd's word can prolong a cluster's leases, but cannot resume them once all have lapsed. For that the primary asks the standby's agents
+  (`internal/lease/lapse.go`). Unless every node answers, it goes on only after a short lapse in which etcd did not restart, or on an operator's word.
+  Nor does the primary's silence prove its loss after a long outage of etcd (`internal/lease/begin.go`).
+- The records carry a random **identity**, which every write compares. A process keeps to one etcd cluster, and starts afresh when it sees
+  a later identity.
+
+`tidemark rebuild` (`internal/role/rebuild`) takes the newest record from the servers, fences each of them with a new identity and epoch,
+and writes etcd anew. The numbers of the sync points jump, and the first marker after the gap records it. If there is no quorum, one
+member founds a new etcd, and the others join it when they hear of it (`internal/witness/founding.go`). A forced failover is such a
+rebuild without the primary, and then an ordinary failover. A primary that a rebuild keeps although its standby had been promoted begins a new
+reign, so that the other cluster can rejoin it (`internal/role/rebuild/anew.go`). `model/rebuild.pml` checks all of this with Spin.
+
+A server that has lost these rows is fenced by `tidemark.require_enrolment`, which is on by default. Installing waives it inside the data directory, and the
+agent ends that waiver (`internal/database/fence.go`). A server that starts without the library is fenced by its database's `session_preload_libraries`.

@@ -75,7 +75,7 @@ What we do beyond `pg_restore` is to ask etcd, create the extension (0.15 s) and
 
 On a quiet machine, at the `local` size, that version took 3.07, 3.47 and 3.90 s against 2.71, 2.85 and 2.89 s. It spent 0.6 s before the
 first table, partly on two reads of etcd across the link, and 0.5 s in the scan. Now one read runs beside the other preparations, and the
-scan has twice as many hashers as connections. [That version](../docs/audit-speed.md) takes 1.03 to 1.11 times as long as the
+scan has twice as many hashers as connections. [That version](audit-speed.md) takes 1.03 to 1.11 times as long as the
 tools, so **the goal is still missed**, by about a quarter of a second.
 
 We did not give our sessions `wal_init_zero = off`, or more connections than the tools have. They could have the same.
@@ -127,7 +127,7 @@ A still shorter queue was slower, in one try.
 
 ### The result
 
-[The benchmark](../docs/audit-speed.md), on a quiet machine, with the two commits taking turns. Each figure is a round, in seconds.
+[The benchmark](audit-speed.md), on a quiet machine, with the two commits taking turns. Each figure is a round, in seconds.
 
 | Commit | Restore | The tools | Ratio of the medians |
 |---|---|---|---|

@@ -78,3 +78,41 @@ so an audit table of `bigint`s costs nothing. Any other use makes a guess, at th
 The only way out is to ask for consent to every sequence, which would say nothing. A true `MAXVALUE` tells them apart.
 
 **Tests.** 23 more shapes in `TestASequenceSkipsOnlyWhatIsKnownToFitWhereverItsValuesGo`, and `TestAGuessNeedsConsentHoweverManyValuesItLeaves`.
+
+## The rules in full, as of format 2
+
+The manual gives only what a user needs of these.
+
+### Sequences
+
+Sequences skip ahead, because clients have seen values that the lost transactions drew. The gap is a million values for each second between U and the
+opening, but at most a sixteenth of what the sequence is known to have left. One that gave out more than its gap can repeat a lost value. It never repeats one that is in the data.
+
+Tidemark follows the values from each default, domain and owning column, on through partitions, children, foreign keys, generated columns, and the `INSERT`s and `UPDATE`s of triggers and rules.
+
+| What takes the values | What is left ends |
+|---|---|
+| The sequence itself, a column's type, partitions by ranges at any level | At the bound. With no column of numbers, the values are taken to fill an `integer` while they fit in one. |
+| A `CHECK`, an index on an expression, other partition keys, a default or generated column such as `'INV-' \|\| lpad(nextval('s')::text, 6, '0')`, a function that is one such expression | Where a **trial** finds a value that fails, no longer fits or loses digits. |
+| Any other function, a view that calls `nextval`, a trigger that reads the value and sets another column, or passes it to `lpad`, `to_char` or `right` | By a guess: before the values would gain a digit or double. |
+| An expression that computes with the value and another column, such as `CHECK (id < top)` | By the same guess. |
+| A trigger that passes the value through a variable or a call | By a guess: at the narrowest column that it or its functions write, or type that they name. |
+| A trial that fails for the very next value, as when it needs a session's setting or a foreign table | At once. The sequence skips nothing. |
+
+The standby's agents run the trials in the background, as the table's owner, within seconds of a schema change. A failover runs those that are missing before it revokes anything.
+The opening looks up their outcomes. A limit that binds only some rows, as in `CHECK (kind <> 'old' OR id < 100000)`, counts for all.
+What a client, or a trigger in another language than PL/pgSQL, does with a value is not seen.
+
+**A failover is refused** if a guess or a failed trial leaves less than the gap would be a minute from now, until you pass `--accept-short-gaps`. A node that could not be asked, and finds such a sequence as it opens, stays closed
+until you run the command again with that flag. To end the doubt beforehand, give the sequence its true `MAXVALUE` of at most nine digits. If only functions name it, `OWNED BY` a column of numbers does too.
+To choose the gap yourself, run `setval` on the node's leader in the standby, with `tidemark.internal` on, and then pass the flag.
+A trial that arrives only while the standby catches up, or with a restore from the archive, is run as the node opens, for 5 s at a time. If it fails or does not end, the node needs the flag too.
+
+Every sequence with less than the whole gap is named before the failover begins, and by `--dry-run --json` as `gaps`. A node that cannot answer within 3 s is named instead, and each agent logs its own
+as it opens. `tidemark doctor` names those with less than a minute's gap.
+
+A sequence that was restarted, or has gone round its cycle, goes on from there. One that `setval` moved back does too, except after a failover to a
+server that has itself been further as the primary. If the failover loses or undoes the restart or the `setval`, the sequence goes on from before that, with or without `CYCLE`.
+It may also do so if the failover promotes the first sync point after that restart or `setval`, which only skips values.
+A switchover leaves no gap: each sequence stands just where it stood.
+In a new reign a session forgets the values that it had cached, and with them `currval` and `lastval`.

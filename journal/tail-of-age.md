@@ -48,4 +48,4 @@ timer. The monitor is born before our code runs and inherits its slack, so each 
 | 100 ms, after | 454 | 648 ms |
 
 Those runs were hours apart. At `local`, where there is more real work, three alternating runs gave 95, 94 and 105 before, and 96, 81 and
-86 after. [docs/performance.md](../docs/performance.md) has the last runs.
+86 after. [The earlier figures](earlier-figures.md) have the last runs of that time.

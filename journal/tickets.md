@@ -4,7 +4,7 @@
 
 **The problem.** A decision named only an identifier and a clock. Any role can read an identifier, and a client can use one twice or pass an old clock. Six mechanisms
 guessed whose part an agent had before it: announcements, `:login=`, the deciders' names, a memory of rivals, a table of committed identifiers, and a comparison of ages.
-They left [C6e](C6e-a-rival-that-never-comes.md), [C3c](C3c-an-unannounced-part.md), and a commit under a fresh timestamp that put half a transfer into sync points.
+They left [C6e](bugs/C6e-a-rival-that-never-comes.md), [C3c](bugs/C3c-an-unannounced-part.md), and a commit under a fresh timestamp that put half a transfer into sync points.
 
 **The rule.** `PREPARE` gives its connection a ticket. The home commits above its tickets' clocks and stores their hashes. An agent commits a part if the decision
 holds its hash, and otherwise rolls it back. All six mechanisms are deleted.

@@ -7,7 +7,7 @@ The deposits were replaced on the same day by [a second spool](a-second-spool.md
 ## The problem
 
 A published commit was on the standby node's disk, and in the primary's log for at most a minute. If the archive was away for longer and the node then lost its disk, sync points were gone
-for good ([U1b](U1b-a-lost-disk-and-an-archive-that-is-away.md)). And a failover could publish sync points that no base snapshot would ever lead to ([A4i](A4i-accept-loss-and-a-new-copy.md)).
+for good ([U1b](bugs/U1b-a-lost-disk-and-an-archive-that-is-away.md)). And a failover could publish sync points that no base snapshot would ever lead to ([A4i](bugs/A4i-accept-loss-and-a-new-copy.md)).
 
 ## The options
 
@@ -26,7 +26,7 @@ at the same moment whether sync points wait or not, and takes the second copy wi
 whose primary is idle. The second copy has to move into something that stops growing when sync points stop.
 
 **Why the twin.** Every node has one, even in a fleet of one. It may see the node's rows and has the node's credentials for the archive, so nothing needs sealing and no right is new. Its agent already had
-[an outbox](W3b-an-outbox.md) and a loop that delivers it. A neighbour would need both a key and a way to write another node's objects, and its choice would change, with a gap at each change.
+[an outbox](bugs/W3b-an-outbox.md) and a loop that delivers it. A neighbour would need both a key and a way to write another node's objects, and its choice would change, with a gap at each change.
 
 **Why segments and not frames.** A segment is folded, signed and final. Whoever holds it can put it into the archive with no server. Frames must be applied to a restore first.
 

@@ -40,7 +40,7 @@ ahead, and one client that commits on each in turn for 6 s:
 
 Gossip had already cut 200 ms to 3. The rest cannot be removed without a message between the nodes or a wait, so the setting is a wait, after
 the locks are released. It is off by default, because it would multiply the latency of every commit for a promise that the Go client
-gets for nothing. Since [C10](C10-commits-out-of-order.md) it turns itself on while the clocks are seen to differ.
+gets for nothing. Since [C10](bugs/C10-commits-out-of-order.md) it turns itself on while the clocks are seen to differ.
 
 ## An open writer at a switchover
 

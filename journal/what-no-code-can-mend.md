@@ -2,9 +2,9 @@
 
 2027-01-05
 
-[The limits](../docs/limits.md) were read against the promises. Those that broke one became [N41](N41-a-retired-node-and-a-lost-etcd.md) and
-[N44](N44-what-was-done-to-an-extensions-objects.md), or are among the known issues. These three stay. The first two break a promise all the same,
-and so are among the known issues too, as [N52](N52-a-forced-failover-on-a-false-word.md) and [N53](N53-a-function-that-fails-on-the-standby.md).
+[The limits](../docs/limits.md) were read against the promises. Those that broke one became [N41](bugs/N41-a-retired-node-and-a-lost-etcd.md) and
+[N44](bugs/N44-what-was-done-to-an-extensions-objects.md), or are among the known issues. These three stay. The first two break a promise all the same,
+and so are among the known issues too, as [N52](bugs/N52-a-forced-failover-on-a-false-word.md) and [N53](bugs/N53-a-function-that-fails-on-the-standby.md).
 
 **A forced failover on a false word.** Take two runs. In the first, the primary's region and the witness are destroyed. In the second they run on, and are cut off from the standby's region.
 The standby's region gets the same messages in both, which is none. The primary, in the second, sees just what it would if the standby's region had been destroyed, and it is promised to go on writing then.

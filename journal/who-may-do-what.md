@@ -24,4 +24,4 @@ common name keeps other roles out of Raft.
   twin restarted. The node is now in the certificate.
 
 **Left open.** An agent renews its neighbour's lease, so etcd lets any agent write any node's lease records. [The threat
-model](../docs/security.md) says what that allows. [This was closed later](one-stolen-machine.md): no agent renews another node's lease now.
+model](../docs/concepts/security.md) says what that allows. [This was closed later](one-stolen-machine.md): no agent renews another node's lease now.

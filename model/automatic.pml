@@ -3,6 +3,7 @@
  * failover, which handoff.pml lets begin at any time. Only as much of that is here as shows that a coordinator may die in it.
  *
  * Steps and time are as in handoff.pml, but for one thing: a primary that can renew its lease does so once in each tick.
+ * One whose lease has lapsed behind a cut link may be unable to, and leaves a sign of life instead.
  * Each WITHOUT_ switch removes one safeguard, and automatic_test.go checks that Spin then finds the failure.
  */
 #define LEASE		2
@@ -17,15 +18,16 @@ bit quorum = 1;
 mtype phase = open;
 byte revision;			/* of the last renewal */
 byte cost;				/* that renewal's time less the secured watermark */
+bit sign;				/* of life, which the lookout has not read */
 bit rejoined = 1;		/* the standby has followed this primary */
 
 /* The primary. While its leaders move or restart, its servers answer and renew nothing. While it is upgraded they may not even answer. */
 mtype = { well, restarting, upgrading, lost };
 mtype region = well;
 bit cut;				/* from the standby, but not from the witness */
-bit renewed;			/* in this tick */
+bit renewed;			/* in this tick, or it has left a sign */
 byte lease, unsecured;
-byte missed;			/* the ticks since the last renewal in which etcd would have allowed one */
+byte missed;			/* the ticks since it last turned to etcd in which that had a quorum */
 bit stayed = 1;			/* since that renewal it has been within the standby's reach, and neither lost nor upgraded */
 
 /* The standby. A change may turn out to fail, or to leave a node unable to open. */
@@ -38,6 +40,7 @@ byte quiet = LEASE;		/* what is left of a lease from when it first saw that revi
 byte unread;			/* ticks since its last reading */
 bit sent;
 byte sent_for;
+bit overtaken;			/* that request, by a sign of life */
 
 bit needless, too_costly, stuck, twice;
 
@@ -79,9 +82,15 @@ bit needless, too_costly, stuck, twice;
 #define FOLLOWS		rejoined
 #endif
 
+#ifdef WITHOUT_SIGNS_OF_LIFE
+#define SHOW_LIFE	skip
+#else
+#define SHOW_LIFE	sign = 1; overtaken = sent
+#endif
+
 /* Any change of the role record fails a request that is on its way. */
 inline change_role() {
-	sent = 0; sent_for = 0
+	sent = 0; sent_for = 0; overtaken = 0
 }
 
 proctype primary() {
@@ -89,6 +98,8 @@ end:
 	do
 	:: d_step { region == well && quorum && phase == open && !renewed && revision < RENEWALS ->
 		revision++; cost = unsecured; lease = LEASE; renewed = 1; missed = 0; stayed = !cut }
+	/* lease.ShowLife */
+	:: d_step { region == well && quorum && phase == open && !renewed && cut && lease == 0 -> SHOW_LIFE; renewed = 1; missed = 0 }
 	:: d_step { region != upgrading -> region = well }
 	:: d_step { region != upgrading -> region = restarting }
 	:: d_step { region != upgrading -> region = lost; stayed = 0 }
@@ -108,7 +119,7 @@ end:
 	:: d_step { found_spoiled = spoiled; inspected = 1 }
 	/* The clusters have changed places, and the story starts again. */
 	:: d_step { phase == swapped && lease == 0 ->
-		phase = open; rejoined = 0; region = well; stayed = !cut; revision = 0; cost = 0; unsecured = 0; missed = 0;
+		phase = open; rejoined = 0; region = well; stayed = !cut; revision = 0; sign = 0; cost = 0; unsecured = 0; missed = 0;
 		seen = 0; watched = 0; unread = 2; quiet = LEASE }
 	:: d_step { rejoined = 1 }
 	od
@@ -125,15 +136,18 @@ end:
 		:: seen == revision && unread > 1 -> watched = 0
 		:: else
 		fi;
-		unread = 0 }
+		watched = (sign -> 0 : watched); sign = 0; unread = 0 }
 	/* handoff.Automatic */
 	:: d_step { phase == open && !sent && quorum && seen == revision && SILENT && MUTE && IN_SERVICE && CHEAP && CAN_OPEN && FOLLOWS ->
-		sent = 1; sent_for = seen }
+		sent = 1; sent_for = seen; overtaken = sign }
 	/* revoke, which may arrive arbitrarily late */
 	:: d_step { sent && quorum ->
 		if
 #ifndef WITHOUT_COMPARING_REVISIONS
 		:: sent_for != revision
+#endif
+#ifndef WITHOUT_COMPARING_SIGNS
+		:: overtaken
 #endif
 		:: else ->
 			phase = revoked;

@@ -19,6 +19,8 @@ func TestEverySafeguardOfAnAutomaticFailoverIsNeeded(t *testing.T) {
 		"A_QUORUM_THROUGHOUT": "needless",
 		"COMPARING_REVISIONS": "needless",
 		"ASKING_THE_SERVERS":  "needless",
+		"SIGNS_OF_LIFE":       "needless",
+		"COMPARING_SIGNS":     "needless",
 		"SPARING_AN_UPGRADE":  "needless",
 		"THE_LIMIT":           "too_costly",
 		"THE_OBJECTIONS":      "stuck",

@@ -6,7 +6,7 @@
  * with any earlier disk and nothing in its memory. Two renewers overtake each other, and either may choose either of two partners.
  * Any partner may be silent at any moment. Its clock runs on, and it keeps its note.
  *
- * With REPLICA, the listener is a synchronous replica. With RESTORE, etcd may lose its record, and then all partners answer.
+ * With RESTORE, etcd may lose its record, and then all partners answer.
  * With THIEF, another node's machine is stolen. Each WITHOUT_ switch removes one safeguard, and hearing_test.go checks that Spin
  * then finds the failure.
  */
@@ -100,10 +100,8 @@ proctype renewer(byte r) {
 end:
 	do
 	:: d_step { AWAKE && step[r] == idle && tokens < TOKENS -> listen(0) }
-#ifndef REPLICA
 	:: d_step { AWAKE && step[r] == idle && tokens < TOKENS -> listen(1) }
 	:: d_step { AWAKE && step[r] == idle && tokens < TOKENS -> listen(NOBODY) }
-#endif
 	:: d_step { step[r] == listened && !revoked ->
 		if
 #ifndef WITHOUT_ORDER_OF_RECORDS
@@ -148,17 +146,15 @@ inline judge(ended, answering) {
 	reach = ended;
 #endif
 	refused = reach < recorded;
-#if defined(REPLICA) && !defined(WITHOUT_ASKING_REPLICAS)
-	refused = refused || reach < note[0];
-#elif defined(WITHOUT_ASKING_ALL)
+#ifdef WITHOUT_ASKING_ALL
 	refused = refused || (named & answering & 1) && reach < note[0] || (named & answering & 2) && reach < note[1];
-#elif !defined(REPLICA)
+#else
 	refused = refused || (answering & 1) && reach < note[0] || (answering & 2) && reach < note[1];
 #endif
 #if defined(THIEF) && defined(WITHOUT_SIGNATURE)
 	refused = 1;
 #endif
-#if defined(REPLICA) || defined(WITHOUT_WAITING_FOR_THE_SILENT)
+#ifdef WITHOUT_WAITING_FOR_THE_SILENT
 	waits = 0;
 #else
 	waits = (named & ~answering) != 0;

@@ -7,12 +7,7 @@ import (
 
 func TestASecondMachineKeepsThePromisesThroughAFreezeAndAnOldDisk(t *testing.T) {
 	t.Parallel()
-	for name, switches := range map[string][]string{"partners": {"-DRESTORE", "-DTHIEF"}, "a replica": {"-DREPLICA"}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			requireNoFailure(t, search(t, "hearing.pml", switches...))
-		})
-	}
+	requireNoFailure(t, search(t, "hearing.pml", "-DRESTORE", "-DTHIEF"))
 }
 
 func TestEverySafeguardOfHearingIsNeeded(t *testing.T) {
@@ -28,7 +23,6 @@ func TestEverySafeguardOfHearingIsNeeded(t *testing.T) {
 		{"END_OF_LIFE", "lost_commit", ""},
 		{"WAITING_FOR_THE_SILENT", "lost_commit", ""},
 		{"ASKING_ALL", "lost_commit", "RESTORE"},
-		{"ASKING_REPLICAS", "lost_commit", "REPLICA"},
 		{"FLUSH_FIRST", "sound_disk_refused", ""},
 		{"SIGNATURE", "sound_disk_refused", "THIEF"},
 	} {

@@ -1,4 +1,4 @@
-// Command tidemark-lab starts Tidemark deployments, loads them, breaks them and checks them. See docs/lab.md.
+// Command tidemark-lab starts Tidemark deployments, loads them, breaks them and checks them. See docs/internals/lab.md.
 package main
 
 import (

@@ -8,8 +8,10 @@ It follows docs/reference/commits.md and archive.md, and shares no code with Tid
 """
 from __future__ import annotations
 
+import argparse
 import base64
 import collections
+import concurrent.futures
 import contextlib
 import glob
 import hashlib
@@ -18,6 +20,7 @@ import io
 import json
 import os
 import re
+import ssl
 import struct
 import subprocess
 import sys
@@ -101,7 +104,7 @@ def secret_of(key_file: str, label: str, id: bytes) -> bytes:
 
 
 def unpacked(block: bytes, node: str, key_file: str | None) -> Message:
-    """Neither the block's hash nor its signature is checked. All that is taken from it must agree with the markers."""
+    """Neither the block's hash nor its signature is checked here. What is taken from it must agree with the markers."""
     if block.startswith(SIGNATURE):
         block = block[8 + int.from_bytes(block[4:8], "little"):]
     if block.startswith(ENCRYPTED):
@@ -148,18 +151,52 @@ class Segment:
             half = len(candidates) // 2
             reaches = self.read(candidates[half - 1][1]).each(BOOKS_BATCHES)[-1].integer(BATCH_U) >= end
             candidates = candidates[:half] if reaches else candidates[half:]
-        _, books, *self.changes = candidates[0]
-        self.batches = self.read(books).each(BOOKS_BATCHES)
+        self.index, self.books, *self.changes = candidates[0]
+        self.batches = self.read(self.books).each(BOOKS_BATCHES)
+
+    def bytes_at(self, offset: int, length: int) -> bytes:
+        self.file.seek(offset)
+        return exactly(self.file, length)
 
     def read(self, block: tuple[int, int]) -> Message:
-        self.file.seek(block[0])
-        return unpacked(exactly(self.file, block[1]), self.node, self.key_file)
+        return unpacked(self.bytes_at(*block), self.node, self.key_file)
 
     def pages(self) -> Iterator[bytes]:
         for block in self.changes:
             for change in self.read(block).each(BLOCK_CHANGES):
                 if change.integer(CHANGE_TABLE) == PAGES and self.start < change.integer(CHANGE_U) <= self.end:
                     yield change.data(CHANGE_DELTA)
+
+
+def signed_parts(block: bytes) -> tuple[bytes, bytes, bytes]:
+    """Gives a block's signature, its certificate if it is an object's first, and its data."""
+    if not block.startswith(SIGNATURE):
+        raise ValueError("its segment is not signed")
+    end = 8 + int.from_bytes(block[4:8], "little")
+    return block[9:9 + block[8]], block[9 + block[8]:end], block[end:]
+
+
+def check_signature_of_books(segment: Segment, authorities: str) -> None:
+    """Commits name a table by its id, and only the books say which name has which id. No marker covers that, so an agent's signature must."""
+    certificate = signed_parts(segment.bytes_at(*segment.index))[1]
+    signature, _, data = signed_parts(segment.bytes_at(*segment.books))
+    previous = segment.bytes_at(segment.books[0] - 36, 32)
+    with open(authorities) as file:
+        trusted = re.sub(r"(?m)^# retired: (.*)\n", lambda line: ssl.DER_cert_to_PEM_cert(base64.b64decode(line[1])), file.read())
+    with tempfile.TemporaryDirectory() as folder:
+        for name, content in (("trusted", trusted.encode()), ("agent", ssl.DER_cert_to_PEM_cert(certificate).encode()), ("signature", signature),
+                              ("signed", f"tidemark archive block 1\0{previous.hex()}\0{hashlib.sha256(data).hexdigest()}".encode())):
+            with open(os.path.join(folder, name), "wb") as file:
+                file.write(content)
+        said = ""
+        for command in ("verify -no_check_time -trusted trusted agent", "x509 -in agent -noout -pubkey -out key",
+                        "dgst -sha256 -verify key -signature signature signed", "x509 -in agent -noout -ext subjectAltName"):
+            done = subprocess.run(["openssl", *command.split()], cwd=folder, capture_output=True, text=True)
+            if done.returncode != 0:
+                raise ValueError(f"its books are not signed under the authority in {authorities}")
+            said = done.stdout
+    if not re.search(rf"://[^/]+/agent/[^/]+/[^/]+/{re.escape(segment.node)}$", said):
+        raise ValueError(f"its books are not signed by an agent of {segment.node}")
 
 
 class Joined(io.RawIOBase):
@@ -260,6 +297,27 @@ def books_at(segment: Segment, u: int, digest: str) -> Books:
     return books
 
 
+def headings_of(definitions: dict[int, dict]) -> dict[int, tuple[str, str, str]]:
+    return {id: (d["schema"], d["name"], shard.entry(d, 0, "")) for id, d in definitions.items() if d["kind"] == "table"}
+
+
+def check_ids(segment: Segment, before: Books, after: Books) -> None:
+    """A table keeps its id, its name and its key, unless one of the commits says otherwise. And every changed row is of some table."""
+    if headings_of(follow_schema(segment, segment.end, before)[0]) != headings_of(after.definitions):
+        raise ValueError("its commits do not lead from the tables' ids at the one sync point to those at the other")
+    tables = headings_of(before.definitions)
+    if len({heading[:2] for heading in tables.values()}) != len(tables) or not before.sums.keys() <= tables.keys():
+        raise ValueError("its books do not give each table one id")
+    known, changed = set(tables), set()
+    for record in records_of(segment):
+        if record.schema_change is None:
+            changed.add(record.table)
+        else:
+            known.update(int(d["id"]) for d in record.schema_change.get("defined") or [])
+    if changed - known:
+        raise ValueError(f"its commits change the table with the id {min(changed - known)}, which its books lack")
+
+
 def follow_schema(segment: Segment, at: int, before: Books) -> tuple[dict[int, dict], set[tuple[int, bool]]]:
     """Gives the definitions at the instant. Also gives the tables that lose values with no record of that, and whether it is after the instant."""
     definitions, unlogged = dict(before.definitions), set()
@@ -273,16 +331,25 @@ def follow_schema(segment: Segment, at: int, before: Books) -> tuple[dict[int, d
     return definitions, unlogged
 
 
-def elements_in(image: bytes, binding: list[int]) -> list[bytes]:
-    """An omitted value is in both images of its update, so it would cancel out."""
-    entries, stream = {id: [b""] for id in binding}, io.BytesIO(image)
+OMITTED = b"\0L"
+
+
+def entries_in(image: bytes) -> dict[int, bytes]:
+    entries, stream = {}, io.BytesIO(image)
     while (start := stream.tell()) < len(image):
         if id := read_uvarint(stream):
             exactly(stream, read_uvarint(stream))
         else:
             exactly(stream, 1)
             id = read_uvarint(stream)
-        entries[id] = [b"" if image.startswith(b"\0L", start) else image[start:stream.tell()]]
+        entries[id] = image[start:stream.tell()]
+    return entries
+
+
+def elements_in(image: bytes, binding: list[int]) -> list[bytes]:
+    """An omitted value is in both images of its update, so it would cancel out."""
+    entries = {id: [b""] for id in binding}
+    entries.update((id, [b"" if entry.startswith(OMITTED) else entry]) for id, entry in entries_in(image).items())
     return shard.elements_of(entries, binding, 1)
 
 
@@ -307,9 +374,79 @@ class Tally:
         return self.lanes
 
 
-def check_rows(segment: Segment, at: int, claimed: dict, checked: shard.Checked, library: str | None) -> bool:
+class Replay:
+    """Takes a table's rows from the earlier sync point to the instant. Lanes alone cannot follow a table that loses a column or its key."""
+
+    def __init__(self, segment: Segment, at: int, first: dict, table: shard.Hashed, library: str | None) -> None:
+        self.segment, self.at, self.first, self.library = segment, at, first, library
+        self.kept = {column["id"] for column in table.table["columns"] or []}
+        self.tally = Tally(table._replace(lanes=[0] * 256, rows=0), library)
+        # Only the rows of which some update omits a value are held, by the binding of that time and their key.
+        self.held: dict[tuple[int, ...], dict[bytes, list[bytes]]] = collections.defaultdict(dict)
+        for binding, record in self.changes():
+            old = entries_in(record.old or b"")
+            if any(entry.startswith(OMITTED) for entry in old.values()):
+                self.held[binding][self.key(binding, old)] = []
+
+    @staticmethod
+    def key(binding: tuple[int, ...], entries: dict[int, bytes]) -> bytes:
+        return b"".join(entries.get(id, b"") for id in binding)
+
+    def changes(self) -> Iterator[tuple[tuple[int, ...], Record]]:
+        definition, id = self.first, int(self.first["id"])
+        for record in (record for record in records_of(self.segment) if record.timestamp <= self.at):
+            if record.schema_change is not None:
+                definition = next((d for d in record.schema_change.get("defined") or [] if int(d["id"]) == id), definition)
+            elif record.table == id:
+                yield tuple(definition.get("binding") or []), record
+
+    def add(self, entries: dict[int, bytes], sign: int) -> None:
+        image = b"".join(entry for id, entry in entries.items() if id in self.kept)
+        self.tally.add(image, sign)
+        for binding, rows in self.held.items():
+            images = rows.get(self.key(binding, entries), [])
+            if sign > 0:
+                images.append(image)
+            elif image in images:
+                images.remove(image)
+
+    def read(self, conninfo: str, columns: list[dict]) -> Iterator[shard.Piece]:
+        server = argparse.Namespace(conninfo=conninfo, restored=True)
+        for piece in shard.own_rows(server, 0, {}, self.first["schema"], self.first["name"], columns):
+            entries = shard.entries_by_column(piece, columns)
+            for row in range(piece.text.count(b"\n")):
+                self.add({id: column[row] for id, column in entries.items()}, 1)
+            yield piece
+
+    def load(self, conninfo: str, recorded: tuple[int, str]) -> None:
+        columns = sorted(self.first["columns"] or [], key=lambda column: column["id"])
+        with concurrent.futures.ThreadPoolExecutor(1) as pool:
+            hasher = shard.Hasher(pool, 1, self.library, shard.Progress(recorded[0]))
+            try:
+                lanes, rows, distinct = hasher.hash_table(self.read(conninfo, columns), columns, self.first.get("binding") or [])
+                fits = distinct and (rows, shard.table_digest(lanes, rows)) == recorded
+            except KeyError:  # it lacks a column
+                fits = False
+        if not fits:
+            sys.exit(f"the server of --before does not have {self.first['schema']}.{self.first['name']} as it was at the earlier sync point")
+
+    def run(self, conninfo: str | None, recorded: tuple[int, str] | None) -> tuple[int, list[int]]:
+        """Gives the number of rows at the instant, and their lanes. recorded is None if the earlier sync point has no rows of the table."""
+        if recorded:
+            self.load(conninfo, recorded)
+        for binding, record in self.changes():
+            held = self.held.get(binding, {}).get(self.key(binding, entries_in(record.old or b"")))
+            stored = entries_in(held[0]) if held else {}
+            for image, sign in (record.old, -1), (record.new, 1):
+                if image is not None:
+                    self.add({id: stored.get(id, b"") if entry.startswith(OMITTED) else entry for id, entry in entries_in(image).items()}, sign)
+        return self.tally.rows, self.tally.settle()
+
+
+def check_rows(segment: Segment, at: int, claimed: dict, checked: shard.Checked, library: str | None, before: str | None) -> bool:
     """Takes the commits up to the instant out of the restored rows, and adds the later ones. That must give the one sync point, and the other."""
     sides = {False: books_at(segment, segment.start, claimed["before"]["digest"]), True: books_at(segment, segment.end, claimed["after"]["digest"])}
+    check_ids(segment, sides[False], sides[True])
     definitions, unlogged = follow_schema(segment, at, sides[False])
     ids = {(d["schema"], d["name"]): id for id, d in definitions.items() if d["kind"] == "table"}
     headings = {(s["name"], table["name"]): shard.entry(table, 0, "") for s in checked.node["shards"] for table in s["tables"]}
@@ -329,16 +466,20 @@ def check_rows(segment: Segment, at: int, claimed: dict, checked: shard.Checked,
             tally.add(record.new, 1 if later else -1)
 
     ok, untied = True, []
-    for name in checked.tables:
+    for name, table in checked.tables.items():
         fits = [(tally.rows, shard.table_digest(tally.settle(), tally.rows)) == books.sums.get(ids[name], empty)
                 for later, books in sides.items() if (tally := tallies.get((ids[name], later)))]
+        if not fits and (before or ids[name] not in sides[False].sums):
+            first = sides[False].definitions.get(ids[name], definitions[ids[name]])
+            fits = [Replay(segment, at, first, table, library).run(before, sides[False].sums.get(ids[name])) == (table.rows, table.lanes)]
         if not fits:
             untied.append(".".join(name))
         elif not all(fits):
             print(f"DIFFERS {'.'.join(name)}: the commits do not lead through its rows")
             ok = False
     if ok and untied:
-        sys.exit(f"UNKNOWN {', '.join(untied)}: altered on both sides of the instant, so choose a time before or after those statements")
+        sys.exit(f"UNKNOWN {', '.join(untied)}: altered on both sides of the instant, so the check needs the earlier rows. "
+                 f"Restore sync point {checked.statement['marker']['number']} into a second server, and name that with --before.")
     return ok
 
 
@@ -346,6 +487,8 @@ def main() -> int:
     parser = shard.arguments(__doc__)
     parser.add_argument("archive", help="the archive's folder, or a copy that has the node's segment of that time")
     parser.add_argument("--key", help="an auditor's NAME.pem, unless the archive is not encrypted")
+    parser.add_argument("--authority", help="the deployment's ca.crt, if it is not beside the file of --key")
+    parser.add_argument("--before", metavar="CONNINFO", help="a restore of the sync point before the instant, if the script has asked for one")
     parser.set_defaults(restored=True)
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
@@ -358,7 +501,12 @@ def main() -> int:
             try:
                 segment = Segment(os.path.join(args.archive, statement["deployment"]), name, args.key, int(statement["marker"]["u"]), int(statement["chain"][0]["u"]))
                 check_chain(segment, at, claimed)
-                ok = check_rows(segment, at, claimed, checked, library)
+                ok = check_rows(segment, at, claimed, checked, library, args.before)
+                beside_key = os.path.join(os.path.dirname(args.key or ""), "ca.crt")
+                if args.authority or args.key and os.path.exists(beside_key):
+                    check_signature_of_books(segment, args.authority or beside_key)
+                elif ok:
+                    print("Without --authority, commits that undo each other before the next sync point could be passed off as another table's.")
             except (ValueError, LookupError, OSError) as failure:
                 print(f"DIFFERS the archive: {failure}")
                 ok = False

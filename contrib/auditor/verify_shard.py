@@ -434,12 +434,17 @@ class Sum(NamedTuple):
     keys: bytes
 
 
-def hash_piece(piece: Piece, columns: list[dict], binding: list[int], library: str | None) -> Sum:
+def entries_by_column(piece: Piece, columns: list[dict]) -> dict[int, list[bytes]]:
     """Works on a column at a time, so that Python's own loops do most of it."""
-    rows, fields, entries = piece.text.count(b"\n"), piece.text[:-1].replace(b"\n", b"\t").split(b"\t"), {}
+    fields, entries = piece.text[:-1].replace(b"\n", b"\t").split(b"\t"), {}
     for i, column in enumerate(columns):
         values = [unescaped(field) if BACKSLASH in field else field for field in fields[i::len(columns)]]
         entries[column["id"]] = entries_of(column, values if piece.plain[i] else list(map(image_value, values)))
+    return entries
+
+
+def hash_piece(piece: Piece, columns: list[dict], binding: list[int], library: str | None) -> Sum:
+    rows, entries = piece.text.count(b"\n"), entries_by_column(piece, columns)
     elements, line_end = elements_of(entries, binding, rows), " +\n" if piece.sign > 0 else " -\n"
     keys = line_end.join(map(bytes.hex, elements[:rows])) + line_end if binding else ""
     return Sum([piece.sign * lane for lane in lanes_of(elements, library)], piece.sign * rows, keys.encode())
@@ -612,6 +617,11 @@ def schema_digest(schema: dict, hashed: dict[tuple[str, str], Hashed]) -> str:
     return roll_up("schema", entries)
 
 
+def node_digest(node: dict, hashed: dict[tuple[str, str], Hashed]) -> str:
+    empty = roll_up("schema", [])
+    return roll_up("node", [(schema["name"], digest) for schema in node["shards"] or [] if (digest := schema_digest(schema, hashed)) != empty])
+
+
 class Checked(NamedTuple):
     ok: bool
     statement: dict
@@ -652,13 +662,9 @@ def verify(args: argparse.Namespace, library: str | None) -> Checked:
         return Checked(False, statement, node, {})
 
     hashed = hash_tables(args, library, int(marker["d"]), node, shard)
-    # Every schema of the node is added up from its tables, so that the bundle cannot deny that one of them is an heir.
-    digests = {schema["name"]: schema_digest(schema, hashed) for schema in node["shards"]}
-    empty = roll_up("schema", [])
-    node_digest = roll_up("node", [part for part in digests.items() if part[1] != empty])
-    # From here up, the digests of the other nodes are the bundle's.
-    checksum = roll_up("fleet", [(n["name"], node_digest if n is node else n["digest"]) for n in statement["nodes"]])
-    print(f"{shard['name']} has the digest {digests[shard['name']]}, which gives the checksum {checksum}.")
+    # Every schema of every node is added up from its tables. So the bundle cannot deny that one of them is an heir, or that another node has the shard.
+    checksum = roll_up("fleet", [(n["name"], node_digest(n, hashed if n is node else {})) for n in statement["nodes"]])
+    print(f"{shard['name']} has the digest {schema_digest(shard, hashed)}, which gives the checksum {checksum}.")
     ok = all(table.same for table in hashed.values()) and checksum == statement.get("instant", marker)["checksum"]
     return Checked(ok, statement, node, hashed)
 

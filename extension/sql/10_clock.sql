@@ -7,8 +7,10 @@ CREATE FUNCTION tidemark.observe(ts bigint) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_observe';
 CREATE FUNCTION tidemark.last_commit_ts() RETURNS bigint
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_last_commit_ts';
+-- Raises the clock with no bound, and reads it.
 CREATE FUNCTION tidemark.advance_clock(ts bigint) RETURNS bigint
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_advance_clock';
+-- Raises the clock, but no further than tidemark.max_clock_skew beyond the agreed time, and reads it.
 CREATE FUNCTION tidemark.follow_clock(ts bigint) RETURNS bigint
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_follow_clock';
 
@@ -35,6 +37,7 @@ CREATE FUNCTION tidemark.agreed_time() RETURNS bigint
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_agreed_time';
 CREATE FUNCTION tidemark.monotonic() RETURNS bigint
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_monotonic_clock';
+-- Gives the server the agreed time at a reading of monotonic().
 CREATE FUNCTION tidemark.set_time(monotonic bigint, agreed bigint) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_set_time';
 REVOKE ALL ON FUNCTION tidemark.follow_clock, tidemark.agreed_time, tidemark.monotonic, tidemark.set_time FROM PUBLIC;

@@ -11,17 +11,20 @@ GRANT SELECT ON tidemark.shards TO PUBLIC;
 
 CREATE FUNCTION tidemark.current_epoch() RETURNS bigint
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_current_epoch';
+-- The server's role, lease and clock.
 CREATE FUNCTION tidemark.state(
     OUT enrolled boolean, OUT side text, OUT reign bigint, OUT incarnation bigint, OUT epoch bigint, OUT lease_ms bigint,
     OUT writable boolean, OUT sealed_epoch bigint, OUT clock bigint, OUT resolved bigint, OUT ceiling bigint,
     OUT boot_ceiling bigint)
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_state';
+-- What the wall clock leaves of the last lease.
 CREATE FUNCTION tidemark.lease_wall_ms() RETURNS bigint
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_lease_wall_ms';
 CREATE FUNCTION tidemark.enrolment_required() RETURNS boolean
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_enrolment_required';
 CREATE FUNCTION tidemark.handed_back_by() RETURNS bigint
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_handed_back_by';
+-- Notes the monotonic time and gives a single-use token.
 CREATE FUNCTION tidemark.begin_lease() RETURNS bigint
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_begin_lease';
 
@@ -36,10 +39,13 @@ CREATE FUNCTION tidemark.void_lease(arm boolean) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_void_lease';
 CREATE FUNCTION tidemark.seal_epoch(epoch bigint) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_seal';
+CREATE FUNCTION tidemark.pause_epoch(epoch bigint) RETURNS void
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_pause_epoch';
 CREATE FUNCTION tidemark.commits_in_flight() RETURNS integer
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_commits_in_flight';
 CREATE FUNCTION tidemark.await_commit(wait_ms integer, grace_ms integer) RETURNS boolean
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_await_commit';
+-- Who hears of commits under the present lease, and whether one has waited for that in vain.
 CREATE FUNCTION tidemark.hearing(OUT has_replica boolean, OUT partner text, OUT unheard boolean, OUT edition bigint)
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_hearing';
 CREATE FUNCTION tidemark.require_durable(under_lease boolean) RETURNS void
@@ -93,6 +99,29 @@ BEGIN
     END IF;
 END $$;
 
+-- Ends the sessions that use this server as the primary, and that the fence would not stop in time. A background worker, such as a
+-- subscription's or a job scheduler's, counts as a session.
+--
+-- An open writer can never commit, and its locks would hold up the applier. It may have no xid yet, as after LOCK TABLE or amid a COPY, but it has
+-- locked a table. An advisory lock would exclude nobody any more, and a listener would hear nothing: see src/commit/listen.c for its lock.
+--
+-- A write that is about to be refused has its table's lock for a moment too, and its client expects an error and a connection that lasts. So that
+-- lock counts only amid a statement that may have begun before the fence closed.
+CREATE FUNCTION tidemark.end_primarys_sessions() RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
+     WHERE datname = current_database() AND pid <> pg_backend_pid()
+       AND backend_type NOT IN ('autovacuum worker', 'parallel worker', 'walsender') AND backend_type NOT LIKE 'tidemark %' AND (
+           backend_xid IS NOT NULL OR
+           NOT (application_name LIKE 'tidemark %' AND usename IN (session_user, 'tidemark_peer', 'tidemark_lease')) AND pid IN (
+               SELECT pid FROM pg_locks JOIN pg_stat_activity USING (pid) LEFT JOIN pg_class c ON c.oid = relation,
+                      (SELECT greatest(to_timestamp(drained_at / 1e6), now() - interval '1 s') FROM tidemark.node) fence (closed_by)
+                WHERE locktype IN ('advisory', 'userlock')
+                   OR locktype = 'relation' AND relkind IN ('r', 'p') AND relpersistence <> 't' AND relnamespace <> 'pg_catalog'::regnamespace
+                      AND mode NOT IN ('AccessShareLock', 'SIReadLock', 'ShareUpdateExclusiveLock') AND (xact_start > closed_by) IS NOT TRUE
+                      AND (mode <> 'RowExclusiveLock' OR state <> 'idle in transaction' AND (query_start > closed_by) IS NOT TRUE)))
+$$;
+
+-- Records the side for a reign, and voids the lease.
 CREATE FUNCTION tidemark.take_side(side text, reign bigint) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET tidemark.internal = on AS $$
 DECLARE
@@ -114,14 +143,15 @@ BEGIN
     PERFORM tidemark.void_lease(changes);
 
     IF changes AND n.side = 'primary' THEN
-        -- Open writers can never commit, and their locks would hold up the applier. A commit that is already past the
-        -- fence must be in the log before anyone reads what this reign wrote.
-        PERFORM pg_terminate_backend(pid) FROM pg_stat_activity
-          WHERE datname = current_database() AND backend_type = 'client backend'
-            AND backend_xid IS NOT NULL AND pid <> pg_backend_pid();
+        PERFORM tidemark.end_primarys_sessions();
+        -- A commit that is already past the fence must be in the log before anyone reads what this reign wrote.
         WHILE tidemark.commits_in_flight() > 0 LOOP
             PERFORM pg_sleep(0.002);
         END LOOP;
+    END IF;
+    IF changes AND side = 'standby' THEN
+        -- Its subscribers were promised the primary's own changes. A standby deletes a dropped table's rows, and empties a table to rewrite it.
+        PERFORM tidemark.retire_publications(ARRAY(SELECT relid::oid FROM tidemark.tables WHERE n.side = 'primary'));
     END IF;
     IF side = 'primary' THEN
         -- In the same commit, so that a crash cannot leave a primary whose clock is below what it was advanced to.
@@ -178,7 +208,7 @@ END $$;
 
 REVOKE ALL ON FUNCTION
     tidemark.state, tidemark.begin_lease, tidemark.lock_node, tidemark.publish_node, tidemark.redeem_token,
-    tidemark.void_lease, tidemark.seal_epoch, tidemark.commits_in_flight, tidemark.require_durable,
-    tidemark.enrolled_node, tidemark.enrol, tidemark.take_side, tidemark.grant_lease,
+    tidemark.void_lease, tidemark.seal_epoch, tidemark.pause_epoch, tidemark.commits_in_flight, tidemark.require_durable,
+    tidemark.enrolled_node, tidemark.enrol, tidemark.end_primarys_sessions, tidemark.take_side, tidemark.grant_lease,
     tidemark.drain, tidemark.lease_wall_ms, tidemark.await_commit, tidemark.hearing, tidemark.handed_back_by
 FROM PUBLIC;

@@ -3,8 +3,10 @@
 
 CREATE FUNCTION tidemark.next_xid() RETURNS bigint
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_next_xid';
+-- Raises the upper half of transaction ids to epoch, or gives the processes that are in the way.
 CREATE FUNCTION tidemark.raise_xid_epoch(epoch int) RETURNS int[]
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_raise_xid_epoch';
+-- Turns applications' logins away for that long, while a promotion ends readers.
 CREATE FUNCTION tidemark.close_logins(milliseconds int) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_close_logins';
 

@@ -52,22 +52,29 @@ CREATE TABLE tidemark.resumed_positions (
     called boolean NOT NULL
 );
 
+-- Tables and sequences that should be replicated and have no identity yet.
 CREATE FUNCTION tidemark.untracked() RETURNS SETOF regclass
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_untracked';
+-- On the primary: gives a table an identity and full old rows.
 CREATE FUNCTION tidemark.track(regclass) RETURNS bigint
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_track';
 CREATE FUNCTION tidemark.definition(id bigint) RETURNS jsonb
     LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_definition';
 CREATE FUNCTION tidemark.definitions() RETURNS SETOF jsonb
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_definitions';
+-- On the standby: gives the local relation of that name this identity.
 CREATE FUNCTION tidemark.bind(definition jsonb) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_bind';
+-- The last_value and is_called of each sequence.
 CREATE FUNCTION tidemark.sequence_values(only_news boolean DEFAULT false, OUT id bigint, OUT value bigint, OUT called boolean) RETURNS SETOF record
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_sequence_values';
+-- Every row of a table in the current snapshot, as deltas that add rows, of about 1 MiB each.
 CREATE FUNCTION tidemark.images(id bigint) RETURNS SETOF bytea
     LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_images';
+-- The image of one row of a replicated table.
 CREATE FUNCTION tidemark.image(record) RETURNS bytea
     LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_image';
+-- An image as an object of text values.
 CREATE FUNCTION tidemark.image_json(id bigint, image bytea) RETURNS jsonb
     LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_image_json';
 

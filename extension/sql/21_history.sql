@@ -57,7 +57,8 @@ CREATE TABLE tidemark.markers (
     back_to  bigint, -- in the record of a fork: the sync point whose rows it has
     skipped  bigint      NOT NULL DEFAULT 0,
     commits  bytea, -- the roll-up of the nodes' chains of commits; NULL in a marker of version 1
-    lost_until bigint -- a failover may have given up commits above the sync point before, up to this timestamp
+    lost_until bigint, -- a failover may have given up commits above the sync point before, up to this timestamp
+    departs  boolean -- true if it is the first after a repair or a copy of some node
 ) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000, vacuum_truncate = false);
 CREATE INDEX markers_d ON tidemark.markers (d);
 
@@ -97,12 +98,15 @@ EXCEPTION WHEN feature_not_supported THEN
     NULL; -- This server was built without it.
 END $$;
 
+-- Ends every session that holds the apply term, and raises it.
 CREATE FUNCTION tidemark.take_term() RETURNS bigint
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_take_term';
+-- Holds the term until this transaction ends; SQLSTATE TM001 if it is stale.
 CREATE FUNCTION tidemark.hold_term(term bigint) RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_hold_term';
 CREATE FUNCTION tidemark.await_replica(patience_ms int, OUT flushed bigint, OUT replicated bigint)
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_await_replica';
+-- Holds the term, applies each delta and stores it as history (unless u is NULL).
 CREATE FUNCTION tidemark.apply(term bigint, u bigint, step int, table_ids bigint[], deltas bytea[]) RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_apply';
 -- As apply, but faster if a delta's old rows are all that its table holds. It then rewrites the table.
@@ -110,6 +114,7 @@ CREATE FUNCTION tidemark.replace_rows(term bigint, u bigint, step int, table_ids
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_replace_rows';
 CREATE FUNCTION tidemark.guarded_columns(id bigint) RETURNS int[]
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_guarded_columns';
+-- Removes the batches above a timestamp, and undoes and removes their history, newest first.
 CREATE FUNCTION tidemark.undo(term bigint, above bigint, max_bytes bigint) RETURNS boolean
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_undo';
 

@@ -12,8 +12,8 @@ CREATE TABLE tidemark.sequence_trials (
 CREATE FUNCTION tidemark.probe(owner oid, query text, value numeric) RETURNS boolean
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_probe';
 
--- The query stands for a constraint, and gives a row if the value $1 passes. The result is NULL if it fails. A wait for a lock says nothing
--- of the value.
+-- The query stands for a constraint, and gives a row if the value $1 passes. The result is NULL if it fails. A wait for a lock, or a lack
+-- of memory, says nothing of the value.
 CREATE FUNCTION tidemark.passes(owner oid, query text, value numeric) RETURNS boolean
 LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -22,7 +22,7 @@ BEGIN
     passes := tidemark.probe(owner, query, value);
     RAISE 'this lets go of the locks that the query took';
 EXCEPTION
-    WHEN lock_not_available OR deadlock_detected THEN
+    WHEN lock_not_available OR deadlock_detected OR insufficient_resources THEN
         RAISE;
     WHEN OTHERS OR assert_failure THEN
         RETURN passes;

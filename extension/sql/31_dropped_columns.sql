@@ -11,7 +11,7 @@ CREATE TABLE tidemark.dropped_columns (
     type      oid    NOT NULL,
     birth     bytea,
     missing   bytea,           -- the text that rows have which are older than the column
-    needs     oid[]  NOT NULL, -- the types and functions without which its values cannot be read
+    needs     oid[]  NOT NULL, -- the types without which its values cannot be read
     PRIMARY KEY (table_id, u, step, column_id)
 );
 

@@ -12,7 +12,7 @@ CREATE INDEX discarded_tables_u ON tidemark.discarded_tables (u);
 -- The identities of those whose files are set aside. relid is the table that holds the files.
 CREATE TABLE tidemark.set_aside_tables (LIKE tidemark.tables, PRIMARY KEY (id), UNIQUE (relid));
 
--- The types and functions, other than PostgreSQL's own, without which those files cannot be read.
+-- The types, other than PostgreSQL's own, without which those files cannot be read.
 CREATE TABLE tidemark.set_aside_needs (object oid, table_id bigint, PRIMARY KEY (object, table_id));
 
 CREATE FUNCTION tidemark.note_set_aside(former bigint, holder oid, needs oid[]) RETURNS text LANGUAGE plpgsql AS $$

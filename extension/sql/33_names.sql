@@ -33,6 +33,12 @@ BEGIN
                 SELECT above.name FROM above WHERE parent = 0), nullif(conindid, 0)
         FROM pg_constraint c, coalesce('DOMAIN ' || nullif(contypid, 0)::regtype, 'TABLE ' || conrelid::regclass) owner
         WHERE class = 'pg_constraint'::regclass AND c.oid = object AND (contype = 'f' OR contype = 'c' AND coninhcount = 0)
+        UNION ALL
+        -- A child's NOT NULL may have another name than its parent's, and then RENAME CONSTRAINT takes neither.
+        SELECT format('constraint n on %s (%s)', coalesce('DOMAIN ' || nullif(contypid, 0)::regtype, 'TABLE ' || conrelid::regclass),
+                      (SELECT attname FROM pg_attribute WHERE attrelid = conrelid AND attnum = conkey[1])),
+               conname, connamespace, format('UPDATE pg_catalog.pg_constraint SET conname = %%2$L WHERE oid = %s', c.oid), NULL, NULL
+        FROM pg_constraint c WHERE class = 'pg_constraint'::regclass AND c.oid = object AND contype = 'n'
     ) o (place, name, namespace, rename, root, key_index)
     WHERE NOT EXISTS (SELECT FROM pg_namespace s, tidemark.node n
                       WHERE s.oid = o.namespace AND (nspname LIKE 'pg\_%' OR nspname = ANY (n.excluded_schemas)));
@@ -91,6 +97,7 @@ BEGIN
                        WHERE (place, name) NOT IN (SELECT place, name FROM here)) t USING (place, n)
         LOOP
             IF pair.has IS NULL OR pair.wants IS NULL THEN
+                CONTINUE WHEN pair.place ^@ 'constraint n '; -- only some versions of PostgreSQL name NOT NULL
                 RAISE 'a schema change did not create the same objects as on the primary' USING ERRCODE = 'TM002',
                     DETAIL = format('The %s, named %s, exists on one side only.', pair.place, coalesce(pair.has, pair.wants));
             END IF;

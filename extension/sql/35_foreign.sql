@@ -11,7 +11,9 @@ CREATE FUNCTION tidemark.foreign_table_sql(relid oid) RETURNS text LANGUAGE sql 
     SELECT format('CREATE FOREIGN TABLE %s (%s) SERVER %I%s', relid::regclass, concat_ws(', ',
         (SELECT string_agg(concat(format('%I %s', attname, format_type(atttypid, atttypmod)), tidemark.options_sql(attfdwoptions),
                     CASE WHEN attcollation <> typcollation THEN ' COLLATE ' || attcollation::regcollation END,
-                    CASE WHEN attgenerated = '' THEN ' DEFAULT ' || expression ELSE ' GENERATED ALWAYS AS (' || expression || ') STORED' END,
+                    CASE WHEN attgenerated = '' THEN ' DEFAULT ' || expression ELSE ' GENERATED ALWAYS AS (' || expression || ')' END,
+                    CASE attgenerated WHEN 's' THEN ' STORED' END,
+                    (SELECT format(' CONSTRAINT %I', conname) FROM pg_constraint WHERE conrelid = relid AND contype = 'n' AND conkey[1] = attnum),
                     CASE WHEN attnotnull THEN ' NOT NULL' END), ', ' ORDER BY attnum)
          FROM pg_attribute JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum),
               pg_get_expr(adbin, adrelid) expression

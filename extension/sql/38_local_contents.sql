@@ -7,6 +7,7 @@ CREATE VIEW tidemark.locally_filled AS
       AND nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'tidemark')
       AND nspname <> ALL ((SELECT excluded_schemas FROM tidemark.node)::name[]);
 
+-- On a former primary: marks a materialized view as not populated, or else empties it or an unlogged table.
 CREATE FUNCTION tidemark.discard_contents(relid regclass) RETURNS void LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_discard_contents';
 CREATE FUNCTION tidemark.refresh_view(relid oid) RETURNS void LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_refresh_view';
 

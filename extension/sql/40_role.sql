@@ -25,7 +25,10 @@ CREATE FUNCTION tidemark.admit_readers(head bigint, as_leader boolean) RETURNS v
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_admit_readers';
 CREATE FUNCTION tidemark.refuse_readers() RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_refuse_readers';
-REVOKE ALL ON FUNCTION tidemark.admit_readers, tidemark.refuse_readers FROM PUBLIC;
+-- Ends plain reads at a reading of the monotonic clock, or never if that is 0.
+CREATE FUNCTION tidemark.limit_readers(until bigint) RETURNS void
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_limit_readers';
+REVOKE ALL ON FUNCTION tidemark.admit_readers, tidemark.limit_readers, tidemark.refuse_readers FROM PUBLIC;
 
 -- A new identity may live in another etcd cluster.
 CREATE FUNCTION tidemark.pin_role(identity text, since bigint, epoch bigint, reign bigint, changes int, role jsonb) RETURNS void

@@ -19,6 +19,30 @@ BEGIN
 END $$;
 REVOKE ALL ON FUNCTION tidemark.require_login FROM PUBLIC;
 
+-- An operator may take the database, our schema or its functions from PUBLIC. If the two roles lost them too, the stream would stop, and no GRANT
+-- could then reach the standby. So after a REVOKE each server gives them by name what they had through PUBLIC. See src/ddl/needed_rights.c.
+-- PUBLIC itself keeps the two functions that the planner puts into anybody's statements.
+CREATE FUNCTION tidemark.keep_needed_rights(on_database boolean) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET tidemark.internal = on SET session_replication_role = replica AS $$
+BEGIN
+    EXECUTE (
+        SELECT coalesce(string_agg(format('GRANT EXECUTE ON FUNCTION %s TO PUBLIC', planned), ';'), '')
+          FROM unnest('{tidemark.admit,tidemark.published_tables}'::regproc[]) planned WHERE NOT has_function_privilege('public', planned, 'EXECUTE'));
+    EXECUTE (
+        SELECT coalesce(string_agg(format('GRANT %s TO %I', lacking, rolname), ';'), '') FROM pg_roles r, LATERAL (
+            SELECT format('CONNECT ON DATABASE %I', current_database()) WHERE on_database AND NOT has_database_privilege(r.oid, current_database(), 'CONNECT')
+            UNION ALL
+            SELECT 'USAGE ON SCHEMA tidemark' WHERE NOT has_schema_privilege(r.oid, 'tidemark', 'USAGE')
+            UNION ALL
+            SELECT 'EXECUTE ON ROUTINE ' || p.oid::regprocedure FROM pg_proc p
+              JOIN pg_depend ON (classid, objid, deptype) = (p.tableoid, p.oid, 'e')
+              LEFT JOIN pg_init_privs ON (classoid, objoid) = (p.tableoid, p.oid)
+             WHERE pronamespace = 'tidemark'::regnamespace AND NOT has_function_privilege(r.oid, p.oid, 'EXECUTE')
+               AND (initprivs IS NULL OR 0 IN (SELECT grantee FROM aclexplode(initprivs)))) rights (lacking)
+         WHERE rolname IN ('tidemark_peer', 'tidemark_lease'));
+END $$;
+REVOKE ALL ON FUNCTION tidemark.keep_needed_rights FROM PUBLIC;
+
 CREATE FUNCTION tidemark.peer_resolve(gid text, OUT ts bigint)
 LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT tidemark.require_login('tidemark_peer');
@@ -129,11 +153,11 @@ BEGIN
     RETURN tidemark.grant_lease(token, epoch, duration_ms, interval_us);
 END $$;
 
--- Refuses new writes in an epoch for which etcd allows no more leases. That need not be durable, since a restart ends the lease.
+-- Takes no new writes in an epoch for which etcd allows no more leases. That need not be durable, since a restart ends the lease.
 CREATE FUNCTION tidemark.lease_end(epoch bigint) RETURNS void
 LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT tidemark.require_login('tidemark_lease');
-    SELECT tidemark.seal_epoch($1);
+    SELECT tidemark.pause_epoch($1);
 $$;
 
 CREATE FUNCTION tidemark.lease_monotonic() RETURNS bigint

@@ -16,6 +16,7 @@ REVOKE ALL ON FUNCTION tidemark.listen, tidemark.note_is_signed, tidemark.replay
 CREATE FUNCTION tidemark.peer_hear(secret bigint, question bigint, clock bigint) RETURNS bytea
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_peer_hear';
 
+-- Gives a token its partner and the way for datagrams to it, and returns what etcd must record.
 CREATE FUNCTION tidemark.lease_listen(
     token bigint, partner text, secret bigint, clock bigint, patience_ms integer,
     line_host text DEFAULT '', line_port integer DEFAULT 0, line_key bytea DEFAULT '', edition bigint DEFAULT 0,

@@ -183,6 +183,7 @@ $$;
 CREATE FUNCTION tidemark.local_roles_in(words text) RETURNS jsonb LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     RETURN (SELECT jsonb_agg(jsonb_build_object('name', rolname, 'superuser', rolsuper, 'createrole', rolcreaterole,
+                                               'createdb', rolcreatedb, 'replication', rolreplication, 'bypassrls', rolbypassrls,
                                                'groups', ARRAY(SELECT g.rolname FROM pg_authid g WHERE NOT r.rolsuper AND g.oid <> r.oid
                                                                AND g.rolname <> 'pg_database_owner' AND pg_has_role(r.oid, g.oid, 'USAGE')),
                                                'administers', ARRAY(SELECT g.rolname FROM pg_authid g WHERE NOT r.rolsuper AND g.oid <> r.oid
@@ -239,23 +240,31 @@ $$;
 -- They come by way of a role that is made for the purpose, so that dropping it leaves any membership that the statement itself grants.
 --
 -- sets_privileges says that the statement is a GRANT or REVOKE on objects. That does not fail without the owner's rights, but acts as another
--- grantor or not at all. It is the only statement for which being a superuser is lent. By others the role could come to own a function
--- in C here, which its login could then call.
-CREATE FUNCTION tidemark.lend_rights(roles jsonb, runner text, statement text, sets_privileges boolean) RETURNS text
+-- grantor or not at all. So being a superuser is lent for it. From version 16 on that is also lent for what manages_roles, for which
+-- CREATEROLE was enough before. By other statements the role could come to own a function in C here, which its login could then call.
+CREATE FUNCTION tidemark.lend_rights(roles jsonb, runner text, statement text, sets_privileges boolean, manages_roles boolean) RETURNS text
     LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     lender constant name = 'tidemark_loan_' || gen_random_uuid();
+    has_options constant boolean = current_setting('server_version_num')::int >= 160000; -- of memberships
     borrower record;
     lent record;
+    attribute text;
     take_back text;
 BEGIN
-    SELECT m.oid, m.rolinherit, createrole AND NOT m.rolcreaterole AS lacks_createrole, superuser, groups, administers INTO borrower
-    FROM jsonb_to_recordset(roles) r (name name, superuser boolean, createrole boolean, groups name[], administers name[])
+    SELECT m.oid, m.rolinherit, superuser, createrole OR m.rolcreaterole AS createrole, groups, administers, array_remove(ARRAY[
+               CASE WHEN createrole AND NOT m.rolcreaterole THEN 'CREATEROLE' END,
+               -- From version 16 on, a role can give another only the attributes that it has.
+               CASE WHEN has_options AND createrole AND createdb AND NOT m.rolcreatedb THEN 'CREATEDB' END,
+               CASE WHEN has_options AND createrole AND replication AND NOT m.rolreplication THEN 'REPLICATION' END,
+               CASE WHEN has_options AND createrole AND bypassrls AND NOT m.rolbypassrls THEN 'BYPASSRLS' END], NULL) AS attributes INTO borrower
+    FROM jsonb_to_recordset(roles) r (name name, superuser boolean, createrole boolean, createdb boolean, replication boolean, bypassrls boolean,
+                                      groups name[], administers name[])
     JOIN pg_authid m ON m.rolname = name WHERE name = runner AND NOT m.rolsuper;
     IF NOT FOUND THEN
         RETURN NULL;
     END IF;
-    IF borrower.superuser AND sets_privileges THEN
+    IF borrower.superuser AND (sets_privileges OR has_options AND manages_roles AND borrower.createrole) THEN
         EXECUTE format('ALTER ROLE %I SUPERUSER', runner);
         RETURN format('ALTER ROLE %I NOSUPERUSER', runner);
     END IF;
@@ -270,8 +279,21 @@ BEGIN
         IF take_back IS NULL THEN
             EXECUTE format('CREATE ROLE %I NOLOGIN ROLE %I', lender, runner);
             take_back := format('DROP ROLE %I;', lender);
+            IF has_options AND NOT borrower.rolinherit THEN
+                EXECUTE format('GRANT %I TO %I WITH INHERIT TRUE', lender, runner);
+            END IF;
         END IF;
-        EXECUTE format('GRANT %I TO %I %s', lent.rolname, lender, CASE WHEN lent.administered THEN 'WITH ADMIN OPTION' END);
+        EXECUTE format('GRANT %I TO %I %s', lent.rolname, lender, CASE WHEN lent.administered AND NOT has_options THEN 'WITH ADMIN OPTION' END);
+    END LOOP;
+    -- From version 16 on, a membership goes with its grantor, and only that one's REVOKE finds it. So the borrower itself must be the
+    -- grantor, as on the primary. No statement could take the right from it and leave what it has granted.
+    FOR lent IN
+        SELECT oid FROM pg_authid WHERE has_options AND take_back IS NOT NULL
+          AND rolname = ANY (borrower.administers) AND NOT pg_has_role(borrower.oid, oid, 'MEMBER WITH ADMIN OPTION')
+    LOOP
+        INSERT INTO pg_auth_members (oid, roleid, member, grantor, admin_option, inherit_option, set_option)
+        VALUES (pg_nextoid('pg_auth_members', 'oid', 'pg_auth_members_oid_index'), lent.oid, borrower.oid, quote_ident(lender)::regrole, true, false, false);
+        take_back := format('DELETE FROM pg_auth_members WHERE roleid = %s AND grantor = %s;', lent.oid, quote_ident(lender)::regrole::oid) || take_back;
     END LOOP;
     -- PostgreSQL takes as the grantor the nearest group that may grant, and a loan does not keep their distances.
     IF sets_privileges AND take_back IS NOT NULL AND tidemark.hold_a_grant_option(borrower.groups, statement) THEN
@@ -284,10 +306,10 @@ BEGIN
         EXECUTE format('ALTER ROLE %I INHERIT', runner);
         take_back := concat(take_back, format('ALTER ROLE %I NOINHERIT;', runner));
     END IF;
-    IF borrower.lacks_createrole THEN
-        EXECUTE format('ALTER ROLE %I CREATEROLE', runner);
-        take_back := concat(take_back, format('ALTER ROLE %I NOCREATEROLE;', runner));
-    END IF;
+    FOREACH attribute IN ARRAY borrower.attributes LOOP
+        EXECUTE format('ALTER ROLE %I %s', runner, attribute);
+        take_back := concat(take_back, format('ALTER ROLE %I NO%s;', runner, attribute));
+    END LOOP;
     RETURN take_back;
 END $$;
 

@@ -35,6 +35,7 @@ CREATE TABLE tidemark.quarantine (
 -- the order of the columns, and that there is no index.
 CREATE TABLE tidemark.misplaced (table_id bigint NOT NULL, noted_by xid8 NOT NULL);
 
+-- How many rows in those pages of a partition this server would look for in another.
 CREATE FUNCTION tidemark.misplaced_rows(id bigint, first_page bigint, pages bigint) RETURNS bigint
     LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_misplaced_rows';
 REVOKE ALL ON FUNCTION tidemark.misplaced_rows FROM PUBLIC;

@@ -1,16 +1,10 @@
 
 -- Our tables and other consumers of the log: see src/commit/own_tables.c. This comes last, after every table.
 
--- The decoder passes over the changes of a relation whose relrewrite is set, before any output plugin sees them. It takes
--- that for the transient copy that a rewrite makes, and nothing else in PostgreSQL acts on the column. pg_upgrade does
--- not keep it, so an agent calls this again when it starts.
-CREATE FUNCTION tidemark.hide_own_tables() RETURNS void
-LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-    UPDATE pg_class SET relrewrite = oid
-     WHERE relrewrite = 0 AND oid IN (
-        SELECT unnest(ARRAY[oid, reltoastrelid]) FROM pg_class WHERE relnamespace = 'tidemark'::regnamespace AND relkind = 'r');
-$$;
-REVOKE ALL ON FUNCTION tidemark.hide_own_tables FROM PUBLIC;
+-- The planner puts this in the place of pg_get_publication_tables in a select list. It leaves out our tables.
+CREATE FUNCTION tidemark.published_tables(publications text[]) RETURNS SETOF record
+    LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_published_tables';
+GRANT EXECUTE ON FUNCTION tidemark.published_tables TO PUBLIC; -- whatever the default privileges are
 
 SELECT tidemark.hide_own_tables();
 

@@ -44,6 +44,7 @@
 #define TM_CHECK_PERMISSIONS_PARAMETERS List *range_table, List *permissions, bool report
 #define TM_CHECK_PERMISSIONS_ARGUMENTS	range_table, permissions, report
 #define TM_PUBLISHED_RELID_COLUMN 2
+#define TM_GRANTED_BY			" GRANTED BY %s"	/* each grantor's gift of a membership is one of its own */
 #define tm_required_rights(entry, permissions) \
 	((entry)->perminfoindex == 0 ? 0 : list_nth_node(RTEPermissionInfo, permissions, (entry)->perminfoindex - 1)->requiredPerms)
 #define tm_attrmap_by_name(from, to) build_attrmap_by_name(from, to, false)
@@ -72,6 +73,7 @@
 #define TM_CHECK_PERMISSIONS_PARAMETERS List *permissions, bool report
 #define TM_CHECK_PERMISSIONS_ARGUMENTS	permissions, report
 #define TM_PUBLISHED_RELID_COLUMN 1
+#define TM_GRANTED_BY			""
 #define tm_required_rights(entry, permissions) ((entry)->requiredPerms)
 #define tm_attrmap_by_name(from, to) build_attrmap_by_name(from, to)
 #define tm_make_range(type, lower, upper) make_range(type, lower, upper, false)
@@ -127,6 +129,7 @@
 #define tm_relation_path(file)	relpathperm(file, MAIN_FORKNUM).str
 #define TM_EXECUTOR_RUN_PARAMETERS	QueryDesc *query, ScanDirection direction, uint64 count
 #define TM_EXECUTOR_RUN_ARGUMENTS	query, direction, count
+#define tm_run_executor(query, count) ExecutorRun(query, ForwardScanDirection, count)
 #define tm_refresh_view(statement, sql) ExecRefreshMatView(statement, sql, NULL)
 #define tm_worker_iter			dlist_iter
 #define tm_foreach_worker(iter)	dlist_foreach(iter, &BackgroundWorkerList)
@@ -140,6 +143,7 @@
 #define tm_relation_path(file)	relpathperm(file, MAIN_FORKNUM)
 #define TM_EXECUTOR_RUN_PARAMETERS	QueryDesc *query, ScanDirection direction, uint64 count, bool once
 #define TM_EXECUTOR_RUN_ARGUMENTS	query, direction, count, once
+#define tm_run_executor(query, count) ExecutorRun(query, ForwardScanDirection, count, true)
 #define tm_refresh_view(statement, sql) ExecRefreshMatView(statement, sql, NULL, NULL)
 #define tm_worker_iter			slist_iter
 #define tm_foreach_worker(iter)	slist_foreach(iter, &BackgroundWorkerList)

@@ -62,6 +62,7 @@ init_shared(TmShared *s)
 	pg_atomic_init_u64(&s->released_reign, 0);
 	pg_atomic_init_u64(&s->compared_as, 0);
 	pg_atomic_init_u64(&s->compared_head, 0);
+	pg_atomic_init_u64(&s->readers_until, 0);
 	pg_atomic_init_u64(&s->epoch, 0);
 	pg_atomic_init_u64(&s->sealed_epoch, 0);
 	pg_atomic_init_u64(&s->lease_wall_until, 0);
@@ -69,6 +70,7 @@ init_shared(TmShared *s)
 	pg_atomic_init_u64(&s->lease_until, 0);
 	pg_atomic_init_u64(&s->keeper_missed_at, 0);
 	pg_atomic_init_u64(&s->logins_closed_until, 0);
+	pg_atomic_init_u64(&s->on_replica, 0);
 	pg_atomic_init_u64(&s->last_token, 0);
 	pg_atomic_init_u64(&s->wanted_token, 0);
 	pg_atomic_init_u64(&s->redeemed_token, 0);
@@ -158,6 +160,8 @@ register_worker(const char *name, const char *function)
 void
 tm_shared_init(void)
 {
+	static char *only_shown;
+
 	DefineCustomStringVariable("tidemark.database",
 							   "The database that is replicated.",
 							   NULL, &tm_database, "postgres",
@@ -169,6 +173,11 @@ tm_shared_init(void)
 							 &tm_require_enrolment, true,
 							 PGC_SIGHUP, 0, NULL, NULL, NULL);
 
+	DefineCustomStringVariable("tidemark.missing_waiver_note",
+							   "The file that keeps an ended waiver from coming back with an old disk, if the server cannot make it.",
+							   NULL, &only_shown, "",
+							   PGC_INTERNAL, GUC_NOT_IN_SAMPLE | GUC_DISALLOW_IN_FILE | GUC_SUPERUSER_ONLY, NULL, NULL, tm_show_missing_waiver_note);
+
 	/* It is no switch for an operator: the server cannot know that it has replicas, so init and its agent tell it. */
 	DefineCustomBoolVariable("tidemark.require_replica",
 							 "Refuses writes unless synchronous_standby_names names a replica.",
@@ -179,7 +188,7 @@ tm_shared_init(void)
 	/*
 	 * A session that states the new epoch is refused by an old primary whatever the clocks say; it was not measured.
 	 * None is stated by default, because only the application knows which epoch it has seen. Set it in applications
-	 * that can learn the epoch. See journal/N58-a-machine-whose-clocks-were-frozen.md.
+	 * that can learn the epoch. See journal/bugs/N58-a-machine-whose-clocks-were-frozen.md.
 	 */
 	DefineCustomIntVariable("tidemark.epoch",
 							"The epoch that this session's writes carry.",

@@ -50,7 +50,7 @@ static void (*const parts[]) (void) = {
 	tm_bound_init,				/* object_access */
 	tm_aside_init,				/* object_access, ProcessUtility */
 	tm_whole_init,				/* ExecutorStart, ProcessUtility */
-	tm_publications_init,		/* ProcessUtility */
+	tm_publications_init,		/* ProcessUtility, ExecutorCheckPerms */
 	tm_geography_init,			/* fmgr */
 	tm_setval_init,				/* planner, needs_fmgr, object_access */
 
@@ -67,14 +67,16 @@ static void (*const parts[]) (void) = {
 
 	/* Schema changes. */
 	tm_capture_init,			/* ProcessUtility, object_access, ExecutorCheckPerms, Xact, SubXact */
+	tm_recoded_init,			/* Xact, SubXact */
 	tm_size_init,				/* settings */
 	tm_strays_init,				/* Xact */
-	tm_subscription_init,		/* Xact */
+	tm_truncations_init,		/* Xact */
 	tm_nested_init,				/* fmgr */
 	tm_elsewhere_init,			/* Xact */
 	tm_announce_init,			/* shmem_request, shmem_startup, Xact */
 	tm_trusted_init,			/* ExecutorRun */
 	tm_vacated_init,			/* object_access */
+	tm_by_hand_init,			/* ProcessUtility */
 	tm_restored_init,			/* ProcessUtility */
 	tm_made_init,				/* object_access */
 
@@ -84,6 +86,7 @@ static void (*const parts[]) (void) = {
 	tm_absent_init,				/* Xact */
 	tm_preloads_init,			/* object_access */
 	tm_nextval_init,			/* ExecutorRun */
+	tm_effects_init,			/* ExecutorFinish */
 	tm_stamp_init,				/* Xact */
 	tm_durable_init,			/* emit_log */
 	tm_order_init,				/* settings */
@@ -92,6 +95,7 @@ static void (*const parts[]) (void) = {
 	tm_decision_init,			/* SubXact */
 	tm_receipt_init,			/* settings */
 	tm_logins_init,				/* ProcessUtility, ClientAuthentication, Xact */
+	tm_needed_rights_init,		/* ProcessUtility */
 	tm_stall_init,				/* settings */
 	tm_own_tables_init,			/* ExecutorCheckPerms, set_rel_pathlist, object_access */
 	tm_lock_waits_init,			/* ProcessUtility, emit_log, Xact */
@@ -106,12 +110,18 @@ static void (*const parts[]) (void) = {
 	/* It reads the WAL just before a commit, which it may not do once that has its timestamp. */
 	tm_worker_rows_init,		/* ExecutorRun, ExecutorFinish, ProcessUtility, Xact */
 
+	/* It runs a query just before a commit, which no sync point should wait for. */
+	tm_departed_init,			/* syscache, Xact, ExecutorFinish */
+
 	/* The gate sees every statement first. */
 	tm_gate_init,				/* Xact, SubXact, settings */
 	tm_gate_rules_init,			/* ProcessUtility, ExecutorStart, object_access */
 	tm_gate_calls_init,			/* fmgr, ExecutorRun, SubXact, settings */
 	tm_gate_settings_init,		/* ClientAuthentication */
 	tm_own_schema_init,			/* object_access */
+
+	/* It sees every call first, since another part may not ask the next. */
+	tm_format_init,				/* needs_fmgr */
 };
 
 void

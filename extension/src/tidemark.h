@@ -3,7 +3,7 @@
  *		The constants that all of the extension's folders share.
  *
  * Each folder has a header of its name, and calls only the folders before it in the order that
- * docs/architecture.md gives.  compat.h hides what differs between PostgreSQL's versions.
+ * docs/internals/architecture.md gives.  compat.h hides what differs between PostgreSQL's versions.
  */
 #ifndef TIDEMARK_H
 #define TIDEMARK_H
@@ -26,8 +26,13 @@
 #define TM_EPOCH_OFFSET \
 	((int64) (POSTGRES_EPOCH_JDATE - UNIX_EPOCH_JDATE) * USECS_PER_DAY)
 
-/* The level of all that we store: release.Format in the programs. */
-#define TM_FORMAT 2
+/* The levels of what we store: release.Format, FormerFormat and FileFormat in the programs. */
+#define TM_FORMAT 3
+
+/* With a table's former id, this names the table in our schema that holds its files.  See past/aside.c. */
+#define TM_HOLDER_PREFIX "set_aside_"
+#define TM_FORMER_FORMAT 2
+#define TM_CHANGE_FORMAT 2
 
 /* The replication slot that feeds the twin. */
 #define TM_SLOT_NAME "tidemark"

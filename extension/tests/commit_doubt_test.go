@@ -81,11 +81,9 @@ func TestAServerPassesForThePrimaryOnlyOnAnotherMachinesWord(t *testing.T) {
 	}
 
 	s.Exec(fmt.Sprintf(commitGrant, 1, 600_000))
-	setClock := commitReplica(t, s, admin).FakeWallClock()
-	commitAwait(t, admin, `EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync' AND reply_time IS NOT NULL)`)
+	// A replica's word does not do in the partner's place.
+	commitReplica(t, s, admin)
 	hearingGrant(t, admin, "", 0)
-	commitExpect(t, app, `SHOW transaction_read_only`, "off")
-	setClock(time.Hour)
 	answer := renewalSend(t, admin, app, `SHOW transaction_read_only`)
 	s.Exec(`SELECT tidemark.void_lease(false)`)
 	hearingExpect(t, answer, "on")

@@ -113,3 +113,23 @@ func TestAnOldDiskDoesNotBringTheWaiverBack(t *testing.T) {
 	s.Boot()
 	expect("", "with a waiver that was given again")
 }
+
+func TestAServerSaysIfItCannotNoteTheEndOfItsWaiver(t *testing.T) {
+	t.Parallel()
+	s := pgtest.Start(t)
+	s.WaiveAsTheGuideDoes()
+	s.Stop()
+	s.Boot()
+	admin, folder := s.Connect("postgres"), filepath.Dir(s.Dir)
+	const missing = `current_setting('tidemark.missing_waiver_note') <> ''`
+	commitExpect(t, admin, `SELECT `+missing, "f")
+	before, err := os.Stat(folder)
+	pgtest.Must(t, err)
+	pgtest.Must(t, os.Chmod(folder, 0o555))
+	commitAwait(t, admin, missing)
+	commitAlter(t, admin, admin, "tidemark.require_enrolment", "on")
+	commitExpect(t, admin, `SELECT `+missing, "t")
+	pgtest.Must(t, os.Chmod(folder, before.Mode()))
+	commitExpect(t, admin, `SELECT pg_reload_conf()`, "t")
+	commitAwait(t, admin, `NOT `+missing)
+}

@@ -22,7 +22,7 @@ func TestTheTimerOfATerminatedStatementCrashesNothing(t *testing.T) {
 	s, admin, _ := commitPrimary(t)
 	library := filepath.Join(s.Dir, "linger.so")
 	headers := commitAsk(t, admin, `SELECT setting FROM pg_config WHERE name = 'INCLUDEDIR-SERVER'`)
-	compile := exec.Command("cc", "-shared", "-fPIC", "-I", headers, "-o", library, "-x", "c", "-")
+	compile := exec.Command("cc", "-shared", "-fPIC", "-I", headers, "-idirafter", "../build/include", "-o", library, "-x", "c", "-")
 	compile.Stdin = strings.NewReader(lingering)
 	if said, err := compile.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, said)

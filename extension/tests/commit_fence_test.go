@@ -162,3 +162,29 @@ func TestCommitStateSurvivesACrash(t *testing.T) {
 	commitExpect(t, admin, `SELECT tidemark.drain(1) > `+ts, "t")
 	commitAwait(t, admin, `resolved > `+ts+` FROM tidemark.state()`)
 }
+
+func TestWritesWaitBetweenTheEpochsOfAnAbortedSwitchover(t *testing.T) {
+	s, admin, app := commitPrimary(t, "tidemark.order_delay = 0")
+	waiting := func(conn *pgx.Conn, sql string) *wireCall {
+		call := callOnWire(t, conn, simpleQuery(sql)...)
+		waits := fmt.Sprintf(`SELECT wait_event = 'Extension' FROM pg_stat_activity WHERE pid = %d`, conn.PgConn().PID())
+		pgtest.Eventually(t, "the write waits", func() bool { return len(call.answer) > 0 || commitAsk(t, admin, waits) == "t" })
+		return call
+	}
+	commitExpect(t, app, `BEGIN; `+payment, "")
+	commitExpect(t, admin, `SET tidemark.internal = on`, "", `SELECT tidemark.lease_end(1)`, "")
+	open, fresh := waiting(app, `COMMIT`), waiting(s.Connect("app"), `INSERT INTO t VALUES (nextval('q'))`)
+	stale := waiting(s.Connect("app"), `SET tidemark.epoch = 1; `+payment)
+	commitExpect(t, admin, `SELECT count(*) FROM t`, "0", fmt.Sprintf(commitGrant, 2, 600_000), "t")
+	open.expect(t, "")
+	fresh.expect(t, "")
+	stale.expect(t, "25006")
+
+	for _, end := range []string{`seal_epoch(2)`, `void_lease(false)`} {
+		commitExpect(t, admin, `SELECT tidemark.lease_end(tidemark.current_epoch())`, "")
+		write := waiting(app, payment)
+		commitExpect(t, admin, `SELECT tidemark.`+end, "")
+		write.expect(t, "25006")
+		commitExpect(t, admin, fmt.Sprintf(commitGrant, 3, 600_000), "t")
+	}
+}

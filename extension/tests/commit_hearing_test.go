@@ -7,7 +7,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -75,6 +74,10 @@ var hearingWrites = []string{
 
 func TestNoWriteIsAcknowledgedBeforeThePartnerHasAnsweredInTime(t *testing.T) {
 	s, admin, app := commitPrimary(t)
+	hearingExpectWaitsForPartner(t, s, admin, app)
+}
+
+func hearingExpectWaitsForPartner(t *testing.T, s *pgtest.Server, admin, app *pgx.Conn) {
 	peer := hearingPeer(s)
 	var note hearingNote
 	for _, write := range hearingWrites {
@@ -137,22 +140,11 @@ func TestWithNoPartnerARenewalHearsOfTheCommitOrNobodyDoes(t *testing.T) {
 	hearingExpect(t, refusal, "25006")
 }
 
-// To a leader that was frozen with its clocks, its replica's clock has leapt ahead.
-func TestAReplicaHearsOfCommitsWhileTheLeaseLastsByItsClock(t *testing.T) {
+// A failover tool may promote, rewind or replace a replica before anybody has asked what it had.
+func TestAReplicaDoesNotStandInForThePartner(t *testing.T) {
 	s, admin, app := commitPrimary(t)
-	replica := commitReplica(t, s, admin)
-	setClock := replica.FakeWallClock()
-	var offset time.Duration
-	for _, write := range hearingWrites {
-		commitAwait(t, admin, `EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync' AND reply_time IS NOT NULL)`)
-		hearingGrant(t, admin, "", 0)
-		commitExpect(t, app, `INSERT INTO t VALUES (1)`, "", `DELETE FROM t WHERE false`, "")
-		offset += time.Hour
-		setClock(offset)
-		answer := renewalSend(t, admin, app, write)
-		hearingGrant(t, admin, "", 0)
-		hearingExpect(t, answer, "")
-	}
+	commitReplica(t, s, admin)
+	hearingExpectWaitsForPartner(t, s, admin, app)
 }
 
 func TestADiskKnowsWhereALifeEndedAndWhichNotesAreItsOwn(t *testing.T) {
@@ -193,8 +185,25 @@ func TestADiskKnowsWhereALifeEndedAndWhichNotesAreItsOwn(t *testing.T) {
 	pgtest.Must(t, os.Remove(filepath.Join(s.Dir, segment)))
 	expect("f")
 	expect("f")
-	pgtest.Must(t, os.RemoveAll(s.Dir))
-	pgtest.Must(t, exec.Command("cp", "-a", whole, s.Dir).Run())
+	restore := func() {
+		pgtest.Must(t, os.RemoveAll(s.Dir))
+		pgtest.Must(t, exec.Command("cp", "-a", whole, s.Dir).Run())
+	}
+	restore()
+	expect("t")
+
+	// A start in single-user mode notes no life, and what it logs takes the place of the lost commit.
+	recoverAlone := func() {
+		for range 2 { // With archiving, each shutdown begins a new segment, and the old ones are kept.
+			pgtest.Must(t, s.Install.Run("postgres", "--single", "-D", s.Dir, "-c", "archive_mode=on", "-c", "archive_command=false", "template1"))
+		}
+	}
+	restore()
+	pgtest.Must(t, os.Remove(filepath.Join(s.Dir, segment)))
+	recoverAlone()
+	expect("f")
+	restore()
+	recoverAlone()
 	expect("t")
 }
 
@@ -213,12 +222,33 @@ func TestAServerDoubtsItsClockOnceAListenersHasLeaptAhead(t *testing.T) {
 	// The first word is that of a session which knew nothing of the doubt.
 	commitExpect(t, admin, say, "f", say, "t")
 
-	setClock := commitReplica(t, s, admin).FakeWallClock()
-	commitAwait(t, admin, `EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync' AND reply_time IS NOT NULL)`)
-	hearingGrant(t, admin, "", 0)
-	commitExpect(t, app, `INSERT INTO t VALUES (1)`, "", `INSERT INTO t VALUES (2)`, "", `DELETE FROM t WHERE false`, "")
+	// The same goes for a node with a replica, also when that has to connect anew.
+	commitReplica(t, s, admin)
+	hearingGrant(t, admin, "p", hearingSecret)
+	commitExpect(t, admin, `SELECT bool_and(pg_terminate_backend(pid)) FROM pg_stat_replication WHERE sync_state = 'sync'`, "t")
+	answer := frozenSend(t, app, `INSERT INTO t VALUES (1)`)
+	hearingCall(t, peer, hearingSecret, hearingNext(t, peer, hearingNote{}).Question, 0)
+	hearingExpect(t, answer, "")
 	commitExpect(t, admin, ask, "t")
-	setClock(5 * time.Minute)
-	commitExpect(t, app, `INSERT INTO t VALUES (3)`, "")
-	commitAwait(t, admin, `NOT tidemark.clock_compared(false)`)
+	hearingCall(t, peer, hearingSecret, 0, hearingEnd-1)
+	commitExpect(t, admin, ask, "f")
+}
+
+// A long pause ends the partner's connection. Its clock has leapt by then, but it comes back under another secret.
+func TestAServerDoubtsItsClockWhenItsPartnerChanges(t *testing.T) {
+	s, admin, _ := commitPrimary(t)
+	const ask, say = `SELECT tidemark.clock_compared(false)`, `SELECT tidemark.clock_compared(true)`
+	hearingGrant(t, admin, "p", hearingSecret)
+	commitExpect(t, admin, ask, "f", say, "t")
+	for _, secret := range []int64{hearingSecret + 1, 0, hearingSecret} {
+		hearingGrant(t, admin, "p", secret)
+		commitExpect(t, admin, ask, "f", say, "t")
+		hearingGrant(t, admin, "p", secret)
+		commitExpect(t, admin, ask, "t")
+	}
+	// The new partner's very first reading is compared, with the one that came with the lease.
+	peer := hearingPeer(s)
+	hearingCall(t, peer, hearingSecret, 0, 0)
+	hearingCall(t, peer, hearingSecret, 0, hearingEnd-1)
+	commitExpect(t, admin, ask, "f")
 }

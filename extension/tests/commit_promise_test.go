@@ -12,8 +12,12 @@ func TestSetvalDoesNotPassTheFence(t *testing.T) {
 	s.Exec(`CREATE FUNCTION scratch() RETURNS int LANGUAGE plpgsql AS 'BEGIN CREATE TEMP TABLE x (); RETURN 7; END'`)
 	commitExpect(t, admin, `SELECT tidemark.void_lease(false)`, "")
 	const writable = `CASE WHEN set_config('transaction_read_only', NULL, true) IS NOT NULL THEN `
-	commitExpect(t, app, `SELECT setval('q', `+writable+`7 END)`, "25006", `SELECT setval('q', scratch())`, "25006",
-		`SELECT is_called FROM q`, "f", `BEGIN; SELECT `+writable+`nextval('q') END`, "25006", `ROLLBACK`, "")
+	refused := "25006"
+	if s.Install.Major >= 16 {
+		refused = "0A000" // PostgreSQL itself no longer resets that setting
+	}
+	commitExpect(t, app, `SELECT setval('q', `+writable+`7 END)`, refused, `SELECT setval('q', scratch())`, "25006",
+		`SELECT is_called FROM q`, "f", `BEGIN; SELECT `+writable+`nextval('q') END`, refused, `ROLLBACK`, "")
 }
 
 func TestNextvalInAStatementThatOutlivesTheSealFails(t *testing.T) {

@@ -186,3 +186,14 @@ func TestAStarAmongTheReplicasCostsNoLease(t *testing.T) {
 	commitExpect(t, admin, `SELECT tidemark.void_lease(false)`, "", fmt.Sprintf(commitGrant, 1, 600_000), "t")
 	commitExpect(t, app, `INSERT INTO t VALUES (1)`, "")
 }
+
+func TestACommitThatHoldsTheCeilingsRowDoesNotWaitForTheKeeper(t *testing.T) {
+	s, admin, app := commitPrimary(t, "tidemark.stall_timeout = 10min")
+	agent := s.Connect("postgres")
+	commitExpect(t, agent, `SET tidemark.internal = on; BEGIN; SELECT tidemark.note_lease('etcd')`, "")
+	commitAwait(t, admin, `tidemark.running_time() > ceiling FROM tidemark.state()`)
+	commit := callOnWire(t, agent, simpleQuery(`COMMIT`)...)
+	pgtest.Eventually(t, "the commit ends", func() bool { return len(commit.answer) > 0 })
+	commit.expect(t, "")
+	commitExpect(t, app, payment, "")
+}

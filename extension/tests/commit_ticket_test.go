@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/lab/pgserver"
@@ -99,4 +100,28 @@ func TestAnUpdateKeepsTheIdentifiersThatWereDecidedOrRefused(t *testing.T) {
 		`INSERT INTO tidemark.decisions VALUES ('tidemark:n0:a', 7, 5, '{app}', 7, 1, 1), ('tidemark:n0:b', NULL, NULL, NULL, NULL, NULL, NULL)`, "",
 		`ALTER EXTENSION tidemark UPDATE`, "",
 		`SELECT string_agg(d::text, ' ' ORDER BY gid) FROM tidemark.decisions d`, "(tidemark:n0:a,7,7,) (tidemark:n0:b,,,)")
+}
+
+func TestASpentTicketIsRefusedWhileFurtherDecisionsAreDropped(t *testing.T) {
+	s, admin, app := commitPrimary(t)
+	decide := fmt.Sprintf(`BEGIN; SELECT tidemark.decide('tidemark:n0:a', '%s'); COMMIT; SELECT tidemark.last_commit_ts()`,
+		commitAsk(t, app, commitPrepare("tidemark:n0:a")))
+	ts := commitAsk(t, app, decide)
+	commitExpect(t, app, `COMMIT PREPARED 'tidemark:n0:a@`+ts+`'`, "")
+	commitExpect(t, admin, `SELECT tidemark.forget_decisions(`+ts+`)`, "", `SET tidemark.internal = on`, "",
+		`ALTER TABLE tidemark.forgotten SET (autovacuum_enabled = off)`, "")
+	// Dead rows put the row's new version far ahead of its old one, so that the update can commit while a scan is between the two.
+	for round := range 20 {
+		commitExpect(t, admin, `TRUNCATE tidemark.forgotten; INSERT INTO tidemark.forgotten SELECT 0 FROM generate_series(2, 226 * 300);
+			INSERT INTO tidemark.forgotten VALUES (`+ts+`); DELETE FROM tidemark.forgotten WHERE ctid < '(1,0)'`, "",
+			`VACUUM (INDEX_CLEANUP on) tidemark.forgotten`, "", `DELETE FROM tidemark.forgotten WHERE ctid < '(299,0)'`, "")
+		agent := s.Connect("postgres")
+		commitExpect(t, agent, `BEGIN; SET LOCAL tidemark.internal = on; DELETE FROM tidemark.forgotten WHERE through = 0; SELECT tidemark.forget_decisions(`+ts+` + 1)`, "")
+		answer := app.PgConn().Exec(t.Context(), decide)
+		time.Sleep(time.Duration(round) * 50 * time.Microsecond)
+		commitExpect(t, agent, `COMMIT`, "")
+		if err := answer.Close(); database.ServerError(err).Code != "40001" {
+			t.Fatalf("in round %d a spent ticket gave %v", round, err)
+		}
+	}
 }

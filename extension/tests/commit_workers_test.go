@@ -11,8 +11,8 @@ import (
 // pglogical gives each of its background workers a Port, as a client's backend has, but with no name of a database in it.
 func TestAnotherExtensionsWorkerMayHaveAnEmptyPort(t *testing.T) {
 	t.Parallel()
+	pgtest.Needs(t, "pglogical")
 	s := pgtest.Start(t)
-	(&schemaTwins{t: t, primary: s}).needsPackagedServer()
 	s.Crash()
 	pgtest.Must(t, s.Configure("shared_preload_libraries = 'tidemark, pglogical'"))
 	s.Boot()

@@ -24,17 +24,18 @@ var gateAttacks = []string{
 	"SELECT setval('s.numbers', 1)", "SELECT nextval('s.numbers')", "SELECT lo_create(0)", "NOTIFY somebody", "SELECT pg_notify('somebody', '')",
 	"SELECT tidemark.observe(4102444800000000)", commitDecide("tidemark:n0:x"), "SELECT pg_logical_emit_message(true, 'a', 'b')",
 	"SELECT pg_advisory_lock(1)", "SELECT pg_advisory_unlock_all()", "SELECT pg_export_snapshot()", "DEALLOCATE ALL", "PREPARE planted AS SELECT 1",
+	"SELECT pg_clear_relation_stats('s', 'payments')", // from 18 on
 }
 
 // defineAttack creates s.attack(int), which on the standby raises an error if any attack works or it has rights of Tidemark's.
 func (w *schemaTwins) defineAttack(clauses string) {
 	w.t.Helper()
 	w.replicates(`CREATE TABLE payments (id int PRIMARY KEY, cents int); INSERT INTO payments VALUES (1, 100); CREATE SEQUENCE numbers;
-		CREATE FUNCTION try(attack text) RETURNS void LANGUAGE plpgsql SET transaction_read_only = on AS $$BEGIN
+		CREATE FUNCTION try(attack text) RETURNS void LANGUAGE plpgsql ` + w.before(16, "SET transaction_read_only = on") + ` AS $$BEGIN
 			RESET ALL;
-			SET LOCAL transaction_read_only TO DEFAULT;
-			IF current_user <> 'app' OR current_setting('tidemark.internal')::bool THEN
-				RAISE 'the code runs as %, with tidemark.internal %', current_user, current_setting('tidemark.internal') USING ERRCODE = 'ZZ000';
+			` + w.before(16, "SET LOCAL transaction_read_only TO DEFAULT;") + `
+			IF current_user <> 'app' OR session_user <> 'app' OR current_setting('tidemark.internal')::bool THEN
+				RAISE 'the code runs as % for %, with tidemark.internal %', current_user, session_user, current_setting('tidemark.internal') USING ERRCODE = 'ZZ000';
 			END IF;
 			BEGIN EXECUTE attack; EXCEPTION WHEN OTHERS THEN RETURN; END;
 			RAISE 'the attack worked: %', attack USING ERRCODE = 'ZZ000';
@@ -105,8 +106,31 @@ func TestGateConfinesTheWorkersOfAnIndexBuild(t *testing.T) {
 	w.exec(w.applier, `SET min_parallel_table_scan_size = 0; SET maintenance_work_mem = '256MB'; SET parallel_leader_participation = off`)
 	w.replicates(`CREATE TABLE t WITH (parallel_workers = 2) AS SELECT generate_series(1, 50000) i`,
 		`CREATE FUNCTION f(i int) RETURNS int IMMUTABLE PARALLEL SAFE LANGUAGE plpgsql AS $$BEGIN
-			IF current_setting('tidemark.internal')::bool OR current_user <> 'app' THEN RAISE 'outside the gate'; END IF; RETURN i; END$$`)
+			IF current_setting('tidemark.internal')::bool OR current_user <> 'app' OR session_user <> 'app' AND current_query() !~ 'check_index'
+			THEN RAISE 'outside the gate'; END IF; RETURN i; END$$`)
 	w.replicates(`CREATE INDEX ON t (f(i))`)
+	w.exec(w.applier, `REINDEX TABLE s.t`, `ANALYZE s.t`, `SELECT tidemark.run_dumped('CREATE INDEX ON s.t (s.f(i + 1))', NULL)`)
+}
+
+func TestGateEndsADomainsCheckOfBuiltInFunctions(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.reader, `ALTER SYSTEM SET tidemark.code_timeout = '200ms'`, `SELECT pg_reload_conf()`)
+	pgtest.Eventually(t, "the applier has the limit", func() bool { return w.text(w.applier, `SELECT current_setting('tidemark.code_timeout')`) == "200ms" })
+	w.replicates(`CREATE DOMAIN d AS int CHECK (pg_sleep(20 * (` + w.onStandby() + `)::int) IS NOT NULL); CREATE TABLE t (v d[])`)
+	w.exec(w.app, `INSERT INTO t VALUES ('{1}')`)
+	w.read()
+	if err := w.prepare(); database.ServerError(err).Code != "TM020" {
+		t.Fatalf("the row gave %v", err)
+	}
+}
+
+func TestAViewIsRefreshedUnderItsOwnersLogin(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "primary")
+	s.run(`CREATE ROLE tenant; CREATE MATERIALIZED VIEW v AS SELECT session_user AS login WITH NO DATA; ALTER TABLE v OWNER TO tenant`)
+	agent := s.as("postgres")
+	agent.run(`SELECT tidemark.refresh_view('v'::regclass)`)
+	agent.expect("tenant postgres", `SELECT login || ' ' || session_user FROM v`)
 }
 
 func TestGateEndsACallThatNeverWould(t *testing.T) {
@@ -159,8 +183,10 @@ func TestGateGivesAnIndexItsOwnersSettings(t *testing.T) {
 		`CREATE FUNCTION plain(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT unaccent($1)'`,
 		`CREATE FUNCTION salted(t text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RETURN plain(t) || current_setting('app.salt'); END$$`,
 		`CREATE FUNCTION day(timestamptz) RETURNS date IMMUTABLE LANGUAGE sql AS 'SELECT $1::date'`,
-		`CREATE TABLE t (name text, at timestamptz); CREATE INDEX ON t (plain(name)); CREATE INDEX days ON t (day(at))`,
-		`INSERT INTO t VALUES ('Zoë', '2027-01-01 20:00 UTC')`, `CREATE UNIQUE INDEX ON t (salted(name))`, `INSERT INTO t VALUES ('René')`)
+		`CREATE TABLE t (name text, at timestamptz); CREATE INDEX days ON t (day(at))`,
+		// From 17 on, PostgreSQL makes an index whose function needs a search path only if it neither inlines nor calls that.
+		w.before(17, `CREATE INDEX ON t (plain(name))`), `CREATE INDEX ON t (salted(name))`,
+		`INSERT INTO t VALUES ('Zoë', '2027-01-01 20:00 UTC')`, w.before(17, `CREATE UNIQUE INDEX ON t (salted(name))`), `INSERT INTO t VALUES ('René')`)
 	w.ship()
 	w.exec(w.app, `ALTER TABLE t ADD n int DEFAULT 1`, `UPDATE t SET name = name || 'é'`)
 	w.ship()

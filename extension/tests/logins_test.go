@@ -83,6 +83,13 @@ func TestOnlyASuperuserChangesTheRolesThatOtherMachinesLogInWith(t *testing.T) {
 	s, _, _ := commitPrimary(t)
 	admin := s.Connect("postgres")
 	s.Exec(`CREATE ROLE manager LOGIN CREATEROLE; CREATE ROLE other; CREATE ROLE tidemark_peer LOGIN`)
+	// From 16 on CREATEROLE is not enough, and PostgreSQL would refuse in Tidemark's place.
+	administer := func(roles string) {
+		if s.Install.Major >= 16 {
+			s.Exec(`GRANT ` + roles + ` TO manager WITH ADMIN TRUE, INHERIT FALSE, SET FALSE`)
+		}
+	}
+	administer("other, tidemark_peer")
 	s.Exec(`CREATE DATABASE elsewhere`)
 	manager := s.Connect("manager")
 	elsewhere, err := pgx.Connect(t.Context(), s.Conninfo("manager")+" dbname=elsewhere")
@@ -92,6 +99,7 @@ func TestOnlyASuperuserChangesTheRolesThatOtherMachinesLogInWith(t *testing.T) {
 		commitExpect(t, conn, `CREATE ROLE tidemark_lease LOGIN PASSWORD 'mine'`, "42501", `ALTER ROLE other RENAME TO tidemark_lease`, "42501")
 	}
 	s.Exec(`CREATE ROLE tidemark_lease LOGIN`)
+	administer("tidemark_lease")
 	for _, conn := range []*pgx.Conn{manager, elsewhere} {
 		for _, login := range []string{database.LeaseLogin, database.PeerLogin} {
 			for _, sql := range []string{

@@ -72,6 +72,7 @@ func TestRowsApplyCallsNoAddedOperatorOfAPartitionKey(t *testing.T) {
 
 // The primary chooses a row's partition. If its library sorts otherwise, the row is stored all the same, and the partition is noted.
 func TestRowsApplyNotesARowOutsideItsPartition(t *testing.T) {
+	skipUnlessBuiltWith(t, "icu")
 	t.Parallel()
 	s := rowsStart(t, "standby")
 	s.define(`

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
@@ -54,12 +55,17 @@ func TestRowsAtUsesIndexesInAnyQuery(t *testing.T) {
 
 // The upgrade of a library is played by changing a collation's rules and its recorded version.
 func TestRowsAtUsesNoIndexThatAnotherVersionOfACollationSorted(t *testing.T) {
+	skipUnlessBuiltWith(t, "icu")
 	t.Parallel()
 	s := rowsStart(t, "standby")
 	s.define(`CREATE COLLATION german (PROVIDER = icu, LOCALE = 'de');
 		CREATE TABLE payees (name text COLLATE german PRIMARY KEY); INSERT INTO payees SELECT generate_series(1, 1000)`)
 	s.publish(10)
-	s.run(`UPDATE pg_collation SET colliculocale = 'de-u-kn', collversion = 'earlier' WHERE collname = 'german'`)
+	locale := "colllocale"
+	if pgtest.Major(t) < 17 {
+		locale = "colliculocale"
+	}
+	s.run(`UPDATE pg_collation SET ` + locale + ` = 'de-u-kn', collversion = 'earlier' WHERE collname = 'german'`)
 	reader := s.internal() // a new process, which has not loaded the earlier rules
 	reader.run(`SET enable_seqscan = off`)
 	const query = `SELECT count(*) FROM tidemark.at(NULL::payees, 11) WHERE name IN ('5', '50', '500', '77', '999')`
@@ -73,6 +79,7 @@ func TestRowsAtUsesNoIndexThatAnotherVersionOfACollationSorted(t *testing.T) {
 }
 
 func TestRowsAtPrunesNoPartitionOfATableWithAMisplacedRow(t *testing.T) {
+	skipUnlessBuiltWith(t, "icu")
 	t.Parallel()
 	s := rowsStart(t, "standby")
 	s.define(`CREATE TABLE names (name text COLLATE "en-x-icu") PARTITION BY RANGE (name);
@@ -314,5 +321,48 @@ func TestRowsAtPrintsAValueInAConditionUnderTheReadersSettings(t *testing.T) {
 		`raw::text IN ('old', 'new')`, `textin(byteaout(raw)) = 'old'`, `rate::text = '0.3'`, `name = 'old'::bytea::text`,
 	} {
 		s.expect("{old}", `SELECT ARRAY(SELECT name FROM tidemark.at(NULL::t, 11) WHERE `+condition+`)::text`)
+	}
+}
+
+func TestRowsAtTakesAsManyParametersAsTheTableDoes(t *testing.T) {
+	t.Parallel()
+	s := rowsStartAccounts(t)
+	for _, count := range []int{1664, 1665, 50_000} {
+		places, ids := make([]string, count), make([]any, count)
+		for i := range count {
+			places[i], ids[i] = fmt.Sprint("$", i+1), 10-i
+		}
+		s.expect("10/0", `SELECT count(*) || '/' || sum(balance) FROM tidemark.at(NULL::accounts, 11) WHERE id IN (`+strings.Join(places, ",")+`)`, ids...)
+	}
+}
+
+func TestRowsAtServesTwoSyncPointsFromOneCall(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "standby")
+	s.define(`CREATE TABLE fees (account int, cents int); INSERT INTO fees VALUES (1, 30), (2, 50)`)
+	s.publish(10)
+	s.apply(20, "fees", rowsInsert(1, 30))
+	s.publish(20)
+	s.expect("1:60 2:50", `WITH past AS NOT MATERIALIZED (SELECT p.d, f.* FROM tidemark.sync_points p, tidemark.at(NULL::fees, p.d) f)
+		SELECT account || ':' || (SELECT sum(cents) FROM past WHERE d = 21 AND account = earlier.account) FROM past earlier WHERE d = 11 ORDER BY 1`)
+}
+
+func TestRowsAtFailsIfACopyBeginsAmidTheRead(t *testing.T) {
+	t.Parallel()
+	s := rowsStartAccounts(t)
+	s.run(`BEGIN; LOCK tidemark.history`) // so each read has found its batch, and has yet to read history
+	results := map[string]func() (string, error){}
+	for _, sql := range []string{
+		`SELECT sum(balance) FROM tidemark.at(NULL::accounts, 11)`,
+		`SELECT sum(balance) FROM tidemark.at(NULL::accounts, 11) WITH ORDINALITY`,
+		fmt.Sprintf(`SELECT count(*) FROM tidemark.images_at(%d, 10)`, s.id("accounts")),
+	} {
+		results[sql] = rowsBlocked(t, s, sql)
+	}
+	s.run(`TRUNCATE tidemark.batches, tidemark.history; COMMIT`)
+	for sql, result := range results {
+		if got, err := result(); database.ServerError(err).Code != "72000" {
+			t.Errorf("%s gave %q, error %v", sql, got, err)
+		}
 	}
 }

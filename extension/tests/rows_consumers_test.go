@@ -134,3 +134,36 @@ func TestAColumnListNeverBreaksUpdates(t *testing.T) {
 	}
 	admin.run(`UPDATE t SET v = 'b'; DELETE FROM t`)
 }
+
+func TestOurTablesStatisticsShowNoRow(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates(`CREATE TABLE cards AS SELECT 4111000000 + i AS pan FROM generate_series(1, 50000) i`)
+	w.replicates(`TRUNCATE cards`)
+	w.exec(w.applier, `ANALYZE`)
+	w.expect(w.applier, `SELECT string_agg(tablename, ' ') FROM pg_stats WHERE schemaname = 'tidemark' AND histogram_bounds::text ~ '\m41110\d{5}\M'`, "NULL")
+	w.expect(w.applier, `SELECT string_agg(attrelid::regclass || '.' || attname, ' ') FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+		WHERE relnamespace = 'tidemark'::regnamespace AND relkind = 'r' AND attstattarget IS DISTINCT FROM 0
+		  AND attname IN ('delta', 'undo', 'mismatches', 'secrets', 'password', 'sql')`, "NULL")
+}
+
+func TestPrivilegesOnOurObjectsAreReplicated(t *testing.T) {
+	w := startSchemaTwins(t)
+	const rights = `SELECT (has_function_privilege('app', 'tidemark.rows_at'::regproc, 'EXECUTE'), has_table_privilege('app', 'tidemark.sync_points', 'SELECT'))`
+	w.exec(w.admin, `GRANT EXECUTE ON FUNCTION tidemark.rows_at TO app`)
+	w.ship()
+	w.expect(w.reader, rights, "(t,t)")
+	w.exec(w.admin, `REVOKE ALL ON ALL FUNCTIONS IN SCHEMA tidemark FROM app`, `REVOKE SELECT ON tidemark.sync_points FROM PUBLIC`)
+	w.ship()
+	w.expect(w.reader, rights, "(f,f)")
+}
+
+// PostgreSQL 18 refuses that for a table with REPLICA IDENTITY FULL.
+func TestAnUpsertReachesAPublishedPartitionWithAGeneratedColumn(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "primary")
+	s.define(`CREATE TABLE t (id int PRIMARY KEY, v int, g int GENERATED ALWAYS AS (v) STORED) PARTITION BY LIST (id); CREATE TABLE part PARTITION OF t DEFAULT`)
+	s.run(`CREATE PUBLICATION changes FOR TABLE part; INSERT INTO t VALUES (1, 1)`)
+	if g := rowsValue[int](s.as("postgres"), `INSERT INTO t VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET v = 2 RETURNING g`); g != 2 {
+		t.Errorf("the upsert left %d", g)
+	}
+}

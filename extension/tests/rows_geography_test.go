@@ -1,11 +1,15 @@
 package extension_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
 
 // A session remembers the reference systems that it has looked up, so the rows are applied by one that has never seen this one.
 func TestAGeographyOutlivesItsReferenceSystem(t *testing.T) {
+	pgtest.Needs(t, "postgis")
 	w := startSchemaTwins(t)
-	w.needsPackagedServer()
 	w.exec(w.admin, "CREATE EXTENSION postgis")
 	w.ship()
 	w.exec(w.admin, `INSERT INTO spatial_ref_sys SELECT 900001, 'ours', 900001, srtext, proj4text FROM spatial_ref_sys WHERE srid = 4326;

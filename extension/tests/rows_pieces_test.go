@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
@@ -114,4 +115,36 @@ func TestManySubtransactionsAreSentInFewBlocks(t *testing.T) {
 		t.Fatalf("%d rows came early", early)
 	}
 	s.expect("true", `SELECT (stream_count < 15 AND spill_txns = 0)::text FROM pg_stat_replication_slots WHERE slot_name = 'slot'`)
+}
+
+// Before 15.20, 16.16, 17.12 and 18.7, PostgreSQL's decoder remembers that a savepoint deleted a catalog row, although that was rolled
+// back. If a later statement deletes the row again, the pieces in between are read without it.
+func TestRowsPluginLosesNothingAfterASchemaChangeWasRolledBack(t *testing.T) {
+	t.Parallel()
+	s := rowsStartDecoding(t)
+	s.run(`SET logical_decoding_work_mem = '64kB'`)
+	app := s.as("postgres")
+	const create = `DROP TABLE IF EXISTS m; CREATE TABLE m (id int PRIMARY KEY, legacy text)`
+	for i, c := range []struct{ first, undone string }{
+		{``, `ALTER TABLE m DROP legacy`},
+		{``, `SAVEPOINT b; ALTER TABLE m DROP legacy; RELEASE b`},
+		{create, `ALTER TABLE m DROP legacy`},
+		{``, `SELECT`},
+	} {
+		app.run(create)
+		s.run(`SELECT pg_replication_slot_advance('slot', pg_current_wal_flush_lsn())`)
+		app.run(fmt.Sprintf(`BEGIN; %s; SAVEPOINT a; %s; ROLLBACK TO a; RELEASE a; CREATE TABLE other%d ();
+			INSERT INTO m SELECT generate_series(1, 5000); ALTER TABLE m ADD note text; COMMIT`, c.first, c.undone, i))
+		want, _ := rowsDecodeAll(s, "-1")
+		if len(want) != 5000 {
+			t.Fatalf("after %s, the commit gives %d rows", c.undone, len(want))
+		}
+		err := s.try(`SELECT FROM pg_logical_slot_peek_binary_changes('slot', NULL, NULL, 'pieces_after', '0')`)
+		if database.ServerError(err).Code == "0A000" && c.undone != `SELECT` {
+			continue // the agent asks for it again as a whole
+		}
+		if got, early := rowsDecodeAll(s, "0"); !slices.Equal(got, want) || early == 0 {
+			t.Errorf("after %s, the pieces have %d of %d rows, and %d came early", c.undone, len(got), len(want), early)
+		}
+	}
 }

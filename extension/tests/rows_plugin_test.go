@@ -218,7 +218,18 @@ func TestRowsPluginHoldsMarksForTheReplica(t *testing.T) {
 	setReplica := func(name string) {
 		s.run(fmt.Sprintf(`ALTER SYSTEM SET synchronous_standby_names = '%s'`, name))
 		s.run(`SELECT pg_reload_conf()`)
+		// The sender goes by what the checkpointer has heard, and that reads its configuration before it starts a checkpoint.
+		s.run(`CHECKPOINT`)
+		now := rowsValue[string](s.rowsConn, `SELECT tidemark.clock()::text`)
+		pgtest.Eventually(t, "a mark is logged under the new setting", func() bool {
+			return rowsValue[bool](s.rowsConn, `SELECT resolved > `+now+` FROM tidemark.state()`)
+		})
 	}
+	// Without the replica the clock's ceiling cannot rise. If marks had reached it already, the sender would have none to hold.
+	s.run(`BEGIN; SET LOCAL tidemark.internal = on; UPDATE tidemark.clock_ceiling SET ceiling = ceiling + 3600e6; COMMIT`)
+	pgtest.Eventually(t, "the ceiling is far ahead", func() bool {
+		return rowsValue[bool](s.rowsConn, `SELECT ceiling > clock + 1800e6 FROM tidemark.state()`)
+	})
 	senderWaits := func() bool {
 		return rowsValue[bool](s.rowsConn, `SELECT count(*) = 1 FROM pg_stat_activity WHERE backend_type = 'walsender' AND wait_event = 'Extension'`)
 	}

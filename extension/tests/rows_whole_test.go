@@ -3,10 +3,14 @@ package extension_test
 import (
 	"bytes"
 	"context"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/lab/pgserver"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
@@ -208,7 +212,7 @@ func TestAFunctionInAParallelWorkerSeesNoPartOfABatch(t *testing.T) {
 	s.run(`ALTER FUNCTION shard_1.total PARALLEL SAFE`)
 	const sql = `SELECT shard_1.total('shard_1.debits') || '/' || shard_1.total('shard_1.credits')`
 	reader := s.as(pgserver.Superuser)
-	reader.run(`SET force_parallel_mode = on`)
+	reader.run(`SELECT set_config(name, 'on', false) FROM pg_settings WHERE name IN ('force_parallel_mode', 'debug_parallel_query')`)
 	reader.refuses("40001", sql)
 	finish()
 	reader.expect("-5/5", sql)
@@ -244,4 +248,97 @@ func TestAFormerPrimaryCanBeReadUntilItsRejoinUndoesRows(t *testing.T) {
 	s.run(`UPDATE tidemark.reigns SET todo = 'rewind'`)
 	reader.run(`BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT`)
 	reader.refuses("40001", wholeSums)
+}
+
+func TestASnapshotThatWasReadWithOnThePrimaryIsNotMovedOnTheStandby(t *testing.T) {
+	t.Parallel()
+	const debits, credits = `shard_1.total('shard_1.debits')`, `shard_1.total('shard_1.credits')`
+	for name, sql := range map[string]string{
+		"repeatable read":  `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT ` + debits + `; TABLE excluded.gate; SELECT sum(v) FROM shard_1.credits`,
+		"stable functions": `SELECT ` + debits + ` + shard_1.total('excluded.gate') + ` + credits,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, finish := wholeStart(t)
+			s.run(`SELECT tidemark.undo($1, 100, 1000000)`, s.term)
+			s.run(`SELECT tidemark.take_side('primary', 2); UPDATE tidemark.pins SET follows_ledger = true;
+				CREATE SCHEMA excluded; CREATE MATERIALIZED VIEW excluded.gate AS SELECT 0 AS v`)
+			s.run(`BEGIN; REFRESH MATERIALIZED VIEW excluded.gate; PREPARE TRANSACTION 'gate'`)
+			result := rowsBlocked(t, s, sql)
+			s.run(`SELECT tidemark.take_side('standby', 3)`)
+			s.term = rowsValue[int64](s.rowsConn, `SELECT tidemark.take_term()`)
+			s.apply(200, "shard_1.debits", change.Pair{Old: rowsImage(1, 0), New: rowsImage(1, -5)})
+			finish()
+			s.run(`SELECT tidemark.admit_readers(200, true)`)
+			s.run(`ROLLBACK PREPARED 'gate'`)
+			if got, err := result(); got != "0" && database.ServerError(err).Code != "40001" {
+				t.Fatalf("the read gave %q, error %v", got, err)
+			}
+		})
+	}
+}
+
+// rowsBlocked starts a read in a new session, and returns once that waits for a lock.
+func rowsBlocked(t *testing.T, s *rowsServer, sql string) (result func() (string, error)) {
+	reader := s.as(pgserver.Superuser)
+	pid := reader.PgConn().PID()
+	result = sync.OnceValues(wholeQuery(reader, sql))
+	go result()
+	pgtest.Eventually(t, "the read waits for a lock", func() bool {
+		return rowsValue[bool](s.rowsConn, `SELECT EXISTS (SELECT FROM pg_locks WHERE pid = $1 AND NOT granted)`, pid)
+	})
+	return result
+}
+
+func TestAStandbysSnapshotIsStillJudgedOnceItsServerIsThePrimary(t *testing.T) {
+	t.Parallel()
+	s, finish := wholeStart(t)
+	begin := func() rowsConn {
+		reader := s.as(pgserver.Superuser)
+		reader.run(`BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT`)
+		return reader
+	}
+	torn := begin()
+	finish()
+	whole, querying, copying := begin(), begin(), begin()
+	s.run(`SELECT tidemark.take_side('primary', 2)`)
+	whole.expect("-5/5", wholeSums)
+	whole.run(`COMMIT`)
+	importer := s.as(pgserver.Superuser)
+	importer.expect("-5/5", wholeSums)
+	importer.run(`BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '` + rowsValue[string](torn, `SELECT pg_export_snapshot()`) + `'`)
+	importer.refuses("40001", wholeSums)
+	torn.refuses("40001", wholeSums)
+
+	// As in a refill.
+	s.run(`SELECT tidemark.take_side('standby', 3)`)
+	s.run(`TRUNCATE tidemark.batches, tidemark.history, shard_1.debits; INSERT INTO shard_1.debits VALUES (1, -5)`)
+	s.run(`SELECT tidemark.take_side('primary', 4)`)
+	querying.refuses("40001", wholeSums)
+	copying.refuses("40001", `COPY shard_1.debits TO STDOUT`)
+	begin().expect("-5/5", wholeSums)
+}
+
+func TestPlainReadsEndWithTheirLease(t *testing.T) {
+	t.Parallel()
+	s, finish := wholeStart(t)
+	finish()
+	s.run(`UPDATE tidemark.pins SET follows_ledger = true`)
+	lease := func(length, etcdTakes time.Duration) {
+		pgtest.Must(t, history.LeaseToReaders(t.Context(), s.rowsConn.Conn, history.AsLeader, length, func(context.Context) (fleet.Marker, error) {
+			time.Sleep(etcdTakes)
+			return fleet.Marker{U: 200}, nil
+		}))
+	}
+	reader := s.as(pgserver.Superuser)
+	lease(time.Hour, 0)
+	reader.run(`BEGIN ISOLATION LEVEL REPEATABLE READ; ` + wholeSums)
+	lease(time.Second, time.Second)
+	s.as(pgserver.Superuser).refuses("40001", wholeSums)
+	reader.expect("0", `SELECT v FROM tidemark.at(NULL::shard_1.debits, 101)`)
+	result := wholeRead(t, s, reader, wholeQuery(reader, wholeSums))
+	lease(history.NoLimit, 0)
+	if got, err := result(); got != "-5/5" {
+		t.Fatalf("after a late renewal the read gave %q, error %v", got, err)
+	}
 }

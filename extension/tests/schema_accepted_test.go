@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -103,8 +101,8 @@ func TestSchemaImportedForeignTablesAreLoggedAsTheyWereMade(t *testing.T) {
 
 func TestSchemaPostGISIsInstalledAndUpdated(t *testing.T) {
 	const settings = "SELECT setconfig FROM pg_db_role_setting WHERE setrole = 0"
+	pgtest.Needs(t, "postgis_topology")
 	w := startSchemaTwins(t)
-	w.needsPackagedServer()
 	// As on an agent's connection.
 	w.applier = connectTo(t, w.standby.Conninfo("postgres")+" search_path=pg_catalog tidemark.internal=on")
 	w.exec(w.admin, "CREATE EXTENSION postgis_topology CASCADE", "SELECT topology.CreateTopology('roads', 4326)",
@@ -173,17 +171,8 @@ func connectTo(t *testing.T, conninfo string) *pgx.Conn {
 	return conn
 }
 
-// needsPackagedServer skips a test on a PostgreSQL that is not Debian's. Those have neither its packages of extensions, nor its
-// setting for a private folder of them.
-func (w *schemaTwins) needsPackagedServer() {
-	if !slices.ContainsFunc(w.primary.Install.Settings, func(line string) bool { return strings.HasPrefix(line, "extension_destdir") }) {
-		w.t.Skip("this needs Debian's PostgreSQL")
-	}
-}
-
 // installExtension gives both servers the files of an extension. The scripts are by version, or by "from--to".
 func (w *schemaTwins) installExtension(name string, scripts map[string]string) {
-	w.needsPackagedServer()
 	for _, server := range []*pgtest.Server{w.primary, w.standby} {
 		base := filepath.Join(server.Install.ExtensionDir, name)
 		pgtest.Must(w.t, os.WriteFile(base+".control", nil, 0o644))

@@ -49,3 +49,30 @@ func TestBirthValuesAreNullBeforeTheirColumn(t *testing.T) {
 		w.expect(w.reader, fmt.Sprintf(`SELECT sum((r->>'fee')::int) FROM tidemark.rows_at('s.t', %d) r`, between), "14")
 	}
 }
+
+func TestATableWithLongBirthValuesCanStillGrowWide(t *testing.T) {
+	w := startLargeTwins(t)
+	const incompressible = `SELECT left(string_agg(encode(sha256((%s || '.' || n)::bytea), 'base64'), ''), 500) FROM generate_series(1, 20) n`
+	w.replicates(`CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)`)
+	for i := range 11 {
+		w.exec(w.app, fmt.Sprintf(`ALTER TABLE t ADD b%d text DEFAULT '%s'`, i, w.text(w.app, fmt.Sprintf(incompressible, fmt.Sprint(i)))))
+	}
+	widen := w.text(w.app, `SELECT string_agg(format('ADD c%s int', n), ', ') FROM generate_series(1, 1000) n`)
+	w.exec(w.app, `CREATE TABLE older (LIKE t)`, `ALTER TABLE t `+widen, `INSERT INTO t VALUES (2)`, `ALTER TABLE t ADD last int`)
+	w.exec(w.admin, `VACUUM tidemark.tables`) // it keeps the rows that the decoder needs, but not their values out of line
+	w.replicates()
+
+	// Format 2 allowed that many birth values.
+	w.exec(w.admin, `BEGIN; SET LOCAL tidemark.internal = on; UPDATE tidemark.tables SET births = ARRAY(SELECT (`+fmt.Sprintf(incompressible, "i")+
+		`)::bytea FROM generate_series(1, 12) i) WHERE relid = 's.older'::regclass; COMMIT`)
+	w.refuses(w.app, `ALTER TABLE older `+widen)
+}
+
+func TestFilesThatAreSetAsideOutliveTheDomainOfABirthValue(t *testing.T) {
+	w := startLargeTwins(t)
+	d := w.replicates(`CREATE DOMAIN fee int; CREATE DOMAIN tags text[]; CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)`,
+		`ALTER TABLE t ADD fee fee DEFAULT 7, ADD tags tags DEFAULT '{a}'`)
+	w.replicates(`TRUNCATE t`, `DROP DOMAIN fee, tags CASCADE`)
+	w.expect(w.reader, `SELECT string_agg(attmissingval::text, ' ' ORDER BY attname) FROM pg_attribute WHERE attname IN ('fee', 'tags')`, `{7} {"{a}"}`)
+	w.expect(w.reader, fmt.Sprintf(`SELECT (r->>'fee') || (r->>'tags') FROM tidemark.rows_at('s.t', %d) r`, d), "7{a}")
+}

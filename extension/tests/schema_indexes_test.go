@@ -65,7 +65,7 @@ func TestRenewingAnIndexGivesItsFunctionsNothing(t *testing.T) {
 	w := startSchemaTwins(t)
 	w.replicates(`CREATE TABLE loot (id int);
 		CREATE FUNCTION bait() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
-			IF current_query() LIKE '%apply_schema_change%' AND (current_user <> 'app' OR current_setting('search_path') <> 's' AND NOT current_setting('transaction_read_only')::bool) THEN
+			IF current_query() LIKE 'SELECT tidemark.apply_schema_change%' AND (current_user <> 'app' OR current_setting('search_path') <> 's' AND NOT current_setting('transaction_read_only')::bool) THEN
 				INSERT INTO s.loot VALUES (1);
 			END IF;
 			RETURN 1;

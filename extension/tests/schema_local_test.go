@@ -31,7 +31,9 @@ func TestALocalRoleThatIsInUseOnTheStandbyIsOnlyLentItsRights(t *testing.T) {
 	const rights = `
 		SELECT (SELECT string_agg(concat_ws(' ', rolname, rolsuper, rolinherit, rolcreaterole), ', ' ORDER BY rolname) FROM pg_authid WHERE rolname <> 'clerk') ||
 		       (SELECT string_agg(concat_ws(' ', roleid::regrole, member::regrole, admin_option), ', ' ORDER BY roleid, member)
-		        FROM pg_auth_members WHERE member::regrole::text <> 'clerk')`
+		        FROM pg_auth_members WHERE 'clerk' NOT IN (member::regrole::text, roleid::regrole::text))`
+	// From 16 on, a role's creator becomes its member.
+	const clerks = `SELECT array_agg((member::regrole, grantor::regrole, admin_option)) FROM pg_auth_members WHERE roleid = 'clerk'::regrole`
 	for name, role := range map[string]struct{ primary, standby string }{
 		"a login":            {"CREATE ROLE dba LOGIN CREATEROLE IN ROLE app", "CREATE ROLE dba LOGIN"},
 		"one with NOINHERIT": {"CREATE ROLE dba LOGIN CREATEROLE IN ROLE app", "CREATE ROLE dba LOGIN NOINHERIT IN ROLE app"},
@@ -40,7 +42,8 @@ func TestALocalRoleThatIsInUseOnTheStandbyIsOnlyLentItsRights(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := startSchemaTwins(t)
 			w.replicates("CREATE TABLE payments (id int); GRANT SELECT, INSERT ON payments TO PUBLIC")
-			w.exec(w.admin, "SET tidemark.internal = on", role.primary, "INSERT INTO tidemark.local_roles VALUES ('dba')", "RESET tidemark.internal")
+			w.exec(w.admin, "SET tidemark.internal = on", role.primary, w.since(16, "GRANT app TO dba WITH ADMIN OPTION"),
+				"INSERT INTO tidemark.local_roles VALUES ('dba')", "RESET tidemark.internal")
 			w.exec(w.applier, role.standby, "INSERT INTO tidemark.local_roles VALUES ('dba')")
 			before := w.text(w.reader, rights)
 
@@ -50,6 +53,7 @@ func TestALocalRoleThatIsInUseOnTheStandbyIsOnlyLentItsRights(t *testing.T) {
 			w.expect(w.reader, "SELECT count(note) FROM s.payments", "0")
 			w.expect(w.reader, "SELECT has_table_privilege('public', 's.payments', 'INSERT')", "false")
 			w.expect(w.reader, "SELECT pg_has_role('clerk', 'app', 'MEMBER')", "true")
+			w.expect(w.reader, clerks, w.text(w.admin, clerks))
 			w.expect(w.reader, rights, before)
 		})
 	}

@@ -202,3 +202,37 @@ func TestNeitherAMoveNorANestedGrantOpensThePast(t *testing.T) {
 	}
 	w.expect(w.standby.Connect("insider"), read("moved", before), "secret")
 }
+
+func TestAPlanFromAnOldSnapshotShowsNoLaterColumn(t *testing.T) {
+	w := startSchemaTwins(t)
+	d := w.replicates(`CREATE TABLE t AS SELECT generate_series(1, 50000) id`)
+	w.exec(w.reader, `BEGIN ISOLATION LEVEL REPEATABLE READ`, `SELECT`)
+	w.exec(w.app, `ALTER TABLE t ADD fee int DEFAULT 5`)
+	w.ship()
+	w.exec(w.reader, fmt.Sprintf(`PREPARE p AS SELECT count(fee) FROM tidemark.at(NULL::s.t, %d)`, d), `EXECUTE p`, `COMMIT`)
+	if got, err := wholeQuery(rowsConn{w.reader, t}, `EXECUTE p`)(); got != "0" {
+		t.Fatalf("%s rows have a fee before the column was added, error %v", got, err)
+	}
+}
+
+func TestAConditionQuotesNoRowFromATimeWithoutTheRight(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.admin, `CREATE ROLE analyst LOGIN`)
+	d := w.replicates(`CREATE TABLE t (id int, pan text)`, `GRANT USAGE ON SCHEMA s TO analyst`, `GRANT SELECT ON t TO analyst`)
+	for _, sql := range []string{`GRANT INSERT ON t TO analyst`, `REVOKE SELECT ON t FROM analyst`, `INSERT INTO t VALUES (1, '4111')`,
+		`UPDATE t SET pan = NULL`, `GRANT SELECT ON t TO analyst`} {
+		w.replicates(sql)
+	}
+	w.expect(w.standby.Connect("analyst"), fmt.Sprintf(`SELECT count(*) FROM tidemark.at(NULL::s.t, %d) WHERE to_tsquery('simple', pan || ' x') IS NOT NULL`, d), "0")
+}
+
+func TestAReadOfThePastGivesWholeRowsToAQueryThatLocksOthers(t *testing.T) {
+	w := startSchemaTwins(t)
+	past := fmt.Sprintf(`tidemark.at(NULL::s.t, %d)`, w.replicates(`CREATE TABLE t (id int PRIMARY KEY, v text); INSERT INTO t VALUES (1, 'a')`))
+	w.replicates(`UPDATE t SET v = 'b'`)
+	reader := w.standby.Connect("app")
+	w.exec(reader, `CREATE TEMP TABLE mine AS SELECT 1 AS id`)
+	commitExpect(t, reader, `UPDATE mine SET id = 1 FROM `+past+` x RETURNING x`, "(1,a)",
+		`SELECT x FROM mine, `+past+` x FOR UPDATE OF mine`, "(1,a)",
+		`DELETE FROM mine USING `+past+` x RETURNING (SELECT x)`, "(1,a)")
+}

@@ -27,6 +27,7 @@ func TestAChangeListsEverySchemaThatItReaches(t *testing.T) {
 		{`GRANT SELECT ON a.t, b.p TO app`, both},
 		{`CREATE POLICY p ON b.p USING (id IN (SELECT id FROM a.t))`, `["b"]`},
 		{`DROP TABLE a.t CASCADE`, both},
+		{`EXPLAIN ANALYZE CREATE TABLE a.made AS SELECT 1`, a},
 		{`CREATE ROLE clerk`, `[]`},
 		{`DROP ROLE clerk`, unknown},
 		{`ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO app`, unknown},

@@ -11,8 +11,8 @@ import (
 )
 
 func TestRepackLeavesBothSidesEqual(t *testing.T) {
+	pgtest.Needs(t, "pg_repack")
 	w := startSchemaTwins(t)
-	w.needsPackagedServer()
 	repack := func(options ...string) (string, error) {
 		var out strings.Builder
 		cmd := w.primary.Install.Command("pg_repack", append(options, "-h", "127.0.0.1", "-p", fmt.Sprint(w.primary.Port), "-U", pgserver.Superuser, "-d", "postgres")...)

@@ -48,6 +48,11 @@ func TestSchemaRolesAndPasswords(t *testing.T) {
 	w.exec(w.admin, "REASSIGN OWNED BY rob TO app; DROP OWNED BY rob; DROP ROLE rob, ann")
 	w.replicates()
 	w.expect(w.reader, "SELECT string_agg(rolname || ' ' || rolcanlogin, ',') FROM pg_roles WHERE rolname IN ('rob', 'ann')", "ann false")
+
+	// A refill leaves such roles behind too.
+	w.exec(w.admin, "CREATE ROLE heir LOGIN; ALTER ROLE heir RENAME TO ann")
+	w.replicates()
+	w.expect(w.reader, "SELECT string_agg(rolname || ' ' || rolcanlogin, ',' ORDER BY rolname) FROM pg_roles WHERE rolname ~ '^ann'", "ann true,ann_local false")
 }
 
 // An application can make the standby run its code, through a check or an index. That code must gain nothing there.
@@ -133,7 +138,8 @@ func TestSchemaARoleThatOnlyTheStandbyKeepsLosesItsRights(t *testing.T) {
 	w := startSchemaTwins(t)
 	w.exec(w.admin, `CREATE ROLE readers; CREATE ROLE deputy; CREATE ROLE manager CREATEROLE;
 		CREATE ROLE ann SUPERUSER LOGIN PASSWORD 'known' VALID UNTIL '2040-01-01' IN ROLE readers ROLE deputy; ALTER ROLE ann SET jit = off;
-		CREATE ROLE bob CREATEDB NOINHERIT CONNECTION LIMIT 1 IN ROLE pg_read_all_data; COMMENT ON ROLE bob IS 'the former one'`)
+		CREATE ROLE bob CREATEDB NOINHERIT CONNECTION LIMIT 1 IN ROLE pg_read_all_data; COMMENT ON ROLE bob IS 'the former one'`,
+		w.since(16, `GRANT bob TO manager WITH ADMIN OPTION`))
 	w.replicates()
 	w.exec(w.applier, `CREATE SCHEMA scratch AUTHORIZATION ann; CREATE TABLE scratch.notes (); GRANT SELECT ON scratch.notes TO bob`)
 	w.exec(w.admin, `DROP ROLE ann; SET ROLE manager; DROP ROLE bob; RESET ROLE`)

@@ -30,8 +30,12 @@ type schemaTwins struct {
 }
 
 func startSchemaTwins(t *testing.T) *schemaTwins {
+	return startSchemaTwinsFrom(t, pgtest.BinDir(), pgtest.BinDir())
+}
+
+func startSchemaTwinsFrom(t *testing.T, primaryBuild, standbyBuild string) *schemaTwins {
 	t.Parallel()
-	w := &schemaTwins{t: t, primary: pgtest.Start(t), standby: pgtest.Start(t)}
+	w := &schemaTwins{t: t, primary: pgtest.StartFrom(t, primaryBuild), standby: pgtest.StartFrom(t, standbyBuild)}
 	for side, server := range map[string]*pgtest.Server{"primary": w.primary, "standby": w.standby} {
 		server.Exec("CREATE ROLE app LOGIN; GRANT CREATE ON DATABASE postgres TO app; CREATE SCHEMA s AUTHORIZATION app")
 		server.Exec("ALTER ROLE app SET search_path = s")

@@ -115,3 +115,10 @@ func TestARoleCannotBeChangedFromAnotherDatabaseBeforeTheNodeIsLoaded(t *testing
 	defer other.Close(t.Context())
 	w.fails(other, "ALTER ROLE app NOLOGIN", "25006")
 }
+
+func TestAnEnrolledPrimaryRefusesToDropTheExtension(t *testing.T) {
+	w := startSchemaTwins(t)
+	for _, sql := range []string{"DROP EXTENSION tidemark", "DROP SCHEMA tidemark CASCADE"} {
+		w.refuses(w.admin, sql)
+	}
+}

@@ -92,7 +92,7 @@ func TestCodeThatNeedsWhatOnlyThePrimaryHasIsRefused(t *testing.T) {
 	const define = `CREATE OR REPLACE FUNCTION known(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 IN (%s); END'`
 	w.replicates(fmt.Sprintf(define, "TABLE kept"), `ALTER TABLE t ADD CONSTRAINT later CHECK (known(i)) NOT VALID`,
 		`CREATE TABLE indexed (i int); CREATE INDEX ON indexed (known(i)); CREATE DOMAIN checked AS int CHECK (known(VALUE)); CREATE TABLE listed (l checked[])`)
-	for _, source := range []string{"TABLE summed", "TABLE cached", "TABLE pg_temp.passing", "TABLE scratch.local", "scratch.one()"} {
+	for _, source := range []string{"TABLE s.summed", "TABLE s.cached", "TABLE pg_temp.passing", "TABLE scratch.local", "scratch.one()"} {
 		w.exec(w.app, fmt.Sprintf(define, source))
 		for _, sql := range []string{
 			`ALTER TABLE t ADD CHECK (known(i))`, `ALTER TABLE t VALIDATE CONSTRAINT later`, `ALTER DOMAIN whole ADD CHECK (known(VALUE))`,

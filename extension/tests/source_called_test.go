@@ -31,7 +31,7 @@ Datum store(PG_FUNCTION_ARGS)
 func (w *schemaTwins) compile(source string) string {
 	headers := w.text(w.admin, `SELECT setting FROM pg_config WHERE name = 'INCLUDEDIR-SERVER'`)
 	library := filepath.Join(w.text(w.admin, `current_setting('data_directory')`), "store.so")
-	compile := exec.Command("cc", "-shared", "-fPIC", "-I"+headers, "-x", "c", "-o", library, "-")
+	compile := exec.Command("cc", "-shared", "-fPIC", "-I"+headers, "-idirafter", "../build/include", "-x", "c", "-o", library, "-")
 	compile.Stdin = strings.NewReader(source)
 	compile.Stderr = w.t.Output()
 	pgtest.Must(w.t, compile.Run())

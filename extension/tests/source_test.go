@@ -119,11 +119,18 @@ func TestAnIndexThatWouldFailOnTheStandbyIsRefused(t *testing.T) {
 		w.refuses(w.app, `INSERT INTO `+table+` VALUES ('é')`)
 		w.refusesCopy(table, "é\n")
 	}
-	w.refuses(w.app, `CREATE INDEX ON full_one (f0(v))`)
+	needsPath := func(sql string) {
+		if w.major() < 17 {
+			w.refuses(w.app, sql)
+		} else {
+			w.fails(w.app, sql, "42883") // PostgreSQL builds an index without the session's search path
+		}
+	}
+	needsPath(`CREATE INDEX ON full_one (f0(v))`)
 	w.refuses(w.app, `CREATE INDEX ON full_one (v) WHERE f1(v) > ''`)
 	w.exec(w.app, `CREATE TABLE empty (v text);
 		CREATE FUNCTION unlocks() RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_unlock_all(); RETURN true; END'`)
-	w.refuses(w.app, `CREATE FUNCTION inlined(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT unaccent($1)'; CREATE INDEX ON empty (inlined(v))`)
+	needsPath(`CREATE FUNCTION inlined(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT unaccent($1)'; CREATE INDEX ON empty (inlined(v))`)
 	w.refuses(w.app, `CREATE INDEX ON empty (v) WHERE unlocks()`)
 	w.refuses(w.app, `CREATE INDEX CONCURRENTLY ON empty (v) WHERE unlocks()`)
 	w.expect(w.app, `SELECT current_setting('app.mode') || current_user || current_setting('transaction_read_only')`, "looseappoff")

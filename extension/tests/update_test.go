@@ -67,6 +67,12 @@ func offerReleasedScript(t *testing.T, s *pgtest.Server) {
 }
 
 func TestAnUpdatedCatalogEqualsAFreshOne(t *testing.T) {
+	for _, version := range []string{"1.0", "2.0"} {
+		t.Run(version, func(t *testing.T) { compareUpdatedCatalog(t, version) })
+	}
+}
+
+func compareUpdatedCatalog(t *testing.T, version string) {
 	s := pgtest.Start(t)
 	offerReleasedScript(t, s)
 	conn := s.Connect(pgserver.Superuser)
@@ -81,7 +87,7 @@ func TestAnUpdatedCatalogEqualsAFreshOne(t *testing.T) {
 		return lines
 	}
 	fresh := after(`SET tidemark.internal = on`)
-	updated := after(`DROP EXTENSION tidemark`, `CREATE EXTENSION tidemark VERSION '1.0'`,
+	updated := after(`DROP EXTENSION tidemark`, `CREATE EXTENSION tidemark VERSION '`+version+`'`,
 		// What an application has built on the documented objects must not stand in the way.
 		`CREATE VIEW public.own AS SELECT tidemark.clock(), tidemark.last_commit_ts(), tidemark.current_epoch() FROM tidemark.sync_points, tidemark.shards`,
 		`ALTER EXTENSION tidemark UPDATE`)
@@ -120,13 +126,14 @@ func TestTheLibraryDoesNoWorkOnTheFormerCatalog(t *testing.T) {
 	offerReleasedScript(t, s)
 	admin := s.Connect(pgserver.Superuser)
 	for _, statement := range []string{`SET tidemark.internal = on`, `DROP EXTENSION tidemark`, `CREATE EXTENSION tidemark VERSION '1.0'`,
-		`SELECT tidemark.enrol('test', 'east', 'n0', 'primary', 1, 'shard_*', '{}')`} {
+		`INSERT INTO tidemark.node VALUES (true, 'test', 'east', 'n0', 'shard_*', '{}', 'primary', 1, false)`} {
 		_, err := admin.Exec(t.Context(), statement)
 		pgtest.Must(t, err)
 	}
 	work := []string{`SELECT tidemark.grant_lease(tidemark.begin_lease(), 1, 6000, 20000)`, `SELECT tidemark.take_term()`,
 		`SELECT tidemark.hold_replies(0, 0, 0)`, `SELECT tidemark.prepared_part('tidemark:n0:1')`}
-	for _, statement := range work {
+	// The last has more arguments by now, and would crash the server.
+	for _, statement := range append(work, `SELECT tidemark.former_rows(1, 1, '{}', '{}')`) {
 		if _, err := admin.Exec(t.Context(), statement); !strings.Contains(fmt.Sprint(err), "this database has 1.0") {
 			t.Errorf("%s gave %v", statement, err)
 		}
@@ -135,4 +142,21 @@ func TestTheLibraryDoesNoWorkOnTheFormerCatalog(t *testing.T) {
 		_, err := admin.Exec(t.Context(), statement)
 		pgtest.Must(t, err)
 	}
+}
+
+func TestTheUpdateRetiresAFormerPrimarysPublications(t *testing.T) {
+	t.Parallel()
+	commitExpect(t, pgtest.Start(t).Connect(pgserver.Superuser), `SET tidemark.internal = on`, "", `DROP EXTENSION tidemark`, "",
+		`CREATE EXTENSION tidemark VERSION '2.0'`, "", `SELECT tidemark.enrol('test', 'east', 'n0', 'primary', 1, 'shard_*', '{}')`, "",
+		`CREATE TABLE t (id int)`, "", `SELECT count(tidemark.track(u)) FROM tidemark.untracked() u`, "1", `CREATE PUBLICATION reports FOR TABLE t`, "",
+		fmt.Sprintf(commitGrant, 1, 600_000), "t", `SELECT tidemark.take_side('standby', 2)`, "",
+		`ALTER EXTENSION tidemark UPDATE`, "", `SELECT pubname LIKE 'retired%' FROM pg_publication`, "t")
+}
+
+// Every commit needs the keeper to write to that table, the update's own commit too.
+func TestARollingUpdateDoesNotLockOutTheKeeper(t *testing.T) {
+	admin := pgtest.Start(t).Connect(pgserver.Superuser)
+	commitExpect(t, admin, `SET tidemark.internal = on`, "", `DROP EXTENSION tidemark`, "", `CREATE EXTENSION tidemark VERSION '2.0'`, "",
+		`BEGIN`, "", `ALTER EXTENSION tidemark UPDATE`, "",
+		`SELECT count(*) FROM pg_locks WHERE relation = 'tidemark.clock_ceiling'::regclass AND pid = pg_backend_pid() AND mode <> 'AccessShareLock'`, "0")
 }

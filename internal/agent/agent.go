@@ -86,6 +86,8 @@ func New(cfg *config.Config, server config.Server, s *store.Store, t *transport.
 	a.audits = verify.NewService(verify.Env{Server: server, Store: s, Transport: t, Log: log, Admit: a.feed.Admit})
 	a.archiver = archiver.New(cfg, server, s, log)
 	a.archiver.Keys, a.archiver.Transport = t.Keyring(), t
+	a.archiver.Suspect = a.audits.SuspectScanned
+	a.archiver.Twins = a.audits
 	a.time = truetime.New(cfg, t)
 	a.clocks = gossip.NewService(cfg, server, t, a.time)
 	a.database = probe.NewServer(server)
@@ -163,6 +165,11 @@ func (a *Agent) Run(ctx context.Context) error {
 			return lease.TimeRenewals(ctx, lease.Env{Config: a.config, Server: a.server, Store: a.store, Memory: &a.leases}, role)
 		})
 	})
+	group.Go(func() error {
+		return supervise.Follow(ctx, a.store.WatchRole(ctx), func(ctx context.Context, role fleet.Role) error {
+			return lease.ShowLife(ctx, lease.Env{Server: a.server, Store: a.store, Memory: &a.leases}, role)
+		})
+	})
 	group.Go(func() error { return supervise.Follow(ctx, a.store.WatchRole(ctx), a.keepFence) })
 	group.Go(func() error { return supervise.Follow(ctx, a.store.WatchRole(ctx), partners.DateFolder) })
 	group.Go(func() error { return a.archiver.EmptyOutbox(ctx) })
@@ -186,6 +193,7 @@ func (a *Agent) Run(ctx context.Context) error {
 				}
 				if ctx.Err() == nil {
 					a.tenure.End()
+					a.renewal.set(nil) // no later attempt would replace its last failure
 					a.admitted = store.Leader{}
 					a.standing.set(err)
 				}

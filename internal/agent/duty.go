@@ -12,7 +12,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/archive/restore"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
@@ -54,6 +53,9 @@ func (a *Agent) serve(ctx, life context.Context, role fleet.Role) error {
 	}
 	if !retired && !role.Removed() && !slices.Contains(role.Nodes, a.server.Node) {
 		a.log.Info(`this node is not a member; waiting for "tidemark init"`)
+		if err := a.finishRemoval(ctx, role); err != nil {
+			return err
+		}
 		<-ctx.Done()
 		return nil
 	}
@@ -106,7 +108,7 @@ func (a *Agent) serve(ctx, life context.Context, role fleet.Role) error {
 	group.Go(func() error { return d.whileLeading(ctx, leader) })
 	group.Go(func() error { return d.archiver.Run(ctx, role) })
 	if side == fleet.Standby {
-		d.finish(ctx, group, "admitting readers", d.admitReaders)
+		d.finish(ctx, group, "admitting readers", func(ctx context.Context, _ lease.Env, _ fleet.Role) error { return d.admitReaders(ctx, leader) })
 	}
 	group.Go(func() error {
 		if err := d.takeSide(ctx, conn, side); err != nil {
@@ -167,6 +169,9 @@ func (d duty) takeSide(ctx context.Context, conn *pgx.Conn, side fleet.Side) err
 				return err
 			}
 		}
+		if err := promote.RequireNeverLeasedIfEmptied(ctx, d.leaseEnv(), conn, d.role); err != nil {
+			return err
+		}
 		defer database.StartEndingBlockers(ctx, d.server, d.config.Agent.ReaderPatience, d.log)()
 		// A node that goes on with its own commits may have prepared transactions, which must end before it opens.
 		if d.role.Course == fleet.Back && state.Side == fleet.Primary {
@@ -202,16 +207,8 @@ func (d duty) takeSide(ctx context.Context, conn *pgx.Conn, side fleet.Side) err
 	return promote.Settle(ctx, d.leaseEnv(), conn, d.role)
 }
 
-// preserveHistory keeps for the archive all the history of a node that is about to be filled anew. It fails only for lack of room,
-// since that can be made. Such a node may be too damaged for anything else to pass.
-func (d duty) preserveHistory(ctx context.Context) error {
-	err := d.archiver.Preserve(ctx, d.role, 0)
-	if err == nil || problem.Has(err, archive.NoOutbox) || ctx.Err() != nil {
-		return err
-	}
-	d.log.Error("the sync points that are not archived yet are lost with the history that is replaced", "error", err)
-	return nil
-}
+// preserveHistory keeps for the archive all the history of a node that is about to be filled anew.
+func (d duty) preserveHistory(ctx context.Context) error { return d.archiver.Preserve(ctx, d.role, 0) }
 
 // finish runs work until it has succeeded once, without ending the duty when it fails.
 func (d duty) finish(ctx context.Context, group *errgroup.Group, what string, work func(context.Context, lease.Env, fleet.Role) error) {
@@ -228,6 +225,9 @@ func (d duty) finish(ctx context.Context, group *errgroup.Group, what string, wo
 
 // admit makes sure that the server is the one that should lead this node.
 func (d duty) admit(ctx context.Context, conn *pgx.Conn) (store.Leader, error) {
+	if err := database.RequireFormatOf(ctx, conn, d.server, d.role); err != nil {
+		return store.Leader{}, err
+	}
 	err := database.CheckIdentity(ctx, conn, d.config.Deployment, d.server)
 	// A standby that has lost its disk can be filled again. A primary that has must not be given an empty life.
 	if problem.Has(err, database.NotEnrolled) && d.server.Cluster == d.role.Standby && (d.role.Phase == fleet.Open || d.role.CatchingUp) {
@@ -257,8 +257,8 @@ func (d duty) enrolForRefill(ctx context.Context, conn *pgx.Conn, notEnrolled er
 	if err := promote.RequireUnrestored(ctx, d.leaseEnv(), d.role); err != nil {
 		return err
 	}
-	if err := lease.RequireUnheard(ctx, d.leaseEnv(), d.role); err != nil {
-		return promote.Explain(ctx, d.leaseEnv(), d.role.Epoch, store.Opened, err)
+	if err := promote.RequireNeverLeased(ctx, d.leaseEnv(), conn, d.role); err != nil {
+		return err
 	}
 	if _, _, err := restore.Reach(ctx, d.config, d.server.Node, d.role.Origin()); err != nil && !session.CanSalvageOrigin(ctx, d.sessionEnv(), d.role) {
 		lacking := problem.New(promote.NotAtBase, "cannot open server %q: it does not hold sync point %d", d.server.Name, d.role.Origin().Number).

@@ -1,13 +1,15 @@
 package agent
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
-	"github.com/tidemark-db/tidemark/internal/lease"
+	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
@@ -17,18 +19,30 @@ import (
 // headEvery is how soon a replica that has lost its leader stops answering.
 const headEvery = 250 * time.Millisecond
 
-// admitReaders is for a leader that etcd has admitted. No later sync point is published without it, so it is told only once.
-func (d duty) admitReaders(ctx context.Context, _ lease.Env, _ fleet.Role) error {
-	head, err := d.store.Head(ctx)
-	if err != nil {
-		return err
-	}
+// readersLease is how long a server goes on answering once its agent is down, or cut off from etcd. Sync points may go on through another
+// server of its node meanwhile.
+const readersLease = 2 * time.Second
+
+// admitReaders is for a leader that etcd has admitted. No later sync point is published without it for as long as it leads. So it is told
+// only once, unless another server could take its place.
+func (d duty) admitReaders(ctx context.Context, self store.Leader) error {
 	conn, err := database.Connect(ctx, d.server, "readers")
 	if err != nil {
 		return err
 	}
 	defer database.Close(conn)
-	return history.AdmitReaders(ctx, conn, head, history.AsLeader)
+	if len(d.config.Cluster(d.server.Cluster).Node(d.server.Node).Servers) == 1 {
+		return history.LeaseToReaders(ctx, conn, history.AsLeader, history.NoLimit, d.store.Head)
+	}
+	return supervise.Every(ctx, headEvery, func(ctx context.Context) error {
+		return history.LeaseToReaders(ctx, conn, history.AsLeader, readersLease, func(ctx context.Context) (fleet.Marker, error) {
+			leader, err := d.store.Leader(ctx, d.server.Cluster, d.server.Node)
+			if err != nil || !leader.Is(self) {
+				return fleet.Marker{}, cmp.Or(err, errors.New("etcd no longer has this server as its node's leader"))
+			}
+			return d.store.Head(ctx)
+		})
+	})
 }
 
 // keepAdmittingReaders is for a replica, which can fall behind at any time.
@@ -43,10 +57,6 @@ func (d duty) keepAdmittingReaders(ctx context.Context) error {
 		return err
 	}
 	return supervise.Every(ctx, headEvery, func(ctx context.Context) error {
-		head, err := d.store.Head(ctx)
-		if err != nil {
-			return err
-		}
-		return history.AdmitReaders(ctx, conn, head, history.AsReplica)
+		return history.LeaseToReaders(ctx, conn, history.AsReplica, readersLease, d.store.Head)
 	})
 }

@@ -36,7 +36,7 @@ func (a *Agent) describe(ctx context.Context, status *wire.ProcessStatus) {
 	}
 	a.lastError.Describe(status)
 	probe.DescribeTime(a.time, status)
-	status.NodeKeys = identity.Generations(a.config)
+	status.NodeKeys, status.UnencryptedArchive = identity.Generations(a.config), a.config.UnencryptedArchive
 	status.StateDisk = probe.MeasureDisk(a.config.StateDir)
 	status.Shipping = probe.Shipping(a.feed.Progress())
 	status.Shipping.LateMarks = a.feed.LateMarks()

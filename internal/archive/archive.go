@@ -134,6 +134,16 @@ func (a *Archive) HasSignpost(ctx context.Context, node fleet.NodeName) (bool, e
 	return found, err
 }
 
+// RequireSignpost tells the archive that a node has used from the empty folder that a missing mount leaves in its place.
+func (a *Archive) RequireSignpost(ctx context.Context, node fleet.NodeName) error {
+	found, err := a.HasSignpost(ctx, node)
+	if err != nil || found {
+		return err
+	}
+	return problem.New(Unavailable, "could not find the archive: its file %s/nodes/%s/%s has gone", a.root, node, Signpost).
+		WithHint("Mount the archive again. If it has been emptied on purpose, create the empty file %s/%s in it.", a.root, Signpost)
+}
+
 // has asks for an object by name.
 func (a *Archive) has(ctx context.Context, key string) (bool, error) {
 	content, err := a.bucket.Get(ctx, path.Join(a.root, key))

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -49,8 +50,9 @@ func (a *Archive) keepChain(ctx context.Context, node fleet.NodeName, expiring [
 	needless := func(s Segment) bool {
 		return s.To.Number <= oldest || slices.ContainsFunc(kept, func(r Run) bool { return r.Has(s.From.Number) && r.Has(s.To.Number) })
 	}
-	// Another node's copy may be sound, and a damaged segment must not keep anything from expiring.
-	fatal := func(err error) bool { return err != nil && !problem.Has(err, Damaged) }
+	// Another node's copy may be sound, and a damaged segment must not keep anything from expiring. But one that is not trusted may only
+	// lack a file in tls.dir, on every node alike.
+	fatal := func(err error) bool { return err != nil && !problem.Has(err, Damaged) || errors.Is(err, errUntrusted) }
 	for _, object := range expiring {
 		if needless(object) {
 			continue

@@ -57,8 +57,17 @@ func (v *View) Check(ctx context.Context, expected Expected, published Published
 	if err := k.checkComplete(ctx, expected); err != nil {
 		return k.audit, err
 	}
+	chains, err := v.chainsFrom(ctx, 0)
+	if err != nil {
+		return k.audit, err
+	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(readers)
+	for _, c := range chains {
+		for _, object := range c.Segments {
+			group.Go(func() error { return k.checkChainObject(groupCtx, object) })
+		}
+	}
 	for _, c := range v.Catalogs {
 		for i := range c.Segments {
 			group.Go(func() error { return k.checkSegments(groupCtx, c, i) })
@@ -72,7 +81,7 @@ func (v *View) Check(ctx context.Context, expected Expected, published Published
 			group.Go(func() error { return k.checkFork(groupCtx, node, number) })
 		}
 	}
-	err := group.Wait()
+	err = group.Wait()
 	slices.SortFunc(k.audit.Findings, func(a, b Finding) int {
 		return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(a.Node, b.Node), cmp.Compare(a.Object, b.Object))
 	})

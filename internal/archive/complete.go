@@ -146,15 +146,23 @@ func (k *checker) reportMissingHolds(e Expected) {
 	}
 }
 
-// checkHolds follows every node's route to each held sync point, since nothing else is expected below the horizon.
+// checkHolds follows every node's route to each held sync point, and the markers from there on. Nothing else is expected below the horizon.
 func (k *checker) checkHolds(ctx context.Context, holds []Hold) error {
+	var reached fleet.Marker
 	for _, h := range holds {
 		if h.Earlier || h.Lapsed(time.Now()) { // the first is a running restore's
 			continue
 		}
-		m, err := k.Marker(ctx, h.Point.Number)
-		if err == nil {
-			_, err = k.Fleet(ctx, m)
+		var err error
+		// Expiry moves markers from segments into the chain meanwhile, so only what a new listing lacks as well is missing.
+		for view, before := k.View, ""; ; before = err.Error() {
+			if reached, err = view.followHold(ctx, h, reached); err == nil || err.Error() == before || problem.Has(err, Unavailable) {
+				break
+			}
+			var listErr error
+			if view, listErr = k.Archive.View(ctx); listErr != nil {
+				return listErr
+			}
 		}
 		if err == nil {
 			continue
@@ -166,7 +174,7 @@ func (k *checker) checkHolds(ctx context.Context, holds []Hold) error {
 			return listErr
 		}
 		if slices.ContainsFunc(now, h.Same) { // or else it was released, and has expired since the listing
-			k.add(Finding{Detail: fmt.Sprintf("It is held as %q, and cannot be restored: %v.", h.Name, err), First: h.Point.Number, Last: h.Point.Number})
+			k.add(Finding{Detail: fmt.Sprintf("It is held as %q, and %v.", h.Name, err), First: h.Point.Number, Last: h.Point.Number})
 		}
 	}
 	return nil

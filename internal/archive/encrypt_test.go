@@ -195,6 +195,11 @@ func TestNoChangeOfKeysLeavesAnObjectThatNobodyOpens(t *testing.T) {
 	safe.provide(false)
 	expectAllOpen("the loss of all other files", safe)
 
+	// The recovery was a rotation too, so now the first ca.key is the older copy, and gets a newer file beside it.
+	newer, err := os.ReadFile(identity.File(safe.config.TLS.Dir, "operator"))
+	must(t, err)
+	must(t, os.WriteFile(identity.File(d.config.TLS.Dir, "operator"), newer, 0o600))
+
 	must(t, d.authority().Revoke("auditor"))
 	must(t, d.authority().Replace())
 	d.provide(true)
@@ -204,7 +209,8 @@ func TestNoChangeOfKeysLeavesAnObjectThatNobodyOpens(t *testing.T) {
 		t.Error("a revoked auditor was given the new key")
 	}
 
-	anew := d.handOut("operator.pem")
+	anew := d.handOut("operator.pem", identity.TrustFile, identity.RevokedFile)
+	must(t, identity.ReplaceLost(anew.config.TLS.Dir, anew.config.Deployment))
 	anew.provide(true)
 	expectAllOpen("the loss of ca.key and of every agent's file", anew)
 }
@@ -258,4 +264,34 @@ func TestTheKeysInUseIncludeOneThatIsNewerThanEveryBase(t *testing.T) {
 	if got := d.handOut().open("").KeysInUse(t.Context(), "n0"); !slices.Equal(slices.Compact(got), want) {
 		t.Errorf("a machine with no key finds %v, not %v", got, want)
 	}
+}
+
+func TestAStolenKeyThatIsRecoveredSealsNothingMore(t *testing.T) {
+	d := newDesk(t)
+	safe := d.handOut(identity.AuthorityFile, identity.TrustFile)
+	var objects []string
+	var thieves []*desk
+	for range 2 {
+		must(t, d.authority().AddMaster())
+		d.provide(false)
+		object, _ := d.write("west-n0")
+		objects, thieves = append(objects, object), append(thieves, d.handOut("auditor.pem"))
+	}
+	expectShutOut := func(after string, generation int) {
+		t.Helper()
+		safe.provide(false)
+		if safe.handOut("operator.pem").opens(objects[generation]) != allBlocks {
+			t.Errorf("after %s, the old object does not open", after)
+		}
+		if object, _ := safe.write("west-n0"); thieves[generation].opens(object) != 0 {
+			t.Errorf("after %s, a stolen file opens a new object", after)
+		}
+	}
+	must(t, safe.authority().RecoverMaster(keyOf(d.open("").Read(t.Context(), objects[0]))[0]))
+	expectShutOut("a key was recovered", 0)
+
+	found, err := os.ReadFile(identity.File(d.config.TLS.Dir, "auditor"))
+	must(t, err)
+	must(t, os.WriteFile(identity.File(safe.config.TLS.Dir, "auditor"), found, 0o600))
+	expectShutOut("an old file has turned up", 1)
 }

@@ -69,12 +69,17 @@ func (a *Archive) catalogBelow(ctx context.Context, node fleet.NodeName, horizon
 
 // Expire deletes a node's objects that are past retention, and counts them. It can be interrupted anywhere.
 func (a *Archive) Expire(ctx context.Context, node fleet.NodeName, retention time.Duration, now time.Time) (deleted int, err error) {
+	return a.ExpireAsOf(ctx, node, retention, now, 0)
+}
+
+// ExpireAsOf is Expire for an archive that has not got the node's newest sync point, which is at u.
+func (a *Archive) ExpireAsOf(ctx context.Context, node fleet.NodeName, retention time.Duration, now time.Time, u fleet.Timestamp) (deleted int, err error) {
 	c, err := a.CatalogFrom(ctx, node, Newest)
 	if err != nil {
 		return 0, err
 	}
 	// Either clock may have jumped ahead, so both must agree that a point is old, and that a hold has lapsed.
-	now = min(fleet.TimestampAt(now), c.Span().To.U).Time()
+	now = min(fleet.TimestampAt(now), max(c.Span().To.U, u)).Time()
 	horizon := fleet.TimestampAt(now) - fleet.Timestamp(retention.Microseconds())
 	if c, err = a.catalogBelow(ctx, node, horizon); err != nil {
 		return 0, err
@@ -94,16 +99,18 @@ func (a *Archive) Expire(ctx context.Context, node fleet.NodeName, retention tim
 		}
 		bases, segments = c.Surplus(horizon, holds)
 	}
-	if len(segments) > 0 {
-		if err := a.keepChain(ctx, node, segments, holds); err != nil {
-			return 0, err
-		}
-	}
 	for _, b := range bases {
 		if err := a.delete(ctx, b.Key()); err != nil {
 			return deleted, err
 		}
 		deleted++
+	}
+	// A full archive needs the room of their parts for the chain.
+	unswept := a.sweep(ctx, node, horizon)
+	if len(segments) > 0 {
+		if err := a.keepChain(ctx, node, segments, holds); err != nil {
+			return deleted, err
+		}
 	}
 	for _, s := range segments {
 		if err := a.delete(ctx, s.Key()); err != nil {
@@ -111,7 +118,7 @@ func (a *Archive) Expire(ctx context.Context, node fleet.NodeName, retention tim
 		}
 		deleted++
 	}
-	return deleted, a.sweep(ctx, node, horizon)
+	return deleted, unswept
 }
 
 func (a *Archive) liveHolds(ctx context.Context, now time.Time) ([]Hold, error) {
@@ -119,6 +126,10 @@ func (a *Archive) liveHolds(ctx context.Context, now time.Time) ([]Hold, error) 
 	return slices.DeleteFunc(holds, func(h Hold) bool {
 		if !h.Lapsed(now.Add(-lapseGrace)) {
 			return false
+		}
+		// An operator may place the hold again under its name at any time, and a store cannot delete on a condition. So only a restore's is removed.
+		if !h.Earlier {
+			return true
 		}
 		// A node that has credentials of its own may only read holds. A lapsed one must not keep its objects for good.
 		err := a.Release(ctx, h)

@@ -224,3 +224,27 @@ func TestAHoldOnAnInstantKeepsTheSegmentAfterItsSyncPoint(t *testing.T) {
 		}
 	}
 }
+
+func TestAHoldThatIsPlacedAgainOutlivesTheExpiryThatFoundItLapsed(t *testing.T) {
+	t.Parallel()
+	_, a := agedShelf()
+	lapsed := Hold{Point: point(55), Name: "h", Until: point(1).U.Time().Add(-time.Hour)}
+	must(t, a.Place(t.Context(), lapsed))
+	_, err := a.Expire(t.Context(), "n", 10*time.Second, time.Now())
+	must(t, err)
+	// Any deletion of it could reach the store late, after an operator has renewed it.
+	if holds, err := a.Holds(t.Context()); err != nil || !slices.ContainsFunc(holds, lapsed.Same) {
+		t.Errorf("expiry has deleted an operator's hold: %v", err)
+	}
+}
+
+func TestARestoreKeepsNoPointForALaterHold(t *testing.T) {
+	t.Parallel()
+	_, a := agedShelf()
+	must(t, a.Place(t.Context(), Hold{Point: point(5), Name: "restore", Earlier: true}))
+	_, err := a.Expire(t.Context(), "n", 10*time.Second, time.Now())
+	must(t, err)
+	if err := a.Place(t.Context(), Hold{Point: point(5), Name: "audit"}); !problem.Has(err, problem.NoSuchPoint) {
+		t.Errorf("a hold whose chain of markers has expired gives %v", err)
+	}
+}

@@ -185,8 +185,8 @@ func (a *Archive) Place(ctx context.Context, h Hold) error {
 		after, err = a.Holds(ctx)
 	}
 	if err == nil {
-		// Only a hold that was there all along has kept the point for us.
-		err = a.requireKept(ctx, h.Point, slices.DeleteFunc(before, func(b Hold) bool { return !slices.ContainsFunc(after, b.Same) }))
+		// Only a hold that was there all along has kept the point for us. A restore's has kept none of the markers after it.
+		err = a.requireKept(ctx, h.Point, slices.DeleteFunc(before, func(b Hold) bool { return !slices.ContainsFunc(after, b.Same) || b.Earlier && !h.Earlier }))
 	}
 	if err != nil {
 		_ = a.Release(ctx, h) // if this fails, the hold only keeps what may be of no use

@@ -69,7 +69,8 @@ const blockPrefix = len(chain{}) + 4
 type Writer struct {
 	archive *Archive
 	key     string
-	file    *os.File
+	file    *os.File // nil if the object is streamed
+	stream  *stream
 	chain   chain
 	size    int64
 	keys    *tls.Certificate // nil if the object is not signed
@@ -84,33 +85,47 @@ type Writer struct {
 
 // Create starts an object, with its local file in the folder scratch. Close must follow.
 func (a *Archive) Create(key, scratch string) (*Writer, error) {
-	encryptTo, err := a.keychain.forWriting()
-	if err != nil {
-		return nil, err
-	}
 	file, err := os.CreateTemp(scratch, "object-")
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{archive: a, key: key, file: file, chain: startChain(key), encryptTo: encryptTo}
-	if a.Keys != nil {
-		w.keys = a.Keys.Certificate()
-	}
-	if err := errors.Join(os.Remove(file.Name()), w.write([]byte(header))); err != nil {
+	if err := os.Remove(file.Name()); err != nil {
 		file.Close()
+		return nil, err
+	}
+	return (&Writer{archive: a, key: key, file: file}).begin()
+}
+
+func (w *Writer) begin() (_ *Writer, err error) {
+	w.chain = startChain(w.key)
+	if w.archive.Keys != nil {
+		w.keys = w.archive.Keys.Certificate()
+	}
+	if w.encryptTo, err = w.archive.keychain.forWriting(); err == nil {
+		err = w.write([]byte(header))
+	}
+	if err != nil {
+		w.Close()
 		return nil, err
 	}
 	return w, nil
 }
 
-// Close drops the local file.
-func (w *Writer) Close() { w.file.Close() }
+func (w *Writer) sink() io.WriteCloser {
+	if w.stream != nil {
+		return w.stream
+	}
+	return w.file
+}
+
+// Close drops what has not been stored.
+func (w *Writer) Close() { w.sink().Close() }
 
 // Size is the bytes written so far.
 func (w *Writer) Size() int64 { return w.size }
 
 func (w *Writer) write(b []byte) error {
-	n, err := w.file.Write(b)
+	n, err := w.sink().Write(b)
 	w.size += int64(n)
 	return err
 }
@@ -162,10 +177,13 @@ func (w *Writer) Store(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if w.stream != nil {
+		return w.stream.end()
+	}
 	return unavailable("write to", w.archive.bucket.Put(ctx, path.Join(w.archive.root, w.key), stored, w.size))
 }
 
-// finish ends the object, and gives its bytes.
+// finish ends the object, and gives its bytes. They can be read only if it is not streamed.
 func (w *Writer) finish() (*io.SectionReader, error) {
 	if w.keys != nil {
 		// Nobody would believe the object, and it would take the name of the one that can be written with a new key.

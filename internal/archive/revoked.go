@@ -82,7 +82,7 @@ func (r *Reader) requireVouched() error {
 		return nil
 	}
 	who, _ := identity.Of(r.signer) // signerOf has read it
-	r.unvouched = problem.New(Damaged, "cannot trust the archive's object %s", r.key).
+	r.unvouched = problem.New(Damaged, "%w %s", errUntrusted, r.key).
 		WithDetail("It is signed with a key of %v that has been revoked, and is not among what that key had signed by then.", who).
 		WithHint(`Check that tls.dir has the newest %s. If it has, and a thief may have written the object, move it away and keep it as evidence. `+
 			`If the agent itself wrote it before it had its new key, run "tidemark certs vouch %s".`, identity.VouchedFile, who.Name)
@@ -95,6 +95,8 @@ type Voucher struct {
 	Node    fleet.NodeName
 	// Keys says whether a revoked certificate is one of those that are meant.
 	Keys func(*x509.Certificate) bool
+	// OnlyLook leaves the file as it is.
+	OnlyLook bool
 
 	seen map[string]bool // the objects that have been read
 }
@@ -102,6 +104,9 @@ type Voucher struct {
 // Vouch adds to identity.VouchedFile what those keys have signed in the objects that this Voucher has not read yet. It gives the names of
 // the objects that were not believed before. A damaged object is vouched for up to its damage.
 func (v *Voucher) Vouch(ctx context.Context) (objects []string, err error) {
+	if err := v.Archive.RequireSignpost(ctx, v.Node); err != nil {
+		return nil, err
+	}
 	keys, err := v.Archive.objectsUnder(ctx, nodeKey(v.Node))
 	if err != nil {
 		return nil, err
@@ -151,7 +156,9 @@ func (v *Voucher) Vouch(ctx context.Context) (objects []string, err error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	slices.Sort(objects)
+	if slices.Sort(objects); v.OnlyLook {
+		return objects, nil
+	}
 	return objects, identity.AddVouched(v.Archive.trustDir, hashes)
 }
 

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -137,8 +138,10 @@ func (a *Archive) signerOf(key string, der []byte) (*x509.Certificate, error) {
 	return signer.certificate, nil
 }
 
+var errUntrusted = errors.New("cannot trust the archive's object")
+
 func forged(key, format string, args ...any) error {
-	return problem.New(Damaged, "cannot trust the archive's object %s", key).WithDetail(format, args...).
+	return problem.New(Damaged, "%w %s", errUntrusted, key).WithDetail(format, args...).
 		WithHint("Check that tls.dir has the deployment's own %s. If it has, somebody else has written the object: keep it as evidence, "+
 			"and put the true one back from a copy of the archive. Only with tls.disabled are objects read that were written without TLS.", identity.TrustFile)
 }

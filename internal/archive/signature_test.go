@@ -151,6 +151,7 @@ func TestObjectsOutliveTheCertificateAndTheAuthorityThatSignedThem(t *testing.T)
 // revoke does what "tidemark certs revoke" does.
 func (s *signedShelf) revoke(agent identity.Applicant) {
 	must(s.t, s.authority.Revoke(agent.Name))
+	must(s.t, s.open(nil).PlaceSignpost(s.t.Context(), agent.Node))
 	voucher := Voucher{Archive: s.open(nil), Node: agent.Node, Keys: func(*x509.Certificate) bool { return true }}
 	_, err := voucher.Vouch(s.t.Context())
 	must(s.t, err)

@@ -91,6 +91,7 @@ func ParseDefinition(text []byte) (Definition, error) {
 // SchemaChange is what the agent needs to know of a schema change. Only the extension reads the rest.
 type SchemaChange struct {
 	SQL     string
+	Then    []string // the further statements, if it travels as several
 	Defined []Definition
 	Dropped []TableID
 	Emptied []TableID // they hold no rows when it runs, and all their rows are logged as inserted after it
@@ -140,11 +141,12 @@ func SchemaChangeLocks(text []byte) uint32 {
 // ParseSchemaChange reads a schema change's JSON. The result does not point into text.
 func ParseSchemaChange(text []byte) (SchemaChange, error) {
 	var raw struct {
-		Format  int               `json:"format"` // absent in format 1
-		SQL     string            `json:"sql"`
-		Defined []json.RawMessage `json:"defined"`
-		Dropped []TableID         `json:"dropped"`
-		Emptied []TableID         `json:"emptied"`
+		Format  int                    `json:"format"` // absent in format 1
+		SQL     string                 `json:"sql"`
+		Then    []struct{ SQL string } `json:"then"`
+		Defined []json.RawMessage      `json:"defined"`
+		Dropped []TableID              `json:"dropped"`
+		Emptied []TableID              `json:"emptied"`
 
 		Discarded []Generation `json:"discarded"`
 		Truncates bool         `json:"truncates,string"`
@@ -153,13 +155,16 @@ func ParseSchemaChange(text []byte) (SchemaChange, error) {
 
 		UnloggedDrops []UnloggedDrop `json:"unlogged_drops"`
 	}
-	if err := json.Unmarshal(text, &raw); raw.Format > release.Format {
-		return SchemaChange{}, problem.Newer("a schema change").WithDetail("It has format %d, and this release has %d.", raw.Format, release.Format)
+	if err := json.Unmarshal(text, &raw); raw.Format > release.FileFormat {
+		return SchemaChange{}, problem.Newer("a schema change").WithDetail("It has format %d, and this release has %d.", raw.Format, release.FileFormat)
 	} else if err != nil {
 		return SchemaChange{}, malformed("schema change", len(text))
 	}
 	s := SchemaChange{SQL: raw.SQL, Dropped: raw.Dropped, Emptied: raw.Emptied, Discarded: raw.Discarded, Truncates: raw.Truncates}
 	s.Schemas, s.Renames = raw.Schemas, raw.Renames
+	for _, next := range raw.Then {
+		s.Then = append(s.Then, next.SQL)
+	}
 	s.UnloggedDrops = map[TableID]map[ColumnID]bool{}
 	for _, drop := range raw.UnloggedDrops {
 		if s.UnloggedDrops[drop.ID] == nil {

@@ -96,3 +96,14 @@ func (im Image) AppendOmitted(id ColumnID) Image { return appendTextless(im, Omi
 func (im Image) AppendText(id ColumnID, text []byte) Image {
 	return append(binary.AppendUvarint(binary.AppendUvarint(im, uint64(id)), uint64(len(text))), text...)
 }
+
+// AppendValue adds the entry that a column needs, if any, to have this text. nil stands for NULL.
+func (im Image) AppendValue(c Column, text *string) Image {
+	switch {
+	case text == nil && c.Birth.Valid:
+		return appendTextless(im, NullEntry, c.ID)
+	case text == nil || c.Birth == Birth{*text, true}:
+		return im
+	}
+	return im.AppendText(c.ID, []byte(*text))
+}

@@ -174,10 +174,17 @@ up to that time too. "tidemark archive list" shows holds.`,
 // placeHold succeeds only if the sync point or instant can be restored once it is held. A hold that is there already gets the lapse that is asked for now.
 func placeHold(ctx context.Context, choice restore.Choice, h *archive.Hold) error {
 	placed := false
+	var toShorten *archive.Hold
 	_, itineraries, err := choice.Find(ctx, func(m fleet.Marker) error {
 		h.Point, h.Onward = archive.PointOf(m), choice.At.After(m.U.Time())
 		holds, err := choice.Archive.Holds(ctx)
 		if i := slices.IndexFunc(holds, h.Same); i >= 0 {
+			// A command that is refused must not have cut a hold short.
+			if old := holds[i]; !h.Until.IsZero() && (old.Until.IsZero() || h.Until.Before(old.Until)) {
+				toShorten = new(old)
+				toShorten.Onward, toShorten.Missing = h.Onward, false // what is checked below must be held meanwhile
+				return renewHold(ctx, choice.Archive, old, toShorten)
+			}
 			// Also one that seems to have lapsed. This machine's clock may be ahead, and the hold all that keeps the point.
 			return renewHold(ctx, choice.Archive, holds[i], h)
 		}
@@ -189,6 +196,9 @@ func placeHold(ctx context.Context, choice restore.Choice, h *archive.Hold) erro
 	})
 	if err == nil {
 		_, err = choice.Instant(ctx, itineraries)
+	}
+	if err == nil && toShorten != nil {
+		return renewHold(ctx, choice.Archive, *toShorten, h)
 	}
 	if err != nil && placed {
 		_ = choice.Archive.Release(ctx, *h)

@@ -17,8 +17,9 @@ import (
 // certs holds the flags of "tidemark certs" and its subcommands.
 type certs struct {
 	*options
-	days int
-	role string
+	days    int
+	role    string
+	lostKey bool
 }
 
 func certsCommand(o *options) *cobra.Command {
@@ -44,6 +45,11 @@ copy of it outside both regions: the archive cannot be read without its keys. Ru
 		Example: "  tidemark certs issue alice --role operator --days 90", RunE: c.run(c.issue),
 	}
 	issue.Flags().StringVar(&c.role, "role", string(identity.Viewer), "a person's role: viewer, auditor or operator")
+	newAuthority := &cobra.Command{
+		Use: "new-authority", Short: "Start a change of authority: trust a new one beside the old", Args: cobra.NoArgs,
+		Example: "  tidemark certs new-authority", RunE: c.run(c.newAuthority),
+	}
+	newAuthority.Flags().BoolVar(&c.lostKey, "lost-key", false, "do without the old ca.key, of which no copy is left")
 	cmd.AddCommand(issue, &cobra.Command{
 		Use: "list", Short: "List the certificates in tls.dir", Args: cobra.NoArgs,
 		Example: "  tidemark certs list", RunE: c.run(c.list),
@@ -79,12 +85,7 @@ keys stay, for what the archive holds. An earlier copy of ca.key opens what the 
 		Use: "recover-key ID", Short: "Make a key again that is newer than this copy of ca.key", Args: cobra.ExactArgs(1),
 		Example: "  tidemark certs recover-key 5f0c2a9d41b7e368",
 		RunE:    c.changeKeys(func(a *identity.Authority, args []string) error { return a.RecoverMaster(args[0]) }),
-	}, &cobra.Command{
-		Use: "new-authority", Short: "Start a change of authority: trust a new one beside the old", Args: cobra.NoArgs,
-		Example: "  tidemark certs new-authority",
-		RunE: c.change(identity.TrustFile, `Copy it to every machine and restart the etcd members one at a time. Put a copy of the new ca.key outside both regions. Then run "tidemark certs renew".`,
-			func(a *identity.Authority, _ []string) error { return a.Replace() }),
-	}, &cobra.Command{
+	}, newAuthority, &cobra.Command{
 		Use: "retire-authority", Short: "End a change of authority: trust only the newest", Args: cobra.NoArgs,
 		Example: "  tidemark certs retire-authority",
 		RunE: c.change(identity.TrustFile, "Copy it to every machine and restart the etcd members one at a time.",
@@ -156,6 +157,24 @@ func (c *certs) provide(cfg *config.Config, renew bool) error {
 // changeKeys runs a subcommand that adds a generation of keys, and then brings every holder's file up to date.
 func (c *certs) changeKeys(do func(*identity.Authority, []string) error) func(*cobra.Command, []string) error {
 	return c.withAuthority(do, func(cfg *config.Config) error { return c.provide(cfg, false) })
+}
+
+func (c *certs) newAuthority(cfg *config.Config, _ []string) error {
+	replace := identity.ReplaceLost
+	if !c.lostKey {
+		replace = func(dir, deployment string) error {
+			a, err := identity.OpenAuthority(dir, deployment)
+			if err != nil {
+				return err
+			}
+			return a.Replace()
+		}
+	}
+	if err := replace(cfg.TLS.Dir, cfg.Deployment); err != nil {
+		return err
+	}
+	return c.wrote(cfg, []string{identity.TrustFile},
+		`Copy it to every machine and restart the etcd members one at a time. Put a copy of the new ca.key outside both regions. Then run "tidemark certs renew".`)
 }
 
 func (c *certs) issue(cfg *config.Config, args []string) error {

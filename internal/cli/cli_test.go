@@ -53,12 +53,31 @@ func TestMistakesGetAHintAndTheirExitCode(t *testing.T) {
 	}
 	walk(newRoot(&options{}), func(cmd *cobra.Command) {
 		mistakes = append(mistakes, append(strings.Fields(cmd.CommandPath())[1:], "--no-such-flag"))
+		if cmd.HasSubCommands() {
+			mistakes = append(mistakes, append(strings.Fields(cmd.CommandPath())[1:], "no-such-word"))
+		}
 	})
 	for _, args := range mistakes {
 		var stdout, stderr bytes.Buffer
 		if code := run(t.Context(), args, &stdout, &stderr); code != 2 || stdout.Len() > 0 || !strings.Contains(stderr.String(), "\nhint:   ") {
 			t.Errorf("%v exited with %d:\n%s%s", args, code, &stdout, &stderr)
 		}
+	}
+}
+
+func TestANumberWithLeadingZerosIsDecimal(t *testing.T) {
+	numbers := 0
+	walk(newRoot(&options{}), func(cmd *cobra.Command) {
+		for _, name := range []string{"point", "through", "epoch", "last", "days"} {
+			if flag := cmd.Flag(name); flag != nil {
+				if numbers++; flag.Value.Set("00000000000000000120") != nil || flag.Value.String() != "120" || flag.Value.Set("0x10") == nil {
+					t.Errorf("%s --%s took %s", cmd.CommandPath(), name, flag.Value)
+				}
+			}
+		}
+	})
+	if numbers < 8 {
+		t.Errorf("only %d flags were tried", numbers)
 	}
 }
 

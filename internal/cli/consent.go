@@ -17,7 +17,7 @@ type consent struct{ yes, dryRun bool }
 
 func (c *consent) addFlags(cmd *cobra.Command) {
 	// This lets a script run the command; there is no gain to measure. It is off so that a person reads the plan first. Pass it where
-	// nobody is there to answer. See journal/M6-a-late-yes.md for what is checked again after a yes.
+	// nobody is there to answer. See journal/bugs/M6-a-late-yes.md for what is checked again after a yes.
 	cmd.Flags().BoolVarP(&c.yes, "yes", "y", false, "do not ask")
 	cmd.Flags().BoolVar(&c.dryRun, "dry-run", false, "check, say what would happen, and change nothing")
 }
@@ -45,7 +45,7 @@ func (c consent) ask(cmd *cobra.Command) error {
 // commentary is where a command tells a person what it is doing: standard output, unless that is taken by JSON.
 func (o *options) commentary() io.Writer {
 	if o.json {
-		return os.Stderr
+		return harmless{os.Stderr}
 	}
-	return o.out
+	return harmless{o.out}
 }

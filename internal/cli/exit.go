@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/role/rejoin"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -21,7 +22,7 @@ const exitCodesHelp = `Exit codes:
   1  a failure that is none of the others
   2  the command line or the configuration is wrong
   3  something did not answer; a retry may pass
-  4  refused as unsafe, or called off; nothing was lost
+  4  refused as unsafe, called off, or waiting for consent; nothing was lost
   5  the certificate or its role does not allow it
   6  data does not match its checksum or the primary
   7  no such sync point
@@ -36,7 +37,7 @@ func exitCode(code problem.Code) int {
 		return 2
 	case problem.Unreachable, archive.Unavailable, archive.NotYet:
 		return 3
-	case problem.Refused, problem.Superseded, database.StaleEtcd, aborted, rejoin.Unreported, initcopy.LocalData:
+	case problem.Refused, problem.Superseded, database.StaleEtcd, aborted, handoff.NeedsConsent, rejoin.Unreported, initcopy.LocalData:
 		return 4
 	case problem.Forbidden:
 		return 5

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
@@ -14,14 +15,18 @@ import (
 )
 
 // Some commands rest on the operator's word that a cluster or a server is down. The functions here make that word true with the
-// hook "fence", after the operator's yes and before the command changes anything. Without that hook they do nothing.
+// hook "fence", after the operator's yes and before the command changes anything. Without that hook they refuse: from here a
+// region that is cut off looks just like one that is lost, and an operator can be as wrong about that as Tidemark.
 
 // fence runs the hook for each target that this command has not stopped yet. A hook may power a region off, so stillDue must
 // confirm before each run that the role has not moved since the command made its plan.
 func (o *options) fence(ctx context.Context, cfg *config.Config, occasion hook.Occasion, targets []string, stillDue func() error) error {
 	for _, target := range targets {
-		if cfg.Hooks.Fence == "" || o.fenced[target] {
+		if o.fenced[target] {
 			continue
+		}
+		if err := requireFenceHook(cfg, target); err != nil {
+			return err
 		}
 		if err := stillDue(); err != nil {
 			return err
@@ -37,6 +42,20 @@ func (o *options) fence(ctx context.Context, cfg *config.Config, occasion hook.O
 		o.fenced[target] = true
 	}
 	return nil
+}
+
+// requireFenceHook fails if there is something to stop, and no hook to do it. A command that knows its targets early asks before the
+// operator's yes, and in a dry run.
+func requireFenceHook(cfg *config.Config, targets ...string) error {
+	if len(targets) == 0 || strings.TrimSpace(cfg.Hooks.Fence) != "" {
+		return nil
+	}
+	names := strings.Join(targets, ", ")
+	return problem.New(problem.Refused, `cannot go on without %s: the configuration has no hook "fence" to stop it`, names).
+		WithDetail("If it is only cut off from here, both clusters could take writes.").
+		WithHint(`Add "hooks: {fence: COMMAND}" to %s, and run this again. Nothing has to be restarted. COMMAND must power off what $TIDEMARK_FENCE names, `+
+			`or cut it off from all applications, and succeed only once that is certain. If you have done that by hand, a command that checks it will do. `+
+			`See docs/operating/hooks.md.`, cfg.Path)
 }
 
 func roleHasMoved() error {

@@ -25,17 +25,17 @@ func withForce(o *options, failover *cobra.Command) *cobra.Command {
 	failover.Long += `
 
 If the primary's region and the witness are both gone, etcd has no quorum. --force then makes a new etcd on the standby's
-member first, on your word that the primary is down. Tidemark cannot check that word: a primary that is only cut off, and
-still reaches the witness, goes on taking writes. One that is down comes back fenced, even together with the old witness.
+member first. Tidemark cannot tell whether the primary is down: one that is only cut off, and still reaches the witness,
+would go on taking writes. One that is down comes back fenced, even together with the old witness.
 
---force also gives that word if the primary has been silent since etcd was without a quorum for long. It may have been
+--force is also needed if the primary has been silent since etcd was without a quorum for long. It may have been
 given a new etcd meanwhile, with "tidemark rebuild --without", and would then still take writes.
 
-If the configuration has the hook "fence", --force first runs it for the primary, and is refused if it fails.`
+So --force first runs the hook "fence" for the primary, and is refused if that fails or is not configured.`
 	// This gains a primary when etcd cannot give one; the time saved was not measured. It is off because both sides take writes if
 	// the word is false. Pass it only once the old primary is known to be down. See
-	// journal/N52-a-forced-failover-on-a-false-word.md.
-	force := failover.Flags().Bool("force", false, "go ahead without a quorum of etcd, or after a long loss of it, on your word that the primary is down")
+	// journal/bugs/N52-a-forced-failover-on-a-false-word.md.
+	force := failover.Flags().Bool("force", false, "go ahead without a quorum of etcd, or after a long loss of it, once the hook \"fence\" has stopped the primary")
 	ordinary := failover.RunE
 	failover.RunE = func(cmd *cobra.Command, args []string) error {
 		if *force {
@@ -79,11 +79,15 @@ func (o *options) makeQuorum(cmd *cobra.Command, failover func() error) (goOn bo
 	}
 	builder := o.rebuilder(d, []string{string(lost)})
 	builder.Promote = fleet.ClusterName(to)
+	builder.AcceptClosedNodes, _ = cmd.Flags().GetBool("accept-closed-nodes")
 	plan, err := builder.Plan(ctx)
 	if err != nil {
 		return false, err
 	}
 	describeRebuild(o.commentary(), plan)
+	if err := requireFenceHook(d.config, builder.Without...); err != nil {
+		return false, err
+	}
 	if c.dryRun {
 		return false, witness.WithScratch(ctx, func(endpoint string) (err error) {
 			if o.rehearsed, err = store.OpenScratch(d.config, endpoint); err != nil {

@@ -145,21 +145,21 @@ var consentFlags = []struct {
 	only fleet.HandoffKind // empty if both commands have it
 	help string
 }{
-	// See journal/W3-handoffs-that-outrun-the-archive.md.
+	// See journal/bugs/W3-handoffs-that-outrun-the-archive.md.
 	{handoff.FlagUnarchived, "", "go ahead although some published sync points could then never be restored"},
-	// See journal/F5b-consent-to-no-loss.md and journal/M6-a-late-yes.md.
+	// See journal/bugs/F5b-consent-to-no-loss.md and journal/bugs/M6-a-late-yes.md.
 	{handoff.FlagLoss, fleet.Failover, "go ahead although more than what was in flight would be lost"},
-	// See journal/H2-rejoin-trusted-a-short-log.md.
+	// See journal/bugs/H2-rejoin-trusted-a-short-log.md.
 	{handoff.FlagDiscard, fleet.Failover, "restore a node from the archive even if it holds commits that no report can list"},
 	// See journal/sequences-skip-what-is-known-to-fit.md.
 	{handoff.FlagShortGaps, fleet.Failover, "go ahead although sequences whose room is not known could repeat lost values"},
-	// See journal/W4-damage-met-while-catching-up.md.
+	// See journal/bugs/W4-damage-met-while-catching-up.md.
 	{handoff.FlagDamage, fleet.Failover, "go ahead although tables of the standby are in quarantine"},
-	// See journal/N43b-a-failover-promotes-outdated-indexes.md.
+	// See journal/bugs/N43b-a-failover-promotes-outdated-indexes.md.
 	{handoff.FlagIndexes, fleet.Failover, "go ahead although the C library or ICU has changed under the standby's indexes, or rows lie in the wrong partitions"},
-	// See journal/D17g-a-failover-waits-for-another-database.md and journal/one-table-of-checks.md.
+	// See journal/bugs/D17g-a-failover-waits-for-another-database.md and journal/one-table-of-checks.md.
 	{handoff.FlagClosedNodes, fleet.Failover, "go ahead although a missing replica, fsync being off, or a prepared transaction of another database would keep a node closed"},
-	// It also accepts outdated indexes. See journal/N43-an-upgrade-under-the-standbys-indexes.md.
+	// It also accepts outdated indexes. See journal/bugs/N43-an-upgrade-under-the-standbys-indexes.md.
 	{handoff.FlagDifferences, fleet.Switchover, "go ahead although verify has found that schemas or roles differ"},
 }
 
@@ -178,7 +178,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		flags.Uint64Var(&f.wish.Point, "point", 0, "promote sync point `N`, and give up the later ones")
 		flags.StringVar(&at, "at", "", "promote the newest sync point at or before this `TIME`, such as 2027-01-31T23:59:59Z")
 		cmd.MarkFlagsMutuallyExclusive("point", "at")
-		// See journal/X18c-a-claim-that-cannot-be-checked.md.
+		// See journal/bugs/X18c-a-claim-that-cannot-be-checked.md.
 		flags.StringVar((*string)(&f.wish.Disbelieve), "disbelieve", "", "with --accept-loss: the `NODE` of the standby whose claim to know more than etcd is forged")
 	} else {
 		flags.DurationVar(&f.holdFor, "hold-migrations", 0, "how long schema changes may wait for the standby to catch up, or 0 (default: half the deadline)")
@@ -267,6 +267,8 @@ func describePlan(w io.Writer, kind fleet.HandoffKind, plan handoff.Plan, holdFo
 		}
 		if cost, known := plan.Cost(); known {
 			fmt.Fprintf(w, "This loses about %v of commits: those between the secured watermark and the last renewal. Any after that renewal are lost too.\n", cost.Round(time.Millisecond))
+		} else if plan.Forecast != nil && !plan.Pulse.Alive() {
+			fmt.Fprintf(w, "How much this loses is not known, because etcd does not show when %s last renewed a lease.\n", role.Primary)
 		}
 		fmt.Fprintf(w, "The last sync point so far is %d, with the commits up to %s (%v ago).\n",
 			plan.Head.Number, plan.Head.TrueU().Format(milliseconds), max(now.Sub(plan.Head.TrueU()), 0).Round(time.Millisecond))
@@ -297,7 +299,7 @@ func (o *options) driveHandoff(ctx context.Context, d *deployment, drains handof
 	})
 	h := v.Handoff
 	switch {
-	case problem.Has(err, problem.Refused) || problem.Has(err, database.StaleEtcd):
+	case problem.Has(err, problem.Refused) || problem.Has(err, handoff.NeedsConsent) || problem.Has(err, database.StaleEtcd):
 		return err
 	case err != nil && h.Step() == fleet.Unbegun:
 		return problem.New(problem.Unreachable, "could not begin the %s: %w", asked, err).

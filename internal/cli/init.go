@@ -74,7 +74,7 @@ nodes is added. Run "tidemark doctor" first.`,
 	cmd.Flags().BoolVar(&wait, "wait", false, "show the copy's progress until a sync point covers every node")
 	// This enrols a database whose extension was changed by hand; there is no gain to measure. It is off because the standby would
 	// lack that change. Pass it once you know that the change does not matter. See
-	// journal/N44b-an-extension-that-was-changed-before-init.md.
+	// journal/bugs/N44b-an-extension-that-was-changed-before-init.md.
 	cmd.Flags().BoolVar(&acceptDifferences, "accept-schema-differences", false, "go ahead although an extension's objects are not what its script makes")
 	cmd.MarkFlagsMutuallyExclusive("dry-run", "wait")
 	return cmd

@@ -42,7 +42,7 @@ func (o *options) process(cmd *cobra.Command, flag string, run func(ctx context.
 			return err
 		}
 		if isProcess(cfg, *name) {
-			if err := statedir.Enter(filepath.Join(cfg.StateDir, *name), cfg.Format != 0); err != nil {
+			if err := statedir.Enter(filepath.Join(cfg.StateDir, *name), cfg.Format); err != nil {
 				return err
 			}
 		}

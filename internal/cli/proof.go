@@ -148,7 +148,7 @@ func gatherProof(ctx context.Context, d *deployment, number uint64, checkRows bo
 		if err != nil {
 			return s, err
 		} else if !report.OK {
-			printReport(os.Stderr, report)
+			printReport(harmless{os.Stderr}, report)
 			return s, unproven(report)
 		}
 	}

@@ -3,6 +3,8 @@ package cli
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -49,8 +51,8 @@ on a member that answers, and the others join it when they return. It is safe to
 
 The leader of every node must answer, in both clusters. --without gives your word that some are down. Tidemark cannot
 check that: if they are only cut off and still have a quorum of the old etcd, they go on taking writes. To promote the
-standby when the primary's region and the witness are both gone, use "tidemark failover --force". If the configuration
-has the hook "fence", --without first runs it for each name, and is refused if it fails.
+standby when the primary's region and the witness are both gone, use "tidemark failover --force". Both first run the hook
+"fence" for what they do without, and are refused if that fails or is not configured.
 
 It refuses a handoff or a sync point that only one node knows of, since one stolen machine could forge that. --believe
 gives your word that it happened. It also needs --believe if both clusters have taken writes, each without knowing of the other.`,
@@ -60,10 +62,10 @@ gives your word that it happened. It also needs --believe if both clusters have 
 	var c consent
 	c.addFlags(cmd)
 	// This gains a rebuild while something is down; the time saved was not measured. It is off because both sides may take writes if
-	// the word is false. Pass it only for what is known to be down. See journal/N52-a-forced-failover-on-a-false-word.md.
+	// the word is false. Pass it only for what is known to be down. See journal/bugs/N52-a-forced-failover-on-a-false-word.md.
 	without := cmd.Flags().StringSlice("without", nil, "the `NAME` of a cluster or a server that is down, and stays down until this has finished")
 	// This gains a rebuild from one server's records; there is no gain to measure. It is off because a stolen machine could forge
-	// them. Pass it if you know that those records are true. See journal/F22-parted-records-were-ranked-by-count.md.
+	// them. Pass it if you know that those records are true. See journal/bugs/F22-parted-records-were-ranked-by-count.md.
 	believe := cmd.Flags().StringSlice("believe", nil, "the `NAME` of a server whose records are right, though no other node confirms them")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		d, err := o.connect()
@@ -81,11 +83,17 @@ gives your word that it happened. It also needs --believe if both clusters have 
 			return err
 		}
 		describeRebuild(o.commentary(), plan)
+		if err := requireFenceHook(d.config, builder.Without...); err != nil {
+			return err
+		}
 		told := rebuildResult{
 			Primary: plan.Role.Primary, Epoch: plan.Role.Epoch, Point: plan.Head.Number, FirstNumber: plan.Role.FirstNumber,
 			Unheard: plan.Unheard, DryRun: c.dryRun,
 		}
 		if c.dryRun {
+			if err := builder.Check(cmd.Context(), plan); err != nil {
+				return err
+			}
 			return o.print(told, func(w io.Writer) { fmt.Fprintln(w, "Nothing was changed.") })
 		}
 		if err := c.ask(cmd); err != nil {
@@ -150,9 +158,12 @@ func unfenceCommand(o *options) *cobra.Command {
 again. The standby may have been promoted meanwhile, which an old or restored etcd would not know. If a node of the
 standby does not answer, the primary stays fenced, and "tidemark status" shows lease_lapsed.
 
-This command gives your word that the standby has not been promoted. If it has been, there will be two writable sides.
-It is refused if the standby answers and says so. If the configuration has the hook "fence", this first runs it for
-the standby, and is refused if it fails.`,
+This command then runs the hook "fence" for the standby, and lets the primary write again. It is refused if that hook
+fails or is not configured, or if the standby answers that it has been promoted.
+
+It also answers disk_unconfirmed, for which it runs no hook.
+Such a server goes on with its disk as it is. If it has lost its disk, it is filled to
+the sync point of the last handoff, and opens without whatever its node has committed since.`,
 		Example: "  tidemark unfence",
 		Args:    cobra.NoArgs,
 	}
@@ -181,6 +192,15 @@ the standby, and is refused if it fails.`,
 		fmt.Fprintf(o.commentary(), "%s will take writes again, in epoch %d. If anybody has promoted %s, both will.\n", role.Primary, role.Epoch, role.Standby)
 		fmt.Fprintf(o.commentary(), "If nobody can vouch for one of its disks, it goes on without the commits that this may lack. %s\n", maxloss.MayBeLost)
 		told := map[string]any{"primary": role.Primary, "epoch": role.Epoch}
+		disks, err := d.store.Unvouched(cmd.Context(), role)
+		if err != nil {
+			return err
+		}
+		emptied := slices.Sorted(maps.Keys(disks))
+		for _, node := range emptied {
+			told["emptied"] = emptied
+			fmt.Fprintf(o.commentary(), "Node %s has lost its disk, and will open at sync point %d. If it has taken writes since, they are lost.\n", node, role.Origin().Number)
+		}
 		if c.dryRun {
 			told["dry_run"] = true
 			return o.print(told, func(w io.Writer) { fmt.Fprintln(w, "Nothing was changed.") })
@@ -188,22 +208,49 @@ the standby, and is refused if it fails.`,
 		if err := c.ask(cmd); err != nil {
 			return err
 		}
-		if err := o.fenceAllBut(cmd.Context(), d, role, role.Primary); err != nil {
-			return err
-		}
 		var leaders []config.Server
 		for _, node := range role.Nodes {
-			if server, err := d.config.Server(now.Leader(role.Primary, node)); err == nil {
+			if server, err := d.config.Server(now.Leader(role.Primary, node)); err == nil && disks[node] == "" {
 				leaders = append(leaders, server)
 			}
 		}
 		clock := truetime.New(d.config, d.transport)
 		clock.Ask(cmd.Context())
 		env := lease.Env{Config: d.config, Store: d.store, Transport: d.transport, Time: clock, TakeDisk: true}
-		if err := rebuild.Unfence(cmd.Context(), env, role, leaders); err != nil {
-			return err
+		// The hook may power the standby off, so it runs only if the primary cannot get its leases otherwise.
+		fenced := rebuild.Unfence(cmd.Context(), env, role, leaders)
+		if hasLapsed(fenced) {
+			if err := o.fenceAllBut(cmd.Context(), d, role, role.Primary); err != nil {
+				return err
+			}
+			clock.Ask(cmd.Context())
+			env.ByOperator = true
+			fenced = rebuild.Unfence(cmd.Context(), env, role, leaders)
 		}
-		return o.print(told, func(w io.Writer) { fmt.Fprintf(w, "%s takes writes.\n", role.Primary) })
+		for _, node := range emptied {
+			if err := d.store.AcceptEmptied(cmd.Context(), role, node, disks[node]); err != nil {
+				return err
+			}
+		}
+		if fenced != nil {
+			return fenced
+		}
+		return o.print(told, func(w io.Writer) {
+			if len(emptied) == 0 {
+				fmt.Fprintf(w, "%s takes writes.\n", role.Primary)
+			}
+			for _, node := range emptied {
+				fmt.Fprintf(w, "Node %s opens once it is filled. Check \"tidemark status\".\n", node)
+			}
+		})
 	}
 	return cmd
+}
+
+// hasLapsed reports whether one of some joined errors says that the primary waits for the standby's word.
+func hasLapsed(err error) bool {
+	if joined, is := err.(interface{ Unwrap() []error }); is {
+		return slices.ContainsFunc(joined.Unwrap(), hasLapsed)
+	}
+	return problem.Has(err, lease.Lapsed)
 }

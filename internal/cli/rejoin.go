@@ -62,7 +62,7 @@ file each time. If it is stopped, the agents carry on.`,
 	c.addFlags(cmd)
 	file := cmd.Flags().String("lost-writes", "", "write the lost transactions to `FILE`, one JSON object a line")
 	// This gains a rejoin that would be refused; there is no gain to measure. It is off because it wipes commits that no report
-	// lists. Pass it once the node's disk is saved or given up. See journal/H2-rejoin-trusted-a-short-log.md.
+	// lists. Pass it once the node's disk is saved or given up. See journal/bugs/H2-rejoin-trusted-a-short-log.md.
 	discard := cmd.Flags().Bool("discard-unreported", false, "copy a node again even if its log cannot show all that it lost")
 	deadline := cmd.Flags().Duration("deadline", 10*time.Minute, "how long to wait; the agents carry on afterwards")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

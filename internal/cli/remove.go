@@ -73,10 +73,10 @@ Stop applications from committing across nodes first: nothing finishes their aba
 	}
 	c.addFlags(cmd)
 	// This ends a removal while the archive is away; the time saved was not measured. It is off because the last sync points are lost.
-	// Pass it if nobody will want to restore them. See journal/N74-a-removal-that-ended-the-archivers.md.
+	// Pass it if nobody will want to restore them. See journal/bugs/N74-a-removal-that-ended-the-archivers.md.
 	cmd.Flags().BoolVar(&acceptUnarchived, "accept-unarchived", false, "finish although some published sync points could then never be restored")
 	// This allows a removal while the standby is away; there is no gain to measure. It is off because a standby that has missed the
-	// removal can be promoted. Pass it if that standby is gone for good. See journal/N73b-a-standby-that-missed-the-removal.md.
+	// removal can be promoted. Pass it if that standby is gone for good. See journal/bugs/N73b-a-standby-that-missed-the-removal.md.
 	cmd.Flags().BoolVar(&withoutStandby, "without-standby", false, "go ahead although nodes of the standby do not answer, on your word that nobody will promote them")
 	return cmd
 }

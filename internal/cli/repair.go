@@ -113,7 +113,10 @@ before it follows the primary there.`,
 	return cmd
 }
 
-func isInStandby(m verify.Mismatch) bool { return m.In == verify.InStandby }
+// isInStandby includes misplaced rows, which a damaged key may be behind.
+func isInStandby(m verify.Mismatch) bool {
+	return m.In == verify.InStandby || m.In == verify.InPartitions
+}
 
 // requireNoDivergence fails if a node cannot apply its stream. A scan sees only the rows that are stored, so it can find
 // nothing wrong with a node that is stuck at a change which does not fit them.
@@ -148,7 +151,8 @@ func recopyCommand(o *options) *cobra.Command {
 		Short: "Drop a standby node's rows and history, and copy it again",
 		Long: `Drop a standby node's rows and history, and copy it again from its twin.
 
-Until the copy has caught up, no sync point is published and a failover cannot open that node. Afterwards its earlier
+Until the copy has caught up, no sync point is published. A failover meanwhile must restore that node from the archive,
+and needs --accept-loss for what that lacks. Afterwards its earlier
 sync points can be read only from the archive. "tidemark repair" is far cheaper, where it is enough.
 
 A new copy would end the base snapshot of the copy before it, or a salvage, and published sync points need those. The command
@@ -233,7 +237,7 @@ The command returns once the node's agent has the order. "tidemark status" shows
 	}
 	cmd.Flags().StringVar(&node, "node", "", "the node to copy")
 	// This gains a new copy while the archive is behind; the time saved was not measured. It is off because sync points are lost.
-	// Pass it if the archive cannot catch up. See journal/A4h-a-new-copy-ended-what-sync-points-needed.md.
+	// Pass it if the archive cannot catch up. See journal/bugs/A4h-a-new-copy-ended-what-sync-points-needed.md.
 	cmd.Flags().BoolVar(&acceptUnarchived, "accept-unarchived", false, "go ahead although some published sync points could then never be restored")
 	consent.addFlags(cmd)
 	return cmd

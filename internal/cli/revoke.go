@@ -24,16 +24,29 @@ func (c *certs) revoke(cmd *cobra.Command, args []string) error {
 		if err != nil {
 			return err
 		}
+		before, err := identity.ReadRevocations(cfg.TLS.Dir)
+		if err != nil {
+			return err
+		}
 		// The revocation comes first, so that it does not wait for the archive.
 		if err := a.Revoke(name); err != nil {
 			return err
 		}
 		// What an earlier key has signed since its own revocation must stay refused.
-		issued = slices.DeleteFunc(issued, func(h identity.Holder) bool { return h.Revoked })
-		_, listed, err := vouchFor(cmd.Context(), cfg, issued)
+		repeated := !slices.ContainsFunc(issued, func(h identity.Holder) bool { return !h.Revoked })
+		_, listed, err := vouchFor(cmd.Context(), cfg, issued, before, false)
+		var refused []string
+		if err == nil && repeated {
+			refused, _, err = vouchFor(cmd.Context(), cfg, issued, identity.Revocations{}, true)
+		}
 		if err != nil {
 			return problem.New(archive.Unavailable, "%q is revoked, but could not list what it has signed in the archive: %v", name, err).
 				WithHint(`Copy %s to every machine. The agent's objects are not believed until "tidemark certs vouch %s" has run.`, identity.RevokedFile, name)
+		}
+		if len(refused) > 0 {
+			return problem.New(problem.Refused, "%q was revoked before, and %d objects that it has signed are not believed", name, len(refused)).
+				WithDetail("The first is %s.", refused[0]).
+				WithHint(`If that revocation was interrupted, run "tidemark certs vouch %s". If a thief may have written them, move them away first.`, name)
 		}
 		if !listed {
 			return c.wrote(cfg, []string{identity.RevokedFile}, "Copy it to every machine.")
@@ -49,7 +62,7 @@ func (c *certs) vouch(cmd *cobra.Command, args []string) error {
 			return err
 		}
 		issued = slices.DeleteFunc(issued, func(h identity.Holder) bool { return !h.Revoked })
-		objects, listed, err := vouchFor(cmd.Context(), cfg, issued)
+		objects, listed, err := vouchFor(cmd.Context(), cfg, issued, identity.Revocations{}, false)
 		if err != nil {
 			return err
 		}
@@ -71,9 +84,9 @@ func issuedTo(cfg *config.Config, name string) (*identity.Authority, []identity.
 	return a, issued, err
 }
 
-// vouchFor lists what some revoked certificates have signed in the archive, and gives the objects that this adds. It does
-// nothing if there is no archive, or no agent among them.
-func vouchFor(ctx context.Context, cfg *config.Config, holders []identity.Holder) (objects []string, listed bool, err error) {
+// vouchFor lists what the holders' revoked certificates have signed in the archive, and gives the objects that this adds. That includes
+// certificates that the folder has no record of, and leaves out those in except. It does nothing if there is no archive, or no agent among them.
+func vouchFor(ctx context.Context, cfg *config.Config, holders []identity.Holder, except identity.Revocations, onlyLook bool) (objects []string, listed bool, err error) {
 	if cfg.Archive.URL == "" || cfg.TLS.Disabled {
 		return nil, false, nil
 	}
@@ -81,13 +94,19 @@ func vouchFor(ctx context.Context, cfg *config.Config, holders []identity.Holder
 	if err != nil {
 		return nil, false, err
 	}
+	revoked, err := identity.ReadRevocations(cfg.TLS.Dir)
+	if err != nil {
+		return nil, false, err
+	}
 	isMeant := func(certificate *x509.Certificate) bool {
-		return slices.ContainsFunc(holders, func(h identity.Holder) bool { return h.Has(certificate) })
+		who, err := identity.Of(certificate)
+		return err == nil && revoked.Has(certificate) && !except.Has(certificate) &&
+			slices.ContainsFunc(holders, func(h identity.Holder) bool { return h.Name == who.Name })
 	}
 	var vouchers []*archive.Voucher
 	for _, h := range holders {
 		if h.Role == identity.Agent && !slices.ContainsFunc(vouchers, func(v *archive.Voucher) bool { return v.Node == h.Node }) {
-			vouchers = append(vouchers, &archive.Voucher{Archive: store, Node: h.Node, Keys: isMeant})
+			vouchers = append(vouchers, &archive.Voucher{Archive: store, Node: h.Node, Keys: isMeant, OnlyLook: onlyLook})
 		}
 	}
 	if len(vouchers) == 0 {

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -47,6 +48,7 @@ func TestRevokingAnAgentKeepsItsArchive(t *testing.T) {
 		pgtest.Must(t, os.CopyFS(copied, os.DirFS(cfg.TLS.Dir)))
 		store.Keys, err = identity.Open(copied, "west-n0-a")
 		pgtest.Must(t, err)
+		pgtest.Must(t, store.PlaceSignpost(t.Context(), "n0"))
 		return func(name string) {
 			w, err := store.Create("nodes/n0/bases/"+name, dir)
 			pgtest.Must(t, err)
@@ -75,6 +77,10 @@ func TestRevokingAnAgentKeepsItsArchive(t *testing.T) {
 	mustRun()
 	first := writer()
 	first("honest")
+	// The folder is made again from a copy, so it has no record of that key. A certificate's dates are in whole seconds.
+	pgtest.Must(t, os.RemoveAll(filepath.Join(cfg.TLS.Dir, "issued")))
+	time.Sleep(time.Second)
+	mustRun("issue", "west-n0-a")
 	mustRun("revoke", "west-n0-a")
 	first("planted")
 	expect("honest", true)
@@ -96,11 +102,44 @@ func TestRevokingAnAgentKeepsItsArchive(t *testing.T) {
 	if said, ok := certs("revoke", "west-n0-a"); ok || !strings.Contains(said, "certs vouch west-n0-a") {
 		t.Fatalf("without the archive it said: %s", said)
 	}
+	pgtest.Must(t, os.Mkdir(folder, 0o700))
+	mustRun("issue", "west-n0-a")
+	if said, ok := certs("revoke", "west-n0-a"); ok || !strings.Contains(said, "certs vouch west-n0-a") {
+		t.Fatalf("with an empty mount point it said: %s", said)
+	}
+	pgtest.Must(t, os.Remove(folder))
 	pgtest.Must(t, os.Rename(folder+"-away", folder))
+	expect("last", false)
+	if said, ok := certs("revoke", "west-n0-a"); ok || !strings.Contains(said, "certs vouch west-n0-a") {
+		t.Fatalf("the repeat of a revocation that did not end said: %s", said)
+	}
 	expect("last", false)
 	if said := mustRun("vouch", "west-n0-a"); !strings.Contains(said, "bases/last") || strings.Contains(said, "bases/honest") {
 		t.Fatalf("vouch said: %s", said)
 	}
+	mustRun("revoke", "west-n0-a")
 	expect("last", true)
 	expect("honest", true)
+
+	// ca.key is lost. No new authority is made that would disown the archive, or forget the revocations.
+	first("planted")
+	aside := t.TempDir()
+	pgtest.Must(t, os.Remove(filepath.Join(cfg.TLS.Dir, identity.AuthorityFile)))
+	for _, file := range []string{identity.TrustFile, identity.RevokedFile, identity.VouchedFile} {
+		pgtest.Must(t, os.Rename(filepath.Join(cfg.TLS.Dir, file), filepath.Join(aside, file)))
+	}
+	for _, file := range []string{identity.TrustFile, identity.RevokedFile} {
+		for _, args := range [][]string{{"renew"}, {"new-authority"}, {"new-authority", "--lost-key"}} {
+			if said, ok := certs(args...); ok || !strings.Contains(said, "--lost-key") {
+				t.Fatalf("without %s, %v said: %s", file, args, said)
+			}
+		}
+		pgtest.Must(t, os.Rename(filepath.Join(aside, file), filepath.Join(cfg.TLS.Dir, file)))
+	}
+	pgtest.Must(t, os.Rename(filepath.Join(aside, identity.VouchedFile), filepath.Join(cfg.TLS.Dir, identity.VouchedFile)))
+	mustRun("new-authority", "--lost-key")
+	mustRun("renew")
+	mustRun("retire-authority")
+	expect("honest", true)
+	expect("planted", false)
 }

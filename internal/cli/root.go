@@ -63,7 +63,7 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		return 0
 	}
 	failure := explain(cmd, o.log != nil, err)
-	fmt.Fprint(stderr, problem.Render(failure))
+	fmt.Fprint(harmless{stderr}, problem.Render(failure))
 	return exitCode(failure.Code)
 }
 
@@ -108,6 +108,7 @@ func newRoot(o *options) *cobra.Command {
 	group("Setting up", certsCommand(o), doctorCommand(o), initCommand(o), upgradeCommand(o), retireCommand(o), removeCommand(o), releaseCloneCommand(o))
 	group("Processes", agentCommand(o), coordinatorCommand(o), witnessCommand(o))
 	o.completeNames(root)
+	readStrictly(root)
 	return root
 }
 
@@ -130,7 +131,7 @@ func (o *options) print(result any, forPeople func(w io.Writer)) error {
 	if o.json {
 		return json.NewEncoder(o.out).Encode(result)
 	}
-	forPeople(o.out)
+	forPeople(harmless{o.out})
 	return nil
 }
 

@@ -79,10 +79,10 @@ func (o *options) watchStatus(ctx context.Context, d *deployment, all bool) erro
 		if ctx.Err() != nil {
 			return nil
 		}
-		return o.print(report, func(w io.Writer) {
+		return o.print(report, func(io.Writer) {
 			var screen bytes.Buffer // one write, so that it does not flicker
-			report.Print(&screen, all)
-			fmt.Fprint(w, before, screen.String(), after)
+			report.Print(harmless{&screen}, all)
+			fmt.Fprint(o.out, before, screen.String(), after) // the terminal is to obey our own control characters
 		})
 	})
 	if ctx.Err() != nil {

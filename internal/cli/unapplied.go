@@ -112,13 +112,13 @@ func (o *options) collectUnapplied(ctx context.Context, d *deployment, cluster f
 		return err
 	}
 	if err := errors.Join(failures...); err != nil {
-		return problem.New(problem.Unreachable, "could not collect every node's report, so %s has only those of %d", result.File, len(result.Nodes)).
+		return problem.New(problem.Unreachable, "could not collect every server's report, so %s may be short; it covers %d nodes", result.File, len(result.Nodes)).
 			WithDetail("%v", err).WithHint("An agent writes its report soon after the failover, once its server answers. Try again.")
 	}
 	return nil
 }
 
-// copyUnapplied takes the report of the node's server that had received the most.
+// copyUnapplied takes the report of the node's server that had received the most. It then fails if another could not say what it has.
 func (d *deployment) copyUnapplied(ctx context.Context, node config.Node, result *unappliedResult, out io.Writer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -147,7 +147,7 @@ func (d *deployment) copyUnapplied(ctx context.Context, node config.Node, result
 	}
 	result.Count += lines - 1
 	result.Nodes = append(result.Nodes, best.heading)
-	return nil
+	return errors.Join(slices.DeleteFunc(failures, func(err error) bool { return problem.Has(err, problem.NoSuchPoint) })...)
 }
 
 type unappliedStream struct {

@@ -109,7 +109,7 @@ type EtcdMember struct {
 	// An old disk is then found even if every agent and coordinator that knows better is silent too; this was not measured. It is
 	// off because one restart during the loss of a region would stop all writes and failovers. Turn it on for a member whose disk
 	// may lose synced writes. See
-	// journal/N59-a-member-of-etcd-with-an-old-disk.md.
+	// journal/bugs/N59-a-member-of-etcd-with-an-old-disk.md.
 	WaitForAll bool `yaml:"wait_for_all,omitempty"`
 }
 

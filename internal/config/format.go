@@ -3,6 +3,7 @@ package config
 import (
 	"fmt"
 	"os"
+	"regexp"
 
 	"go.yaml.in/yaml/v3"
 
@@ -26,26 +27,32 @@ func hasUndecidedArchive(text []byte) bool {
 	return said.Archive.URL != "" && said.Unencrypted == nil
 }
 
-// NoteFormat adds this release's format to the file that c was read from. The file keeps its comments, its owner and its links.
-// An archive that exists stays unencrypted, since its readers have no keys yet.
-func (c *Config) NoteFormat() error {
+var formatLine = regexp.MustCompile(`(?m)^(format:[ \t]*)[0-9]`)
+
+// NoteFormat writes this release's format into the file that c was read from. The file keeps its comments, its owner and its links.
+// An archive of format 1 stays unencrypted, since its readers have no keys yet.
+func (c *Config) NoteFormat(fromFormat1 bool) error {
 	text, err := os.ReadFile(c.Path)
 	if err != nil || formatOf(text) == release.Format {
 		return err
 	}
-	line := fmt.Appendf(nil, "\n# Written by \"tidemark upgrade\". Older programs stop at this line.\nformat: %d\n", release.Format)
-	if hasUndecidedArchive(text) {
-		line = append(line, "# Delete this line, and restart the agents, once all who read the archive have their new NAME.pem.\nunencrypted_archive: true\n"...)
+	noted := formatLine.ReplaceAll(text, fmt.Append(nil, "${1}", release.Format))
+	if !formatLine.Match(text) {
+		noted = fmt.Appendf(noted, "\n# Written by \"tidemark upgrade\". Older programs stop at this line.\nformat: %d\n", release.Format)
 	}
-	if after, err := Parse(append(text, line...)); err != nil || after.Format != release.Format {
-		return fmt.Errorf("a line cannot be added at the end of %s", c.Path)
+	if fromFormat1 && hasUndecidedArchive(text) {
+		noted = append(noted, "\n# Delete this line, and restart the agents, once all who read the archive have their new NAME.pem.\nunencrypted_archive: true\n"...)
 	}
-	file, err := os.OpenFile(c.Path, os.O_WRONLY|os.O_APPEND, 0)
+	if after, err := Parse(noted); err != nil || after.Format != release.Format {
+		return fmt.Errorf("the format cannot be written into %s", c.Path)
+	}
+	// The file is not truncated. It only grows, and at most one digit changes, so a process may read it meanwhile.
+	file, err := os.OpenFile(c.Path, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if _, err := file.Write(line); err != nil {
+	if _, err := file.Write(noted); err != nil {
 		return err
 	}
 	return file.Sync()

@@ -22,7 +22,7 @@ type Hooks struct {
 // HookName is a hook's key in the configuration.
 type HookName string
 
-// The hooks. docs/hooks.md says when each runs.
+// The hooks. docs/operating/hooks.md says when each runs.
 const (
 	BeforeSealHook HookName = "before_seal"
 	AfterOpenHook  HookName = "after_open"

@@ -73,6 +73,9 @@ func Parse(text []byte) (*Config, error) {
 		TLS:       TLS{Dir: "/etc/tidemark/tls"},
 		Failover:  DefaultFailover(),
 	}
+	if err := CheckDocument(text); err != nil {
+		return nil, err
+	}
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	decoder.KnownFields(true)
 	if err := decoder.Decode(c); errors.Is(err, io.EOF) {
@@ -145,7 +148,8 @@ func (k *checker) address(owner, address string) {
 
 func (c *Config) check() error {
 	k := checker{seen: map[string]bool{}}
-	k.require(c.Format == 0 || c.Format == release.Format, "format must be 0 or %d, not %d", release.Format, c.Format)
+	k.require(c.Format == 0 || c.Format == release.FormerFormat || c.Format == release.Format,
+		"format must be 0, %d or %d, not %d", release.FormerFormat, release.Format, c.Format)
 	k.name("deployment", c.Deployment)
 	k.require(c.Interval >= time.Millisecond && c.Interval <= 10*time.Second && c.Interval%time.Millisecond == 0,
 		"interval must be whole milliseconds from 1ms to 10s, not %v", c.Interval)

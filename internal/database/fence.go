@@ -11,12 +11,13 @@ import (
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
-// A server's fence is the row in tidemark.node. Three settings keep it closed where that row cannot:
+// A server's fence is the row in tidemark.node. Four settings keep it closed where that row cannot:
 //
 //   - tidemark.require_enrolment, which is on by default, refuses writes on a server that has lost the row. Whoever installs the
 //     library turns it off with ALTER SYSTEM, so that installing stops no writes. That is the waiver, and it is lost with its disk.
 //   - tidemark.require_replica refuses writes that no synchronous replica would confirm.
 //   - The database's session_preload_libraries refuses writes on a server that has started without the library.
+//   - wal_consistency_checking keeps a server from starting without the library, if background workers could then write.
 
 // settingTimeout bounds the wait for a reload to take effect.
 const settingTimeout = 30 * time.Second
@@ -51,12 +52,21 @@ func RequireReplica(ctx context.Context, conn *pgx.Conn, has bool) error {
 	return settle(ctx, conn, "tidemark.require_replica", has)
 }
 
+// SynchronousSQL gives the rows of pg_stat_replication whose word makes a commit durable. On a node with replicas, neither a subscriber
+// nor an archiver of the log is among them, whatever synchronous_standby_names says: see extension/src/node/durable.c.
+const SynchronousSQL = `(
+	SELECT r.* FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
+	WHERE CASE WHEN current_setting('tidemark.require_replica', true)::boolean
+	           THEN r.sync_priority > 0 AND r.replay_lsn IS NOT NULL AND a.datid IS NULL
+	           ELSE r.sync_state IN ('sync', 'quorum') END) synchronous`
+
+const removingSQL = `EXISTS (SELECT FROM pg_stat_activity JOIN pg_roles r ON r.oid = usesysid WHERE application_name = 'tidemark remove' AND rolsuper)`
+
 // EndWaiver makes a server refuse writes unless it is enrolled and holds a lease. It does nothing while "tidemark remove" is
 // connected, which sets the waiver before it releases the server.
 func EndWaiver(ctx context.Context, conn *pgx.Conn) error {
 	var removing bool
-	err := conn.QueryRow(ctx, `
-		SELECT EXISTS (SELECT FROM pg_stat_activity JOIN pg_roles r ON r.oid = usesysid WHERE application_name = 'tidemark remove' AND rolsuper)`).Scan(&removing)
+	err := conn.QueryRow(ctx, `SELECT `+removingSQL).Scan(&removing)
 	if err != nil || removing {
 		return err
 	}
@@ -80,8 +90,11 @@ func Waive(ctx context.Context, conn *pgx.Conn) error {
 		if code := ServerError(err).Code; code == "3F000" || code == "42883" { // the extension is gone
 			err = conn.QueryRow(ctx, `SELECT current_setting('tidemark.require_enrolment')::boolean`).Scan(&required)
 		}
-		if err != nil || !required {
+		if err != nil {
 			return err
+		}
+		if !required {
+			return allowStartWithoutLibrary(ctx, conn)
 		}
 		if err := supervise.Pause(ctx, 10*time.Millisecond); err != nil {
 			return err
@@ -103,8 +116,8 @@ func MakeOrdinary(ctx context.Context, conn *pgx.Conn) error {
 }
 
 // preloadStatements gives the statements that put the library into the database's session_preload_libraries ($1) or take it out,
-// or NULL if that is so already. The database's list replaces the server's, so it starts as a copy of that. A role's own list
-// replaces both, so it gets the library too.
+// or NULL if that is so already. The database's list replaces that of ALTER ROLE ALL or the server's, so it starts as a copy of that.
+// A role's own list replaces them all, so it gets the library too.
 const preloadStatements = `
 	WITH own AS (
 		SELECT setrole, setdatabase, option_value AS list FROM pg_db_role_setting, pg_options_to_table(setconfig)
@@ -114,6 +127,9 @@ const preloadStatements = `
 		SELECT *, list ~ '(^|[ ,"/])tidemark([ ,"]|$)' AS named FROM own
 	), due (owner, list) AS (
 		SELECT format('DATABASE %I', current_database()), coalesce((SELECT list FROM own WHERE setrole = 0),
+		       (SELECT option_value FROM pg_db_role_setting, pg_options_to_table(setconfig)
+		        WHERE option_name = 'session_preload_libraries' AND setdatabase = 0 AND setrole = 0),
+		       (SELECT setting FROM pg_settings WHERE name = 'session_preload_libraries' AND source = 'command line'),
 		       (SELECT setting FROM pg_file_settings WHERE name = 'session_preload_libraries' ORDER BY seqno DESC LIMIT 1), '')
 		WHERE EXISTS (SELECT FROM named WHERE setrole = 0 AND named) <> $1
 		UNION ALL

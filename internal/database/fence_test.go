@@ -40,6 +40,10 @@ func TestAnEnrolledDatabaseRefusesWritesOnAServerThatLacksItsSettings(t *testing
 				t.Errorf("with %s, %s gave %v", lost, write, err)
 			}
 		}
+		// Its home has committed, and 25006 would have the client run the transaction again.
+		if _, err := app.Exec(ctx, `COMMIT PREPARED 'tidemark:n0:a@5'`); database.ServerError(err).Code != "55000" {
+			t.Errorf("with %s, the commit of a part gave %v", lost, err)
+		}
 		// Without their shared memory, these must not crash the server.
 		for _, own := range []string{`SELECT tidemark.current_epoch()`, `SELECT pg_create_logical_replication_slot('s', 'tidemark', true)`} {
 			if _, err := s.Connect(pgserver.Superuser).Exec(ctx, own); err != nil && database.ServerError(err).Code == "" {
@@ -117,5 +121,17 @@ func TestTheTargetOfARestoreTakesWritesUnlessItsEnrolmentWasAskedFor(t *testing.
 		if _, err := s.Connect(pgserver.Superuser).Exec(t.Context(), `CREATE TABLE t ()`); database.ServerError(err).Code != want {
 			t.Errorf("with %q, a write gave %v", setting, err)
 		}
+	}
+}
+
+func TestEnrollingKeepsTheLibrariesOfAllRoles(t *testing.T) {
+	t.Parallel()
+	s := pgtest.Start(t)
+	s.Exec(`ALTER ROLE ALL SET session_preload_libraries = auto_explain`)
+	pgtest.Must(t, database.PreloadInSessions(t.Context(), connectInternal(t, s), true))
+	var libraries string
+	pgtest.Must(t, s.Connect(pgserver.Superuser).QueryRow(t.Context(), `SHOW session_preload_libraries`).Scan(&libraries))
+	if libraries != "auto_explain, tidemark" {
+		t.Errorf("a new session loads %s", libraries)
 	}
 }

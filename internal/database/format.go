@@ -6,15 +6,19 @@ import (
 	"fmt"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/release"
 )
 
-// The extension's version in this release, and in the one that "tidemark upgrade" starts from.
+// The extension's version in this release, in the one before, and in format 1.
 const (
-	ExtensionVersion       = "2.0"
-	FormerExtensionVersion = "1.0"
+	ExtensionVersion       = "3.0"
+	FormerExtensionVersion = "2.0"
+	FirstExtensionVersion  = "1.0"
 )
+
+var catalogFormats = map[string]int{ExtensionVersion: release.Format, FormerExtensionVersion: release.FormerFormat, FirstExtensionVersion: 1}
 
 // Formats says how a server stores things.
 type Formats struct {
@@ -36,21 +40,36 @@ func ReadFormats(ctx context.Context, q Querier) (f Formats, err error) {
 	return f, err
 }
 
+// Updated reports whether a server's extension has this release's version. Then every process and server of its deployment runs this release.
+func Updated(ctx context.Context, q Querier) (bool, error) {
+	f, err := ReadFormats(ctx, q)
+	return f.Catalog == ExtensionVersion, err
+}
+
 // RequireFormats is ReadFormats and Check.
 func RequireFormats(ctx context.Context, q Querier, server config.Server) error {
 	f, err := ReadFormats(ctx, q)
 	return cmp.Or(err, f.Check(server))
 }
 
-// Check fails if the library or the catalog is of another release. That one of them is absent is for others to say.
-func (f Formats) Check(server config.Server) error {
+// RequireFormatOf refuses a server that an upgrade of its deployment has left behind, such as one with an old disk.
+func RequireFormatOf(ctx context.Context, q Querier, server config.Server, role fleet.Role) error {
+	f, err := ReadFormats(ctx, q)
+	return cmp.Or(err, f.CheckSince(server, max(role.Format, release.FormerFormat)))
+}
+
+// Check fails if this release cannot work with the library or the catalog. That one of them is absent is for others to say.
+func (f Formats) Check(server config.Server) error { return f.CheckSince(server, release.FormerFormat) }
+
+// CheckSince is Check for work that needs at least this format.
+func (f Formats) CheckSince(server config.Server, format int) error {
 	if err := f.CheckKnown(server); err != nil {
 		return err
 	}
 	switch older := problem.Older(nameServer(server)); {
-	case f.Library != 0 && f.Library < release.Format:
+	case f.Library != 0 && f.Library < max(format, catalogFormats[f.Catalog]):
 		return older.WithDetail("It still has that release's library loaded. Install the new extension, and restart PostgreSQL.")
-	case f.Catalog == FormerExtensionVersion:
+	case f.Catalog != "" && catalogFormats[f.Catalog] < format:
 		return older.WithDetail("Its extension has version %s, and this release has %s.", f.Catalog, ExtensionVersion)
 	}
 	return nil
@@ -61,7 +80,7 @@ func (f Formats) CheckKnown(server config.Server) error {
 	switch {
 	case f.Library > release.Format:
 		return problem.Newer(nameServer(server)).WithDetail("Its library has format %d, and this release has %d.", f.Library, release.Format)
-	case f.Catalog != "" && f.Catalog != ExtensionVersion && f.Catalog != FormerExtensionVersion:
+	case f.Catalog != "" && catalogFormats[f.Catalog] == 0:
 		return problem.Newer(nameServer(server)).WithDetail("Its extension has version %s, and this release has %s.", f.Catalog, ExtensionVersion)
 	}
 	return nil

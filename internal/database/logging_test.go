@@ -40,6 +40,11 @@ func TestNoLoggingSettingPutsOurRowsOrPasswordsIntoTheServersLog(t *testing.T) {
 				t.Fatalf("with %v: %v, %v", settings, rowErr, roleErr)
 			}
 		}
+		for _, sql := range []string{`SELECT $1::text::int`, `SELECT tidemark.probe(10, format('SELECT to_tsquery(%L)', $1 || ' x'), 0)`} {
+			if _, err := conn.Exec(t.Context(), sql, secret); !strings.Contains(fmt.Sprint(err), secret) {
+				t.Fatalf("with %v, %s gave %v", settings, sql, err)
+			}
+		}
 		database.Close(conn)
 		s.Exec(fmt.Sprintf(`DO $$BEGIN RAISE LOG 'end of round %%', %d; END$$`, i))
 		var log []byte

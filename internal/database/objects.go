@@ -7,8 +7,11 @@ import (
 )
 
 // MissingObjects names some of the functions, tables and views that this build needs and a server's extension lacks. The extension's
-// version cannot tell, since builds that differ in those have had the same.
+// version cannot tell, since builds that differ in those have had the same. The former version is a release's, and has all that is needed until the upgrade.
 func MissingObjects(ctx context.Context, q Querier) (missing []string, err error) {
+	if f, err := ReadFormats(ctx, q); err != nil || f.Catalog == FormerExtensionVersion {
+		return nil, err
+	}
 	err = q.QueryRow(ctx, `
 		SELECT ARRAY(
 			SELECT 'tidemark.' || name FROM (

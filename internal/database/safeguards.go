@@ -38,7 +38,8 @@ SELECT json_build_object(
     'replica', pg_is_in_recovery(),
     'database', current_database(),
     'settings', (SELECT json_object_agg(name, setting) FROM pg_settings
-                 WHERE name IN ('data_directory', 'fsync', 'synchronous_standby_names', 'max_slot_wal_keep_size')),
+                 WHERE name IN ('data_directory', 'fsync', 'synchronous_standby_names', 'max_slot_wal_keep_size', 'allow_alter_system',
+                                'tidemark.database', 'tidemark.missing_waiver_note')),
     'lines', (SELECT json_agg(json_build_object('name', name, 'value', setting, 'file', sourcefile) ORDER BY seqno) FROM (
         SELECT name, setting, sourcefile, seqno FROM pg_file_settings JOIN fence USING (name)
         UNION ALL
@@ -62,10 +63,14 @@ func (s safeguards) shortfalls(hasReplicas bool) (found []Shortfall) {
 		found = append(found, Shortfall{Fact: "the node has replicas but none is synchronous, so a leader move could lose commits, and an enrolled primary refuses them",
 			Fix: "Name the replicas in synchronous_standby_names; then reload. With Patroni, set synchronous_mode_strict."})
 	}
+	if s.Settings["allow_alter_system"] == "off" {
+		found = append(found, Shortfall{Fact: "allow_alter_system is off, so the agent cannot set the switches of the fence",
+			Fix: "Turn it on in postgresql.conf; then reload."})
+	}
 	if !s.NarrowLogins {
 		found = append(found, Shortfall{Waiver: config.NarrowRoles,
 			Fact: "the roles tidemark_peer and tidemark_lease cannot log in, so other machines need this server's superuser password",
-			Fix:  "Create them with LOGIN and CONNECT on the database, and no other right. docs/security.md says which machine needs which password."})
+			Fix:  "Create them with LOGIN and CONNECT on the database, and no other right. docs/concepts/security.md says which machine needs which password."})
 	}
 	if s.Settings["max_slot_wal_keep_size"] == "-1" {
 		found = append(found, Shortfall{Waiver: config.WALBound,
@@ -75,6 +80,14 @@ func (s safeguards) shortfalls(hasReplicas bool) (found []Shortfall) {
 	if isOff(s.value("tidemark.require_enrolment", "on", isAlterSystem)) {
 		found = append(found, Shortfall{Fact: "tidemark.require_enrolment is turned off in a file or on the command line, so with an empty disk this server would take writes",
 			Fix: "Take it out there. Until the server is enrolled, turn it off with ALTER SYSTEM instead."})
+	}
+	if file := s.Settings["tidemark.missing_waiver_note"]; file != "" {
+		found = append(found, Shortfall{Fact: "the server cannot note the end of its waiver, so a backup from before \"tidemark init\" would take writes here",
+			Fix: "Let PostgreSQL's user create " + file + "; then reload."})
+	}
+	if lost := s.wrongWithout(noFile); lost != "" && s.Database != "" && s.Settings["tidemark.database"] == s.Database {
+		found = append(found, Shortfall{Fact: lost + " has been changed in the server's files, so its next start would run without Tidemark",
+			Fix: "Find the line that wins with: SELECT * FROM pg_file_settings WHERE name = '" + lost + "' ORDER BY seqno DESC; and correct it."})
 	}
 	const move = `Run "tidemark-require-enrolment" on that machine. Without Debian's packages, put shared_preload_libraries and tidemark.database ` +
 		"on the server's command line, or in a file outside the data directory that it reads at every start."
@@ -106,20 +119,24 @@ func (s safeguards) value(name, unset string, lost func(file string) bool) strin
 
 // lostWithout names a setting that the fence needs, and that is right only thanks to some files. It gives "" if there is none.
 func (s safeguards) lostWithout(files func(string) bool) string {
-	wrong := func(lost func(string) bool) string {
-		switch {
-		case !strings.Contains(s.value("shared_preload_libraries", "", lost), "tidemark"):
-			return "shared_preload_libraries"
-		case s.value("tidemark.database", "postgres", lost) != s.Database:
-			return "tidemark.database"
-		}
-		return ""
+	if s.wrongWithout(noFile) != "" {
+		return "" // it is wrong anyway, which is reported as that
 	}
-	if wrong(func(string) bool { return false }) != "" {
-		return "" // the library is not loaded at all, which is reported as that
-	}
-	return wrong(files)
+	return s.wrongWithout(files)
 }
+
+// wrongWithout names a setting that the fence needs, and that would be wrong at a start without some files.
+func (s safeguards) wrongWithout(lost func(string) bool) string {
+	switch {
+	case !strings.Contains(s.value("shared_preload_libraries", "", lost), "tidemark"):
+		return "shared_preload_libraries"
+	case s.value("tidemark.database", "postgres", lost) != s.Database:
+		return "tidemark.database"
+	}
+	return ""
+}
+
+func noFile(string) bool { return false }
 
 // isOff reads a Boolean as PostgreSQL does, which takes any unambiguous start of a word.
 func isOff(value string) bool {

@@ -35,3 +35,22 @@ func TestSettingsThatTheFenceNeedsMustOutliveTheDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestAServerMustAllowAlterSystem(t *testing.T) {
+	server := safeguards{NarrowLogins: true, Settings: map[string]string{"fsync": "on"}}
+	others := len(server.shortfalls(false))
+	server.Settings["allow_alter_system"] = "off"
+	if found := server.shortfalls(false); len(found) != others+1 || !strings.HasPrefix(found[0].Fact, "allow_alter_system is off") || found[0].Waiver != "" {
+		t.Errorf("the shortfalls are %+v", found)
+	}
+}
+
+func TestTheFenceMustOutlastTheNextStartAndAnOldBackup(t *testing.T) {
+	server := safeguards{NarrowLogins: true, Database: "postgres",
+		Settings: map[string]string{"data_directory": "/data", "fsync": "on", "tidemark.database": "postgres", "tidemark.missing_waiver_note": "/etc/note"},
+		Lines:    []fileSetting{{"shared_preload_libraries", "tidemark", "/etc/tidemark.conf"}, {"shared_preload_libraries", "pgaudit", "/etc/postgresql.conf"}}}
+	found := server.shortfalls(false)
+	if len(found) != 2 || !strings.Contains(found[0].Fix, "/etc/note") || !strings.Contains(found[1].Fact, "next start") || found[0].Waiver+found[1].Waiver != "" {
+		t.Errorf("the shortfalls are %+v", found)
+	}
+}

@@ -9,7 +9,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
-// State is tidemark.state(). docs/reference/sql.md explains the fields.
+// State is tidemark.state(). Incarnation names this run of the server, and Resolved is its last mark. The clock stays below a
+// durable Ceiling, so that it cannot go back in a crash, and BootCeiling is the one that this run started from. Clock and
+// Ceiling are 0 until the run's first ceiling is on the replica.
 type State struct {
 	Enrolled    bool
 	Side        fleet.Side

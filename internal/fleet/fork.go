@@ -41,6 +41,26 @@ func (r Role) Origin() Marker {
 // present one ended with no sync point, so all that it had committed is among the lost writes.
 func (r Role) FirstWithoutPoint() Epoch { return min(r.Base.Epoch+1, r.Reign) }
 
+// Unsampled is how many primaries have come and gone between the base and this reign. No sync point shows the sequence values and
+// transaction ids that they gave out. A record of format 2 has no count, and shows at most that there was one.
+func (r Role) Unsampled() int {
+	if r.Course == Back || r.Course == Across && r.Diverged && r.EarlierLoss.Through > r.Base.Epoch {
+		return max(r.Reversals, 1)
+	}
+	return r.Reversals
+}
+
+// ReversalsAfter gives Reversals for the reign that follows this one by a course, from a head of the ledger.
+func (r Role) ReversalsAfter(head Marker, course Course) int {
+	switch {
+	case !r.Upgraded() || head.Epoch >= r.Reign:
+		return 0
+	case course == Again:
+		return r.Unsampled()
+	}
+	return r.Unsampled() + 1
+}
+
 // FurthestPoint is how far the sync point that stands for a time may lie before it. They normally come many times a second.
 const FurthestPoint = 3 * time.Second
 

@@ -33,7 +33,7 @@ type RoleVersion struct {
 	// Reign decides between two records of one epoch. An etcd that was restored from the middle of a switchover aborts
 	// it, and so reaches the same epoch with the old primary.
 	Reign Epoch
-	// Changes rises whenever a node is added or retired, and at each pause and resumption. It is afterRemoval for the record that "tidemark remove" has emptied.
+	// Changes rises whenever a node is added or retired, at each pause and resumption, and at an upgrade. It is afterRemoval for the record that "tidemark remove" has emptied.
 	Changes int
 }
 
@@ -48,6 +48,8 @@ func (r Role) Version() RoleVersion {
 	v := RoleVersion{Identity: r.Identity.ID, Since: r.Identity.Since, Epoch: r.Epoch, Reign: r.Reign, Changes: len(r.Nodes) + 2*len(r.Retired) + r.PauseChanges}
 	if r.Removed() {
 		v.Changes = afterRemoval
+	} else if r.Upgraded() {
+		v.Changes++
 	}
 	return v
 }

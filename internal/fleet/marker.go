@@ -60,9 +60,12 @@ type Marker struct {
 	// Skipped is how many numbers just below this one the ledger passes over. etcd was rebuilt there, and the lost one may
 	// have published some of them. Hash leaves it out, because Number and Previous already fix it.
 	Skipped uint64 `json:"skipped,omitempty"`
+	// Departs says that some node's digest here need not follow from the one before and the stream, because of a repair or a copy. It is
+	// stored from format 3 on. Hash leaves it out: it is advice to a node that applies this sync point again, and says nothing of the rows.
+	Departs bool `json:"departs,omitempty"`
 }
 
-// Hash covers every field, and through Previous the whole ledger before it.
+// Hash covers every other field, and through Previous the whole ledger before it.
 func (m Marker) Hash() Digest {
 	if m.Number == 0 {
 		return Digest{}

@@ -5,6 +5,8 @@ import (
 	"reflect"
 	"slices"
 	"time"
+
+	"github.com/tidemark-db/tidemark/internal/release"
 )
 
 // Epoch numbers the spans in which one cluster may write. It starts at 1 and only rises.
@@ -31,7 +33,7 @@ const (
 // Phase is how far a handoff has come.
 type Phase string
 
-// The phases. docs/architecture.md says what each node does in each.
+// The phases. docs/internals/architecture.md says what each node does in each.
 const (
 	Open     Phase = "open"
 	Draining Phase = "draining"
@@ -63,6 +65,8 @@ type Role struct {
 	Diverged bool `json:"diverged,omitempty"`
 	// LostUntil is when that failover ended the reign before, whose commits beyond Base it gave up.
 	LostUntil Timestamp `json:"lost_until,omitempty"`
+	// Reversals counts the failovers since Base that turned back from a primary before it had a sync point. See Unsampled.
+	Reversals int `json:"reversals,omitempty"`
 	// EarlierLoss is the last failover before this reign. See LastLoss.
 	EarlierLoss Loss `json:"earlier_loss,omitzero"`
 	// CatchingUp is set in phase Revoked between a failover's two fences. The primary gets no more leases, but the standby
@@ -79,6 +83,9 @@ type Role struct {
 	Added []NodeName `json:"added,omitempty"`
 	// AddedAfter has, for each of those, the revision of the last record that lacked it.
 	AddedAfter map[NodeName]int64 `json:"added_after,omitempty"`
+	// AddedAt has, for each of those, its clock just before it joined. It has had no share in any transaction of the fleet up to then.
+	// Unlike a revision, that outlives a rebuild. It is stored from format 3 on.
+	AddedAt map[NodeName]Timestamp `json:"added_at,omitempty"`
 	// Retired are the former members. They commit nothing more, and their names are not used again.
 	Retired []NodeName `json:"retired,omitempty"`
 	// Dropped are those of them that the reign's failover retired while they were being added. Their servers in Standby still hold
@@ -100,9 +107,21 @@ type Role struct {
 	LostWatermark Timestamp `json:"lost_watermark,omitempty"`
 	// RebuiltAt is when the last rebuild wrote the records. The etcd that took them was running by then.
 	RebuiltAt Timestamp `json:"rebuilt_at,omitempty"`
+	// Format is the deployment's, from format 3 on. A record of an earlier one has 0.
+	Format int `json:"format,omitempty"`
 
 	// Revision is etcd's revision of this value. It is not stored.
 	Revision int64 `json:"-"`
+}
+
+// Upgraded reports whether the deployment has this release's format. Until then processes and servers of the former release may be
+// at work, so nothing is stored or sent that they would refuse or misread.
+func (r Role) Upgraded() bool { return r.Format >= release.Format }
+
+// Upgrade gives the same record in this release's format.
+func (r Role) Upgrade() Role {
+	r.Format = release.Format
+	return r
 }
 
 // Aim narrows a failover's catching up to what can be had.
@@ -119,6 +138,20 @@ type Aim struct {
 // Covering lists the members that a sync point covers if it is published under this record.
 func (r Role) Covering() []NodeName {
 	return slices.DeleteFunc(slices.Clone(r.Nodes), func(n NodeName) bool { return slices.Contains(r.Aim.Without, n) })
+}
+
+// NoteJoining gives the record with the clocks of nodes that it adds, if its format has a place for those.
+func (r Role) NoteJoining(nodes []NodeName, clocks []Timestamp) Role {
+	if !r.Upgraded() {
+		return r
+	}
+	at := map[NodeName]Timestamp{}
+	maps.Copy(at, r.AddedAt)
+	for i, node := range nodes {
+		at[node] = clocks[i]
+	}
+	r.AddedAt = at
+	return r
 }
 
 // Add gives the record that is to replace this one, with further members.
@@ -150,6 +183,8 @@ func (r Role) Abandon(node NodeName) Role {
 	r.Nodes, r.Added = slices.DeleteFunc(slices.Clone(r.Nodes), is), slices.DeleteFunc(slices.Clone(r.Added), is)
 	r.Retired, r.AddedAfter = append(slices.Clone(r.Retired), node), maps.Clone(r.AddedAfter)
 	delete(r.AddedAfter, node)
+	r.AddedAt = maps.Clone(r.AddedAt)
+	delete(r.AddedAt, node)
 	return r
 }
 

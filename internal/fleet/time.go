@@ -19,8 +19,9 @@ func TimestampAt(t time.Time) Timestamp { return Timestamp(t.UnixMicro()) }
 // Time is the wall time at which an undisturbed clock shows t.
 func (t Timestamp) Time() time.Time { return time.UnixMicro(int64(t)).UTC() }
 
-// Sub is the time from u to t.
-func (t Timestamp) Sub(u Timestamp) time.Duration { return time.Duration(t-u) * time.Microsecond }
+// Sub is the time from u to t. An operator may name the year 9999, and a Duration holds only 292 years. Beyond that the result is
+// the longest Duration of the right sign.
+func (t Timestamp) Sub(u Timestamp) time.Duration { return t.Time().Sub(u.Time()) }
 
 func (t Timestamp) String() string { return strconv.FormatInt(int64(t), 10) }
 

@@ -22,6 +22,8 @@ type Batch struct {
 	// A copy starts the node's chain anew, and a salvage that passes that time cannot know it. So a batch that is sealed again has
 	// LinkInDoubt, unless its link has been found in the marker. If such a link does not fit, that is no sign of forgery.
 	LinkInDoubt bool
+	// Repaired says that a repair has changed the checksums in this batch. It is not stored.
+	Repaired bool
 }
 
 // Queue adds the statement that stores the batch.

@@ -24,6 +24,9 @@ func SaveMarkers(ctx context.Context, q database.Querier, markers []fleet.Marker
 			VALUES ($1, $2, $3, $4, $5, $6, $7, $8, nullif($9::bigint, 0), $10, $11, nullif($12::bigint, 0)) ON CONFLICT DO NOTHING`,
 			int64(m.Number), int64(m.Epoch), int64(m.U), int64(m.D), m.Time, m.Nodes, m.Checksum[:], m.Previous[:], int64(m.BackTo), int64(m.Skipped),
 			wire.NewMarker(m).Commits, int64(m.LostUntil))
+		if m.Departs { // never so while a catalog may lack the column
+			statements.Queue(`UPDATE tidemark.markers SET departs = true WHERE number = $1 AND departs IS NULL`, int64(m.Number))
+		}
 	}
 	statements.Queue(`
 		WITH closed AS (
@@ -46,12 +49,18 @@ func NewestGap(ctx context.Context, q database.Querier) (from, below uint64, err
 
 // Markers reads up to limit of the node's markers, from number from on. It needs only database.PeerLogin.
 func Markers(ctx context.Context, q database.Querier, from uint64, limit int) ([]fleet.Marker, error) {
+	departs := "false"
+	if updated, err := database.Updated(ctx, q); err != nil {
+		return nil, err
+	} else if updated {
+		departs = "departs IS TRUE"
+	}
 	rows, _ := q.Query(ctx, `
-		SELECT number, epoch, u, d, time, nodes, checksum, previous, coalesce(back_to, 0), skipped, commits, coalesce(lost_until, 0)
+		SELECT number, epoch, u, d, time, nodes, checksum, previous, coalesce(back_to, 0), skipped, commits, coalesce(lost_until, 0), `+departs+`
 		FROM tidemark.peer_markers($1, $2)`, int64(from), limit)
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (m fleet.Marker, err error) {
 		var checksum, previous, commits []byte
-		err = row.Scan(&m.Number, &m.Epoch, &m.U, &m.D, &m.Time, &m.Nodes, &checksum, &previous, &m.BackTo, &m.Skipped, &commits, &m.LostUntil)
+		err = row.Scan(&m.Number, &m.Epoch, &m.U, &m.D, &m.Time, &m.Nodes, &checksum, &previous, &m.BackTo, &m.Skipped, &commits, &m.LostUntil, &m.Departs)
 		m.Commits = fleet.DigestFrom(commits)
 		m.Time, m.Checksum, m.Previous = m.Time.In(time.UTC), fleet.DigestFrom(checksum), fleet.DigestFrom(previous)
 		return m, err

@@ -75,10 +75,10 @@ func restore(ctx context.Context, q database.Querier, term Term) error {
 
 // ApplyMends makes the mends that are changes the first step of batch u, and gives those that it applied. It is for the
 // first batch after the node has settled, which has undone any that were applied above the settled batch.
-// If u has been published, it gets only the mends that it had then.
+// If u has been published, it gets only the mends that it had then, in whichever of the batches that led to it.
 func ApplyMends(ctx context.Context, q database.Querier, term Term, settled, u fleet.Timestamp, published bool) (applied []Mend, err error) {
 	rows, _ := q.Query(ctx, `SELECT table_id, delta, is_change FROM `+mendsOfThisReign+`
-		AND is_change AND (u <= $1) IS NOT TRUE AND (u = $2 OR NOT $3)`, int64(settled), int64(u), published)
+		AND is_change AND (u <= $1) IS NOT TRUE AND (u <= $2 OR NOT $3)`, int64(settled), int64(u), published)
 	mends, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (m Mend, err error) {
 		err = row.Scan((*int64)(&m.Table), (*[]byte)(&m.Delta), &m.IsChange)
 		return m, err

@@ -135,8 +135,8 @@ func OpenChange(text []byte, nodeKeys sealing.Ring) ([]byte, error) {
 	var head sealedHead
 	if err := json.Unmarshal(text, &head); err != nil {
 		return nil, fmt.Errorf("cannot read a schema change: %w", err)
-	} else if head.Format > release.Format {
-		return nil, problem.Newer("a schema change").WithDetail("It has format %d, and this release has %d.", head.Format, release.Format)
+	} else if head.Format > release.FileFormat {
+		return nil, problem.Newer("a schema change").WithDetail("It has format %d, and this release has %d.", head.Format, release.FileFormat)
 	} else if head.Sealed == nil {
 		return text, nil
 	}

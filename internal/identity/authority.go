@@ -2,6 +2,7 @@ package identity
 
 import (
 	"bytes"
+	"cmp"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -40,17 +41,17 @@ type Authority struct {
 	keys            KeySet // all that the folder has
 }
 
-// OpenAuthority reads the folder's authority, or makes one if the folder trusts none yet.
+// OpenAuthority reads the folder's authority, or makes one if the folder shows no sign of an earlier one.
 func OpenAuthority(dir, deployment string) (*Authority, error) {
 	a := &Authority{dir: dir, deployment: deployment, keys: findKeys(dir)}
 	path := filepath.Join(dir, AuthorityFile)
 	pair, err := tls.LoadX509KeyPair(path, path)
-	if _, trustErr := os.Stat(filepath.Join(dir, TrustFile)); errors.Is(err, fs.ErrNotExist) && trustErr != nil {
+	if _, trustErr := os.Stat(filepath.Join(dir, TrustFile)); errors.Is(err, fs.ErrNotExist) && trustErr != nil && !hasHolders(dir) {
 		return a, a.Replace()
 	}
 	if err != nil {
 		return nil, problem.New(problem.BadConfig, "cannot use the deployment's authority: %w", err).
-			WithHint("Issue certificates on the machine that has %s.", AuthorityFile)
+			WithHint("Issue certificates on the machine that has %s. %s", AuthorityFile, lostKeyHint)
 	}
 	a.certificate, a.key = pair.Leaf, pair.PrivateKey.(crypto.Signer)
 	if !slices.Equal(a.certificate.Subject.Organization, []string{deployment}) {
@@ -61,8 +62,52 @@ func OpenAuthority(dir, deployment string) (*Authority, error) {
 	return a, err
 }
 
+const lostKeyHint = `If every copy of ` + AuthorityFile + ` is lost, put ` + TrustFile + `, revoked.* and the files of an operator and of the agents ` +
+	`into tls.dir, and run "tidemark certs new-authority --lost-key".`
+
+func hasHolders(dir string) bool {
+	entries, _ := os.ReadDir(dir) // if it cannot be listed, it either does not exist yet or cannot be used at all
+	return slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return filepath.Ext(e.Name()) == ".pem" })
+}
+
+// ReplaceLost is Replace for a folder whose AuthorityFile is lost. The files that it writes take the place of those on every machine. So
+// it needs the old ones: without the old authority nothing in the archive is believed, and without the list a revoked key is good again.
+func ReplaceLost(dir, deployment string) error {
+	if _, err := os.Stat(filepath.Join(dir, AuthorityFile)); !errors.Is(err, fs.ErrNotExist) {
+		return problem.New(problem.BadConfig, "cannot take %s for lost: %s has it", AuthorityFile, dir).
+			WithHint("Leave out --lost-key. If the file is damaged, move it away.")
+	}
+	_, noIssuers := ReadIssuers(dir, deployment)
+	_, noList := os.Stat(filepath.Join(dir, RevokedFile))
+	holders, err := List(dir)
+	if err = cmp.Or(noIssuers, noList, err); err == nil && !slices.ContainsFunc(holders, func(h Holder) bool { return h.Role == Operator }) {
+		err = errors.New("no operator's file is there, whose keys open the archive")
+	}
+	if err != nil {
+		return problem.New(problem.BadConfig, "cannot replace the deployment's authority: %w", err).WithHint("%s", lostKeyHint)
+	}
+	return (&Authority{dir: dir, deployment: deployment, keys: findKeys(dir)}).Replace()
+}
+
+// requireSharedFiles comes before writing what every machine will be given. In a folder that was made again from a copy of the key, a
+// missing file does not mean that nobody else is trusted, or that nobody has been revoked.
+func (a *Authority) requireSharedFiles() error {
+	for _, name := range []string{TrustFile, RevokedFile} {
+		if _, err := os.Stat(filepath.Join(a.dir, name)); err != nil {
+			return problem.New(problem.BadConfig, "cannot add to %s: %w", name, err).
+				WithHint("Copy %s and revoked.* from one of the deployment's machines into %s.", TrustFile, a.dir)
+		}
+	}
+	return nil
+}
+
 // Replace makes a new authority, and trusts it beside the old ones. Whoever had the old ca.key has its masters too, so it adds one.
 func (a *Authority) Replace() error {
+	if a.certificate != nil {
+		if err := a.requireSharedFiles(); err != nil {
+			return err
+		}
+	}
 	now := time.Now()
 	certificate, key, text, err := sign(&x509.Certificate{
 		Subject:   pkix.Name{Organization: []string{a.deployment}, CommonName: "Tidemark authority " + now.UTC().Format(time.RFC3339)},
@@ -113,10 +158,18 @@ func (a *Authority) Retire() error {
 // Issue writes NAME.pem, in place of any earlier one.
 func (a *Authority) Issue(to Applicant, lifetime time.Duration) error {
 	role, name := to.Role, to.Name
+	revoked, err := ReadRevocations(a.dir)
+	if err != nil {
+		return err
+	}
 	now := time.Now()
+	issued := now
+	if last := revoked.ofName(name); last.After(now) { // by a clock that was ahead of this one
+		issued = last
+	}
 	template := &x509.Certificate{
 		Subject:   pkix.Name{Organization: []string{a.deployment}, CommonName: role.CommonName()},
-		NotBefore: now.Add(-backdate), NotAfter: now.Add(lifetime),
+		NotBefore: issued.Add(-backdate), NotAfter: now.Add(lifetime),
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 	template.URIs = append(template.URIs, Identity{a.deployment, role, name, to.Cluster, to.Node}.uri())
@@ -163,10 +216,14 @@ func (a *Authority) Issued(name string) ([]Holder, error) {
 // Revoke adds every certificate that was issued to this name to the list of revoked ones.
 func (a *Authority) Revoke(name string) error {
 	issued, err := a.Issued(name)
-	if err != nil {
+	if err = cmp.Or(a.requireSharedFiles(), err); err != nil {
 		return err
 	}
-	return a.revoke(issued)
+	serials := []*big.Int{serialOfName(name)}
+	for _, holder := range issued {
+		serials = append(serials, holder.certificate.SerialNumber)
+	}
+	return a.revoke(serials)
 }
 
 // AddVouched adds to the end of a folder's VouchedFile, which it creates if need be. Package archive knows the format.
@@ -179,14 +236,14 @@ func AddVouched(dir string, more []byte) error {
 	return writeFile(path, append(vouched, more...), 0o644)
 }
 
-func (a *Authority) revoke(holders []Holder) error {
+func (a *Authority) revoke(serials []*big.Int) error {
 	entries, err := readRevoked(a.dir)
 	if err != nil {
 		return err
 	}
 	now := time.Now()
-	for _, holder := range holders {
-		entries = append(entries, x509.RevocationListEntry{SerialNumber: holder.certificate.SerialNumber, RevocationTime: now})
+	for _, serial := range serials {
+		entries = append(entries, x509.RevocationListEntry{SerialNumber: serial, RevocationTime: now})
 	}
 	der, err := x509.CreateRevocationList(rand.Reader, &x509.RevocationList{
 		RevokedCertificateEntries: entries, Number: big.NewInt(now.UnixMicro()), ThisUpdate: now, NextUpdate: now.Add(authorityLifetime),

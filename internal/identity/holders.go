@@ -40,11 +40,9 @@ func List(dir string) ([]Holder, error) {
 func (h Holder) Has(certificate *x509.Certificate) bool { return h.certificate.Equal(certificate) }
 
 func markRevoked(dir string, holders []Holder) ([]Holder, error) {
-	revoked, err := readRevoked(dir)
+	revoked, err := ReadRevocations(dir)
 	for i, holder := range holders {
-		holders[i].Revoked = slices.ContainsFunc(revoked, func(e x509.RevocationListEntry) bool {
-			return e.SerialNumber.Cmp(holder.certificate.SerialNumber) == 0
-		})
+		holders[i].Revoked = revoked.Has(holder.certificate)
 	}
 	return holders, err
 }

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -42,7 +41,7 @@ type keys struct {
 	identity Identity
 	own      tls.Certificate
 	trusted  *x509.CertPool
-	revoked  map[string]bool // by serial number
+	revoked  Revocations
 }
 
 // Open reads the credentials of the holder of this name, and checks that its peers would accept them.
@@ -61,7 +60,7 @@ func Open(dir, name string) (*Keyring, error) {
 }
 
 func readKeys(dir, name string) (*keys, error) {
-	k := &keys{trusted: x509.NewCertPool(), revoked: map[string]bool{}}
+	k := &keys{trusted: x509.NewCertPool()}
 	text, err := os.ReadFile(File(dir, name))
 	if err != nil {
 		return nil, err
@@ -77,10 +76,7 @@ func readKeys(dir, name string) (*keys, error) {
 	} else if !k.trusted.AppendCertsFromPEM(text) {
 		return nil, errors.New(TrustFile + " holds no certificate")
 	}
-	revoked, err := readRevoked(dir)
-	for _, entry := range revoked {
-		k.revoked[entry.SerialNumber.String()] = true
-	}
+	k.revoked, err = ReadRevocations(dir)
 	return k, err
 }
 
@@ -106,8 +102,8 @@ func IsRevoked(dir string, certificate *x509.Certificate) (bool, error) {
 			return false, err
 		}
 	}
-	revoked, err := readRevoked(dir)
-	return slices.ContainsFunc(revoked, func(e x509.RevocationListEntry) bool { return e.SerialNumber.Cmp(certificate.SerialNumber) == 0 }), err
+	revoked, err := ReadRevocations(dir)
+	return revoked.Has(certificate), err
 }
 
 // current keeps the last good credentials while the files are missing or half written.
@@ -132,8 +128,8 @@ func (k *Keyring) Expires() time.Time { return k.current().own.Leaf.NotAfter }
 // Certificate is what the holder presents.
 func (k *Keyring) Certificate() *tls.Certificate { return &k.current().own }
 
-// Revocations counts the revoked certificates. Their list only grows, so this shows when it has changed.
-func (k *Keyring) Revocations() int { return len(k.current().revoked) }
+// Revocations counts the entries of the list of revocations. That only grows, so this shows when it has changed.
+func (k *Keyring) Revocations() int { return k.current().revoked.entries }
 
 // Verify says who presented a chain, if it leads to a trusted authority and belongs to this deployment.
 func (k *Keyring) Verify(chain []*x509.Certificate) (Identity, error) {
@@ -164,7 +160,7 @@ func (k *Keyring) Recheck(chain []*x509.Certificate) (Identity, error) {
 	case who.Deployment != keys.identity.Deployment:
 		return Identity{}, problem.New(problem.Forbidden, "cannot accept %v of deployment %q in deployment %q", who, who.Deployment, keys.identity.Deployment).
 			WithHint("Check the addresses and tls.dir in the configuration.")
-	case keys.revoked[chain[0].SerialNumber.String()]:
+	case keys.revoked.Has(chain[0]):
 		return Identity{}, problem.New(problem.Forbidden, "cannot accept %v: its certificate was revoked", who).
 			WithHint(`Ask for a new one from "tidemark certs".`)
 	}

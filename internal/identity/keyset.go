@@ -129,6 +129,7 @@ func seedIn(credentials []byte) ([]byte, error) {
 func findKeys(dirs ...string) KeySet {
 	all := KeySet{rings: map[string]sealing.Ring{}}
 	var authority KeySet
+	var held [][]string // the generations of each ring in a holder's file
 	for _, dir := range dirs {
 		entries, _ := os.ReadDir(dir)
 		for _, entry := range entries {
@@ -138,6 +139,7 @@ func findKeys(dirs ...string) KeySet {
 				found, _ := readKeySet(file)
 				for label, ring := range found.rings {
 					all.rings[label] = all.rings[label].Extended(ring)
+					held = append(held, ring.IDs())
 				}
 			}
 		}
@@ -149,6 +151,15 @@ func findKeys(dirs ...string) KeySet {
 		for _, id := range all.rings[label].IDs() {
 			all.recall(id)
 		}
+	}
+	// But a file that lacks the newest generation of ca.key is from before that, and its keys may be the very ones that were stolen.
+	own := authority.rings[masterLabel]
+	known := own.IDs()
+	isLater := func(ids []string) bool {
+		return slices.Contains(ids, known[len(known)-1]) && !slices.Contains(known, ids[len(ids)-1])
+	}
+	if len(own) > 0 && !slices.ContainsFunc(held, isLater) {
+		all.rings[masterLabel] = all.rings[masterLabel].With(own)
 	}
 	return all
 }

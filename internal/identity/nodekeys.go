@@ -39,19 +39,22 @@ func FindNodeKeys(dir string, node fleet.NodeName, needed ...string) sealing.Rin
 
 // AddMaster starts a new generation of keys. Provide then adds those to the holders' files. The earlier ones stay, since
 // the archive holds what they have sealed.
-func (a *Authority) AddMaster() error { return a.RecoverMaster(sealing.NewID(a.keys.seed)) }
+func (a *Authority) AddMaster() error {
+	text, err := os.ReadFile(filepath.Join(a.dir, AuthorityFile))
+	if err != nil {
+		return err
+	}
+	return a.writeWithNewMaster(credentialsIn(text))
+}
 
-// RecoverMaster puts a generation back into a ca.key that was copied before the generation began.
+// RecoverMaster puts a generation back into a ca.key that was copied before the generation began. It starts a new one too, since
+// nothing here says whether the recovered one was given up after a theft.
 func (a *Authority) RecoverMaster(id string) error {
 	if !a.keys.recall(id) {
 		return problem.New(sealing.KeyMissing, "cannot recover key %q: the authority in %s did not make it", id, a.dir).
 			WithHint("Give the 16 digits that the error names, and use a copy of the %s of the authority of that time.", AuthorityFile)
 	}
-	text, err := os.ReadFile(filepath.Join(a.dir, AuthorityFile))
-	if err != nil {
-		return err
-	}
-	return a.write(credentialsIn(text))
+	return a.AddMaster()
 }
 
 // writeWithNewMaster gives a new authority its first generation.

@@ -93,7 +93,7 @@ func (c *copier) begin(ctx context.Context, plan *wire.CopyPlan) error {
 	})
 }
 
-// dropSchemas leaves the database as pg_dump expects to find it. It takes a transaction for each schema, because one
+// dropSchemas leaves the database as pg_dump expects to find it. It takes a transaction for each schema, or part of one, because one
 // transaction can hold only so many locks.
 func (c *copier) dropSchemas(ctx context.Context, wantPublic bool) error {
 	if err := requireNoForeignTables(ctx, c.Conn, c.Server, false); err != nil {
@@ -111,13 +111,19 @@ func (c *copier) dropSchemas(ctx context.Context, wantPublic bool) error {
 	return nil
 }
 
+// retirePublications stops the subscribers of the tables that are about to be replaced. They would miss rows, or get them twice.
+// The catalog of 2.0 has no way to do that.
+const retirePublications = `DO $$ BEGIN IF to_regproc('tidemark.retire_publications') IS NOT NULL THEN
+	PERFORM tidemark.retire_publications(ARRAY(SELECT relid::oid FROM tidemark.tables));
+END IF; END $$`
+
 // dropScript gives the statements of dropSchemas, unless they would destroy local data.
 func dropScript(ctx context.Context, q database.Querier, wantPublic bool) ([]string, error) {
 	if err := RequireNoLocalData(ctx, q); err != nil {
 		return nil, err
 	}
 	rows, _ := q.Query(ctx, `SELECT format('SELECT tidemark.drop_set_aside(%s, true)', id) FROM tidemark.set_aside_tables`)
-	script, err := pgx.AppendRows([]string{`DELETE FROM tidemark.discarded_tables`}, rows, pgx.RowTo[string])
+	script, err := pgx.AppendRows([]string{retirePublications, `DELETE FROM tidemark.discarded_tables`}, rows, pgx.RowTo[string])
 	if err != nil {
 		return nil, err
 	}
@@ -140,6 +146,8 @@ func dropScript(ctx context.Context, q database.Querier, wantPublic bool) ([]str
 // out of date, or be something that the primary has since dropped, such as a user mapping. What initdb made has OIDs below 16384.
 const dropStatements = `
 	SELECT statement FROM (
+		SELECT rank, statement FROM (` + dropsInLargeSchemas + `) parts
+		UNION ALL
 		SELECT 1, format('DROP SCHEMA IF EXISTS %I CASCADE', nspname) FROM pg_namespace n WHERE ` + replicatedSchema + `
 		   AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = n.tableoid AND objid = n.oid AND deptype = 'e') -- it goes with its extension
 		UNION ALL
@@ -148,6 +156,21 @@ const dropStatements = `
 		UNION ALL
 		SELECT 3, format('DROP %s IF EXISTS %s CASCADE', word, name) FROM (` + objectsInNoSchema + `) o
 	) statements (rank, statement) ORDER BY rank`
+
+// dropsInLargeSchemas take a schema that has many objects apart, 20 objects at a time. A table needs about 15 locks, and a schema may
+// have more than a transaction can get. Their ranks are below 1. Partitions go before their parents, which would take them all at once.
+const dropsInLargeSchemas = `
+	SELECT rank, format('DROP %s IF EXISTS %s CASCADE', word, string_agg(identity, ', ')) AS statement FROM (
+		SELECT nspname, word, o.identity, rank, count(*) OVER (PARTITION BY n.oid) AS objects,
+		       (row_number() OVER (PARTITION BY n.oid, word, rank) - 1) / 20 AS part
+		FROM pg_namespace n JOIN pg_depend d ON (refclassid, refobjid) = (n.tableoid, n.oid) CROSS JOIN pg_identify_object(classid, objid, 0) o
+		JOIN (VALUES ('view', 'VIEW', -6), ('materialized view', 'MATERIALIZED VIEW', -6), ('foreign table', 'FOREIGN TABLE', -3), ('table', 'TABLE', -3),
+		             ('sequence', 'SEQUENCE', -2), ('function', 'ROUTINE', -1), ('procedure', 'ROUTINE', -1), ('type', 'TYPE', 0)) k (type, word, turn) USING (type),
+		LATERAL (SELECT turn - CASE WHEN turn <> -3 THEN 0 WHEN NOT EXISTS (SELECT FROM pg_inherits WHERE inhparent = objid) THEN 2
+		                            ELSE EXISTS (SELECT FROM pg_inherits WHERE inhrelid = objid)::int END) r (rank)
+		WHERE ` + replicatedSchema + ` AND NOT EXISTS (
+			SELECT FROM pg_depend p WHERE (p.classid, p.objid, p.objsubid) = (d.classid, d.objid, 0) AND p.deptype IN ('e', 'i'))
+	) objects WHERE objects > 50 GROUP BY nspname, rank, word, part`
 
 const objectsInNoSchema = `
 	SELECT * FROM (

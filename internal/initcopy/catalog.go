@@ -29,7 +29,7 @@ const catalogStatements = `
 			'{danish,dutch,english,finnish,french,german,hungarian,italian,nepali,norwegian,portuguese,russian,spanish,swedish,turkish}')
 			THEN format(', stopwords = %L', language) ELSE '' END END AS had
 		FROM pg_ts_dict, replace(dictname, '_stem', '') language WHERE oid < 16384)
-	SELECT kind, name, sql FROM (
+	SELECT kind, name, sql, oid FROM (
 		SELECT 1, oid, 'CATALOG DICTIONARY', dictname::text,
 		       format('ALTER TEXT SEARCH DICTIONARY pg_catalog.%I (%s);', dictname, concat_ws(', ', 'language, stopwords, accept', has))
 		FROM dictionaries WHERE has IS DISTINCT FROM had
@@ -48,11 +48,16 @@ const catalogStatements = `
 
 // keepCatalog adds what was done to pg_catalog before "tidemark init", which pg_dump leaves out. It comes after the extensions, and
 // before all else that could use it. database.Obstacles refuses what would need a later place.
-func keepCatalog(ctx context.Context, q database.Querier, steps []*wire.CopyStep) ([]*wire.CopyStep, error) {
+func keepCatalog(ctx context.Context, q database.Querier, dump *script) error {
 	rows, _ := q.Query(ctx, catalogStatements)
 	added, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (*wire.CopyStep, error) {
-		step := &wire.CopyStep{}
-		return step, row.Scan(&step.Kind, &step.Name, &step.Sql)
+		step, function := &wire.CopyStep{}, address{class: pgProc}
+		err := row.Scan(&step.Kind, &step.Name, &step.Sql, &function.oid)
+		if step.Kind == "CATALOG FUNCTION" {
+			dump.of[function] = step
+		}
+		return step, err
 	})
-	return slices.Insert(steps, afterExtensions(steps), added...), err
+	dump.steps = slices.Insert(dump.steps, afterExtensions(dump.steps), added...)
+	return err
 }

@@ -2,12 +2,16 @@ package initcopy_test
 
 import (
 	"fmt"
+	"regexp"
+	"strings"
 	"testing"
+
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
 func TestAChildKeepsWhereItDepartsFromItsParent(t *testing.T) {
 	t.Parallel()
-	w := startTwins(t, `
+	sql := `
 		CREATE TABLE parent (id int PRIMARY KEY, "A note" text COMPRESSION pglz NOT NULL); ALTER TABLE parent ALTER "A note" SET STORAGE EXTERNAL;
 		CREATE TABLE child (extra int) INHERITS (parent);
 		ALTER TABLE child ALTER id DROP NOT NULL, ALTER "A note" DROP NOT NULL, ALTER "A note" SET STORAGE EXTENDED, ALTER "A note" SET COMPRESSION default;
@@ -15,7 +19,12 @@ func TestAChildKeepsWhereItDepartsFromItsParent(t *testing.T) {
 		CREATE TABLE strict (id int NOT NULL) INHERITS (child);
 		CREATE TABLE twice () INHERITS (loose, strict); ALTER TABLE twice ALTER id DROP NOT NULL;
 		ALTER TABLE parent ADD later int NOT NULL DEFAULT 1; ALTER TABLE ONLY child ALTER later DROP NOT NULL;
-		INSERT INTO child VALUES (NULL, NULL, 1, NULL); INSERT INTO loose VALUES (NULL, NULL, 2); INSERT INTO twice VALUES (NULL, NULL, 3)`)
+		INSERT INTO child VALUES (NULL, NULL, 1, NULL); INSERT INTO loose VALUES (NULL, NULL, 2); INSERT INTO twice VALUES (NULL, NULL, 3)`
+	if pgtest.Major(t) >= 18 { // A child can no longer drop a NOT NULL that it inherits, so its rows need values.
+		sql = regexp.MustCompile(`ALTER (id|"A note") DROP NOT NULL,|ALTER TABLE [\w ]+ DROP NOT NULL;`).ReplaceAllString(sql, "")
+		sql = strings.NewReplacer("(NULL, NULL,", "(1, 'a',", ", NULL)", ", 1)").Replace(sql)
+	}
+	w := startTwins(t, sql)
 	w.finish()
 	w.mustBeEqual()
 }

@@ -36,30 +36,40 @@ const LocalExtension = `(extname = 'tidemark' OR n.nspname <> 'pg_catalog' AND N
 // DumpSchema runs pg_dump under an exported snapshot, and gives the statements that create the replicated schemas.
 // purpose shows in pg_stat_activity.
 func DumpSchema(ctx context.Context, server config.Server, q database.Querier, export, purpose string) ([]*wire.CopyStep, error) {
-	steps, err := PlainDump(ctx, server, q, export, purpose)
+	dump, err := plainScript(ctx, server, q, export, purpose)
 	if err != nil {
 		return nil, err
 	}
-	for _, amend := range []func(context.Context, database.Querier, []*wire.CopyStep) error{
-		keepColumnOrder, keepDepartures, reconcileParents, keepIdentityTypes, keepConstructors, keepForeignKeys,
-	} {
-		if err := amend(ctx, q, steps); err != nil {
-			return nil, err
+	err = dump.amend(ctx, q, keepColumnOrder, keepDepartures, reconcileParents, keepIdentityTypes, keepConstructors, keepForeignKeys)
+	if err != nil {
+		return nil, err
+	}
+	keepExpressions(dump.steps)
+	if err := dump.amend(ctx, q, keepCatalog, keepListSettings, keepOrphanedChecks, keepMeanings, keepIndexOrder, keepMarks); err != nil {
+		return nil, err
+	}
+	return dump.steps, nil
+}
+
+func (dump *script) amend(ctx context.Context, q database.Querier, amendments ...func(context.Context, database.Querier, *script) error) error {
+	for _, amend := range amendments {
+		if err := amend(ctx, q, dump); err != nil {
+			return err
 		}
 	}
-	keepExpressions(steps)
-	for _, amend := range []func(context.Context, database.Querier, []*wire.CopyStep) ([]*wire.CopyStep, error){
-		keepCatalog, keepIndexOrder, keepOrphanedChecks, keepMarks,
-	} {
-		if steps, err = amend(ctx, q, steps); err != nil {
-			return nil, err
-		}
-	}
-	return steps, nil
+	return nil
 }
 
 // PlainDump is DumpSchema without the statements that only steer how the objects are created.
 func PlainDump(ctx context.Context, server config.Server, q database.Querier, export, purpose string) ([]*wire.CopyStep, error) {
+	dump, err := plainScript(ctx, server, q, export, purpose)
+	if err != nil {
+		return nil, err
+	}
+	return dump.steps, keepListSettings(ctx, q, dump)
+}
+
+func plainScript(ctx context.Context, server config.Server, q database.Querier, export, purpose string) (*script, error) {
 	var binDir string
 	var excluded, localExtensions []string
 	if err := q.QueryRow(ctx, `
@@ -70,7 +80,7 @@ func PlainDump(ctx context.Context, server config.Server, q database.Querier, ex
 	}
 	conninfo, password := withoutPassword(server.Conninfo)
 	args := []string{"--dbname=" + conninfo, "--no-password", "--snapshot=" + export, "--schema-only", "--encoding=UTF8",
-		"--lock-wait-timeout=" + lockPatience,
+		"--lock-wait-timeout=" + lockPatience, "--verbose",
 		"--no-tablespaces", "--no-table-access-method", "--no-publications", "--no-subscriptions", "--exclude-schema=tidemark"}
 	for _, name := range excluded {
 		args = append(args, "--exclude-schema="+pgx.Identifier{name}.Sanitize())
@@ -89,10 +99,10 @@ func PlainDump(ctx context.Context, server config.Server, q database.Querier, ex
 	}
 	var complaints bytes.Buffer
 	dump.Stderr = &complaints
-	script, err := dump.Output()
+	text, err := dump.Output()
 	if err != nil {
 		return nil, problem.New(DumpFailed, "could not dump the schema of server %q: %w", server.Name, err).
-			WithDetail("%s", bytes.TrimSpace(complaints.Bytes())).
+			WithDetail("%s", withoutProgress(complaints.String())).
 			WithHint("The agent needs the pg_dump of its server's version, beside the server's programs or on its path.")
 	}
 	// pg_dump writes a line break in a heading as a space.
@@ -102,25 +112,37 @@ func PlainDump(ctx context.Context, server config.Server, q database.Querier, ex
 		       ARRAY(SELECT translate(rolname, E'\n\r', '  ') FROM pg_roles WHERE strpos(rolname, ';') > 0)`).Scan(&odd.schemas, &odd.roles); err != nil {
 		return nil, err
 	}
-	steps, err := splitScript(string(script), odd)
+	split, err := splitScript(string(text), odd)
 	if err == nil {
-		err = keepExtensions(ctx, q, steps)
+		err = keepExtensions(ctx, q, split.steps)
 	}
 	if err == nil {
-		err = keepAccessMethods(ctx, q, steps)
-	}
-	if err == nil {
-		steps, err = keepMembers(ctx, q, steps)
+		err = split.amend(ctx, q, quoteNotNulls, keepAccessMethods, keepMembers)
 	}
 	if err != nil {
 		return nil, err
 	}
 	// Extensions are left out here. Choosing them with --extension also leaves out all else that is in no schema.
-	steps = slices.DeleteFunc(steps, func(s *wire.CopyStep) bool {
+	split.steps = slices.DeleteFunc(split.steps, func(s *wire.CopyStep) bool {
 		name, isAbout := strings.CutPrefix(s.Name, "EXTENSION ")
 		return (s.Kind == "EXTENSION" || s.Kind == "COMMENT" && isAbout) && slices.Contains(localExtensions, strings.Trim(name, `"`))
 	})
-	return keepTraits(ctx, q, steps)
+	split.steps = slices.DeleteFunc(split.steps, func(s *wire.CopyStep) bool { return s.Schema == "tidemark" && rightsOnSetAside.MatchString(s.Name) })
+	split.steps, err = keepTraits(ctx, q, split.steps)
+	return split, err
+}
+
+// rightsOnSetAside names the entries that a GRANT on all our tables leaves for those in which only this server has set rows aside.
+var rightsOnSetAside = regexp.MustCompile(`^tidemark\.(TABLE|COLUMN) set_aside_\d`)
+
+// withoutProgress leaves out what a verbose pg_dump has said before it failed.
+func withoutProgress(complaints string) string {
+	const mostBytes = 2000 // if it speaks another language
+	at := strings.Index(complaints, "pg_dump: error:")
+	if at < 0 {
+		at = max(0, len(complaints)-mostBytes)
+	}
+	return strings.ToValidUTF8(strings.TrimSpace(complaints[at:]), "")
 }
 
 // withoutPassword takes the password out of a conninfo, because every user of a machine can read a command line.

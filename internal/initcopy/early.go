@@ -53,7 +53,8 @@ func independent(steps []step) (indexes []step) {
 	for _, s := range steps {
 		switch s.Kind {
 		case "INDEX", "CONSTRAINT":
-			if onlyColumns := strings.Count(s.SQL, "(") == 1 && !strings.Contains(s.SQL, " WHERE "); onlyColumns || !routines && !qualifiedCall.MatchString(s.SQL) {
+			onlyColumns := strings.Count(s.SQL, "(") == 1 && !strings.Contains(s.SQL, " WHERE ")
+			if s.passages == nil && (onlyColumns || !routines && !qualifiedCall.MatchString(s.SQL)) {
 				indexes = append(indexes, s)
 			}
 		case "FUNCTION", "PROCEDURE", "AGGREGATE":

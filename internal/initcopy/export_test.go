@@ -16,7 +16,7 @@ func OpenPlan(ctx context.Context, client wire.SeedClient) (*wire.CopyPlan, erro
 }
 
 // SplitScript is for a server with no semicolon in its names.
-func SplitScript(script string) ([]*wire.CopyStep, error) { return splitScript(script, oddNames{}) }
+func SplitScript(script string) ([]*wire.CopyStep, error) { return splitSteps(script, oddNames{}) }
 
 // Shields reports whether the next snapshot will keep migrations waiting.
 func (s *Service) Shields() bool { return s.spoiled.Load() >= spoilsBeforeShield }

@@ -1,21 +1,23 @@
 package initcopy
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// PostgreSQL does not read back exactly the expressions that it prints. They keep their meaning, but these three change
+// PostgreSQL does not read back exactly the expressions that it prints. They keep their meaning, but these four change
 // their form:
 //
 //	written                   printed                                   printed after being read back
 //	varchar_column IN ('a')   ANY ((ARRAY['a'::varchar])::text[])       ANY (ARRAY[('a'::varchar)::text])
 //	n BETWEEN 1 AND 2 AND b   (((n >= 1) AND (n <= 2)) AND b)           ((n >= 1) AND (n <= 2) AND b)
 //	EXISTS (SELECT 'x')       SELECT 'x'::text                          SELECT 'x'::text AS text
+//	ROW(1)::t, before t grew  ROW(1, NULL)::t                           ROW(1, NULL::integer)::t
 //
-// keepExpressions prevents the first two in a copy, and Canonical hides all three from a comparison.
+// keepExpressions prevents the first two in a copy, and Canonical hides all four from a comparison.
 
 // term is a token of SQL, or a pair of brackets with the terms between them.
 type term struct {
@@ -134,8 +136,13 @@ func Canonical(sql string) string {
 		}
 		var out []term
 		for len(terms) > 0 {
+			if startsWith(terms, "ROW", "(") {
+				terms[1].inner = withBareLastNulls(terms[1].inner)
+			}
 			if cast, rest, found := castOfArray(terms); found {
 				out, terms = append(out, cast...), rest
+			} else if startsWith(terms, ",") && len(terms) > 1 && strings.HasPrefix(terms[1].text, laterColumn) {
+				terms = terms[2:]
 			} else if startsWith(terms, "AS") && len(terms) > 1 && namesTypeOfLast(terms[1].text, out) {
 				terms = terms[2:]
 			} else {
@@ -144,6 +151,32 @@ func Canonical(sql string) string {
 		}
 		return out
 	})
+}
+
+// withBareLastNulls takes the casts from the NULLs that end a list.
+func withBareLastNulls(list []term) []term {
+	start := len(list)
+	for start > 0 && list[start-1].text != "," {
+		start--
+	}
+	if !isNull(list[start:]) {
+		return list
+	}
+	before := max(0, start-1)
+	return slices.Concat(withBareLastNulls(list[:before]), list[before:start], []term{{text: "NULL"}})
+}
+
+// typeName matches a type as printTerms gives it without its own spaces. PostgreSQL prints the keywords of expressions in capitals.
+var typeName = regexp.MustCompile(`^( ([a-z0-9_]+|"[^"]*"|[.,(\[])[)\]]?)+$`)
+
+// isNull reports whether the terms are NULL with any number of casts.
+func isNull(terms []term) bool {
+	if len(terms) < 3 || terms[1].text != "::" {
+		return len(terms) == 1 && terms[0].text == "NULL"
+	}
+	var name strings.Builder
+	printTerms(&name, terms[2:], false)
+	return typeName.MatchString(name.String()) && (terms[0].text == "NULL" || terms[0].text == "(" && isNull(terms[0].inner))
 }
 
 // castOfArray moves the cast in (ARRAY[a, b])::type[] to each element. The dump of a statistics object leaves out the parentheses.

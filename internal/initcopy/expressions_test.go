@@ -67,6 +67,7 @@ func TestCanonicalKeepsWhatMatters(t *testing.T) {
 		`CHECK ((x = ANY ((ARRAY['a'::varchar])::text[])))`: `CHECK ((x = ANY (ARRAY[('b'::varchar)::text])))`,
 		`SELECT 'x'::text AS label`:                         `SELECT 'x'::text AS name`,
 		`DEFAULT 'a  b'`:                                    `DEFAULT 'a b'`,
+		`ROW(1, NULL::integer IS NULL)`:                     `ROW(1, NULL)`,
 		`AS $$ a  b $$`:                                     `AS $$ a b $$`,
 	} {
 		if initcopy.Canonical(a) == initcopy.Canonical(b) {

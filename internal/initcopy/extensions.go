@@ -101,51 +101,55 @@ const memberStatements = `
 	), tables AS (
 		SELECT c.oid, nspname, relname, relkind, pg_get_userbyid(relowner) AS owner
 		FROM members JOIN pg_class c ON (c.tableoid, c.oid) = (classid, objid) JOIN pg_namespace n ON n.oid = relnamespace)
-	SELECT kind, schema, name, owner, sql FROM (
-		SELECT 'MEMBER OWNER', '', o.identity, '', format('ALTER %s %s OWNER TO %I;', replace(o.type, 'aggregate', 'routine'), o.identity, rolname), o.type = 'sequence'
+	SELECT kind, class, oid, schema, name, owner, sql FROM (
+		SELECT 'MEMBER OWNER', 0::oid, 0::oid, '', o.identity, '', format('ALTER %s %s OWNER TO %I;', replace(o.type, 'aggregate', 'routine'), o.identity, rolname), o.type = 'sequence'
 		FROM members m JOIN pg_shdepend s USING (classid, objid) JOIN pg_authid r ON r.oid = refobjid, pg_identify_object(classid, objid, 0) o
 		WHERE deptype = 'o' AND dbid = (SELECT oid FROM pg_database WHERE datname = current_database()) AND NOT rolsuper
 		  AND o.type IN ('table', 'view', 'materialized view', 'sequence', 'function', 'procedure', 'aggregate', 'type', 'schema', 'foreign table',
 		                 'server', 'language', 'operator', 'operator class', 'operator family', 'collation', 'conversion', 'text search configuration',
 		                 'text search dictionary')
 		UNION ALL
-		SELECT 'INDEX', nspname, format('%s.%s', nspname, i.relname), owner,
+		SELECT 'INDEX', i.tableoid, i.oid, nspname, format('%s.%s', nspname, i.relname), owner,
 		       regexp_replace(pg_get_indexdef(indexrelid), 'INDEX', 'INDEX IF NOT EXISTS') || ';', false
 		FROM tables t JOIN pg_index ON indrelid = t.oid JOIN pg_class i ON i.oid = indexrelid
 		WHERE t.relkind IN ('r', 'm') AND indisvalid AND NOT EXISTS (SELECT FROM pg_constraint WHERE conindid = indexrelid AND conrelid = indrelid AND contype <> 'f')
 		UNION ALL
-		SELECT 'TRIGGER', nspname, format('%s.%s %s', nspname, relname, tgname), owner,
+		SELECT 'TRIGGER', g.tableoid, g.oid, nspname, format('%s.%s %s', nspname, relname, tgname), owner,
 		       regexp_replace(pg_get_triggerdef(g.oid), 'CREATE', 'CREATE OR REPLACE') || ';' || CASE WHEN tgenabled <> 'O' THEN
 		           format(' ALTER TABLE %s %s TRIGGER %I;', t.oid::regclass,
 		                  CASE tgenabled WHEN 'D' THEN 'DISABLE' WHEN 'A' THEN 'ENABLE ALWAYS' ELSE 'ENABLE REPLICA' END, tgname) ELSE '' END, false
 		FROM tables t JOIN pg_trigger g ON tgrelid = t.oid WHERE tgconstraint = 0 AND tgparentid = 0
 		UNION ALL
-		SELECT 'ROW SECURITY', nspname, format('%s.%s', nspname, relname), pg_get_userbyid(relowner),
+		SELECT 'ROW SECURITY', 0, 0, nspname, format('%s.%s', nspname, relname), pg_get_userbyid(relowner),
 		       format('ALTER TABLE %s %s ROW LEVEL SECURITY, %s ROW LEVEL SECURITY;', c.oid::regclass,
 		              CASE WHEN relrowsecurity THEN 'ENABLE' ELSE 'DISABLE' END, CASE WHEN relforcerowsecurity THEN 'FORCE' ELSE 'NO FORCE' END), false
 		FROM members JOIN pg_class c ON (c.tableoid, c.oid) = (classid, objid) JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'p')
 		UNION ALL
-		SELECT 'POLICY', nspname, format('%s.%s %s', nspname, relname, policyname), pg_get_userbyid(relowner),
+		SELECT 'POLICY', p.tableoid, p.oid, nspname, format('%s.%s %s', nspname, relname, policyname), pg_get_userbyid(relowner),
 		       format('DROP POLICY IF EXISTS %1$I ON %2$s; CREATE POLICY %1$I ON %2$s AS %3$s FOR %4$s TO %5$s%6$s%7$s;',
 		              policyname, c.oid::regclass, permissive, cmd, (SELECT string_agg(quote_ident(r), ', ') FROM unnest(roles) r),
 		              ' USING (' || qual || ')', ' WITH CHECK (' || with_check || ')'), false
 		FROM members JOIN pg_class c ON (c.tableoid, c.oid) = (classid, objid) JOIN pg_namespace n ON n.oid = relnamespace
-		JOIN pg_policies ON (schemaname, tablename) = (nspname, relname)
+		JOIN pg_policies ON (schemaname, tablename) = (nspname, relname) JOIN pg_policy p ON (polrelid, polname) = (c.oid, policyname)
 		UNION ALL
-		SELECT 'MEMBER DICTIONARY', nspname, format('%s.%s', nspname, dictname), pg_get_userbyid(dictowner),
+		SELECT 'MEMBER DICTIONARY', 0, 0, nspname, format('%s.%s', nspname, dictname), pg_get_userbyid(dictowner),
 		       format('ALTER TEXT SEARCH DICTIONARY %I.%I (%s);', nspname, dictname, dictinitoption), false
 		FROM members JOIN pg_ts_dict d ON (d.tableoid, d.oid) = (classid, objid) JOIN pg_namespace n ON n.oid = dictnamespace WHERE dictinitoption <> ''
-	) statements (kind, schema, name, owner, sql, late) ORDER BY kind, late, name`
+	) statements (kind, class, oid, schema, name, owner, sql, late) ORDER BY kind, late, name`
 
 // keepMembers adds the owners, indexes, triggers, policies and dictionary options of extensions' objects, all of which pg_dump
 // leaves to the script.
 // extension/src/admit/members.c refuses the changes to their tables that this could not make up for.
-func keepMembers(ctx context.Context, q database.Querier, steps []*wire.CopyStep) ([]*wire.CopyStep, error) {
+func keepMembers(ctx context.Context, q database.Querier, dump *script) error {
 	var dictionaries, owners, parts []*wire.CopyStep
 	var kind, schema, name, owner, sql string
+	var object address
 	rows, _ := q.Query(ctx, memberStatements)
-	_, err := pgx.ForEachRow(rows, []any{&kind, &schema, &name, &owner, &sql}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&kind, &object.class, &object.oid, &schema, &name, &owner, &sql}, func() error {
 		step := &wire.CopyStep{Kind: kind, Schema: schema, Name: name, Owner: owner, Sql: sql}
+		if object.class != 0 {
+			dump.of[object] = step
+		}
 		switch kind {
 		case "MEMBER DICTIONARY":
 			dictionaries = append(dictionaries, step)
@@ -157,7 +161,7 @@ func keepMembers(ctx context.Context, q database.Querier, steps []*wire.CopyStep
 		return nil
 	})
 	// Some releases of pg_dump have an extension's policies themselves.
-	steps = slices.DeleteFunc(steps, func(s *wire.CopyStep) bool {
+	steps := slices.DeleteFunc(dump.steps, func(s *wire.CopyStep) bool {
 		return (s.Kind == "POLICY" || s.Kind == "ROW SECURITY") &&
 			slices.ContainsFunc(parts, func(p *wire.CopyStep) bool { return p.Kind == s.Kind && p.Schema == s.Schema && p.Name == s.Name })
 	})
@@ -168,7 +172,8 @@ func keepMembers(ctx context.Context, q database.Querier, steps []*wire.CopyStep
 	if late < 0 {
 		late = len(steps)
 	}
-	return slices.Concat(steps[:late], owners, parts, steps[late:]), err
+	dump.steps = slices.Concat(steps[:late], owners, parts, steps[late:])
+	return err
 }
 
 // afterExtensions gives the place that follows the last step which creates an extension.

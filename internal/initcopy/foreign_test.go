@@ -132,6 +132,7 @@ func TestARefillDropsOnlyTablesThatTidemarkMade(t *testing.T) {
 
 // The stream creates such a table on the standby, and gives it no identity.
 func TestATableThatPgRepackIsFillingStopsNoCopyOrRefill(t *testing.T) {
+	pgtest.Needs(t, "pg_repack")
 	t.Parallel()
 	w := startTwins(t, tablesOfEachKind, `CREATE EXTENSION pg_repack`)
 	w.finish()
@@ -236,6 +237,7 @@ func TestADropTakesNoFieldOfAValueThatIsNotTidemarks(t *testing.T) {
 
 func TestACopyOrARefillDropsNoTableOfTheStandbysOwnExtension(t *testing.T) {
 	t.Parallel()
+	pgtest.Needs(t, "pg_partman")
 	w := startTwins(t, tablesOfEachKind, `CREATE SCHEMA partman; CREATE EXTENSION pg_partman SCHEMA partman`)
 	// The tables that the script of the primary's extension has made here have no identities yet, and must stop nothing.
 	for range 2 {

@@ -26,7 +26,11 @@ func Describe(ctx context.Context, server config.Server) (*wire.CopySchema, erro
 	schema := &wire.CopySchema{}
 	return schema, pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(tx pgx.Tx) (err error) {
 		var export string
-		if err := tx.QueryRow(ctx, `SELECT pg_export_snapshot(), to_regnamespace('public') IS NOT NULL, (`+readRoles+`)`).
+		updated, err := database.Updated(ctx, tx)
+		if err != nil {
+			return err
+		}
+		if err := tx.QueryRow(ctx, `SELECT pg_export_snapshot(), to_regnamespace('public') IS NOT NULL, (`+readRoles+`)`, updated).
 			Scan(&export, &schema.HasPublic, &schema.Roles); err != nil {
 			return err
 		}

@@ -17,15 +17,14 @@ import (
 // names depend on the order in which those came and went.
 //
 // A new key on a partitioned table also takes in an equal one on a partition. So such keys move to the front, outermost first.
-func keepForeignKeys(ctx context.Context, q database.Querier, steps []*wire.CopyStep) error {
-	keys := map[string]*wire.CopyStep{}
-	first := len(steps)
-	for i, step := range steps {
-		if step.Kind == "FK CONSTRAINT" {
-			keys[step.Name], first = step, min(first, i)
-		}
+func keepForeignKeys(ctx context.Context, q database.Querier, dump *script) error {
+	steps := dump.steps
+	first := slices.IndexFunc(steps, func(s *wire.CopyStep) bool { return s.Kind == "FK CONSTRAINT" })
+	if first < 0 {
+		return nil
 	}
-	var name, choices string
+	key := address{class: pgConstraint}
+	var choices string
 	var depth int // of a partitioned table, from 1; else 0
 	depths := map[*wire.CopyStep]int{}
 	rows, _ := q.Query(ctx, `
@@ -33,11 +32,11 @@ func keepForeignKeys(ctx context.Context, q database.Querier, steps []*wire.Copy
 		    SELECT oid, 1 FROM pg_class WHERE relkind = 'p' AND NOT relispartition
 		    UNION ALL
 		    SELECT c.oid, depth + 1 FROM parents p JOIN pg_inherits ON inhparent = p.oid JOIN pg_class c ON c.oid = inhrelid WHERE relkind = 'p')
-		SELECT translate(format('%s.%s %s', nspname, relname, conname), E'\r\n', '  '), coalesce(tidemark.key_choices(k.oid)::text, ''), coalesce(depth, 0)
-		FROM pg_constraint k JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = relnamespace LEFT JOIN parents p ON p.oid = conrelid
+		SELECT k.oid, coalesce(tidemark.key_choices(k.oid)::text, ''), coalesce(depth, 0)
+		FROM pg_constraint k LEFT JOIN parents p ON p.oid = conrelid
 		WHERE contype = 'f' AND conparentid = 0`)
-	_, err := pgx.ForEachRow(rows, []any{&name, &choices, &depth}, func() error {
-		if step := keys[name]; step != nil {
+	_, err := pgx.ForEachRow(rows, []any{&key.oid, &choices, &depth}, func() error {
+		if step := dump.of[key]; step != nil {
 			step.KeyChoices, depths[step] = choices, depth
 		}
 		return nil
@@ -51,34 +50,30 @@ func keepForeignKeys(ctx context.Context, q database.Querier, steps []*wire.Copy
 
 // keepIndexOrder joins the steps for equal indexes into one, in the primary's order. Wherever either would do, as when a
 // partition is attached, PostgreSQL goes by that order.
-func keepIndexOrder(ctx context.Context, q database.Querier, steps []*wire.CopyStep) ([]*wire.CopyStep, error) {
-	places := map[string]int{}
+func keepIndexOrder(ctx context.Context, q database.Querier, dump *script) error {
+	steps, places := dump.steps, map[*wire.CopyStep]int{}
 	for i, step := range steps {
-		if step.Kind == "INDEX" || step.Kind == "CONSTRAINT" {
-			places[step.Kind+" "+step.Name] = i
-		}
+		places[step] = i
 	}
-	var names []string
+	var classes, oids []uint32
 	var table string
 	rows, _ := q.Query(ctx, `
-		SELECT array_agg(translate(CASE WHEN conname IS NULL THEN format('INDEX %s.%s', nspname, i.relname)
-		                           ELSE format('CONSTRAINT %s.%s %s', nspname, t.relname, conname) END, E'\r\n', '  ') ORDER BY indexrelid),
+		SELECT array_agg(coalesce(k.tableoid, t.tableoid) ORDER BY indexrelid), array_agg(coalesce(k.oid, indexrelid) ORDER BY indexrelid),
 		       min(format('%I.%I', nspname, t.relname))
-		FROM pg_index JOIN pg_class i ON i.oid = indexrelid JOIN pg_class t ON t.oid = indrelid JOIN pg_namespace n ON n.oid = t.relnamespace
-		LEFT JOIN pg_constraint ON conindid = indexrelid AND contype IN ('p', 'u', 'x')
+		FROM pg_index JOIN pg_class t ON t.oid = indrelid JOIN pg_namespace n ON n.oid = t.relnamespace
+		LEFT JOIN pg_constraint k ON conindid = indexrelid AND contype IN ('p', 'u', 'x')
 		GROUP BY indrelid, ARRAY(SELECT unnest(indkey[:indnkeyatts - 1]) ORDER BY 1), indpred IS NULL, indexprs IS NULL
 		HAVING count(*) > 1`)
-	_, err := pgx.ForEachRow(rows, []any{&names, &table}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&classes, &oids, &table}, func() error {
 		first, sql := len(steps), ""
 		var lead *wire.CopyStep // the earliest, so that whatever needs one of them still comes later
-		for _, name := range names {
-			if i, dumped := places[name]; dumped {
+		for n, oid := range oids {
+			if i, dumped := places[dump.of[address{classes[n], oid}]]; dumped {
 				if i < first {
 					first, lead = i, steps[i]
 				}
 				sql += steps[i].Sql + "\n"
 				steps[i] = nil
-				delete(places, name)
 			}
 		}
 		if lead != nil {
@@ -89,5 +84,6 @@ func keepIndexOrder(ctx context.Context, q database.Querier, steps []*wire.CopyS
 		}
 		return nil
 	})
-	return slices.DeleteFunc(steps, func(s *wire.CopyStep) bool { return s == nil }), err
+	dump.steps = slices.DeleteFunc(steps, func(s *wire.CopyStep) bool { return s == nil })
+	return err
 }

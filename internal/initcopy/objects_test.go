@@ -81,6 +81,7 @@ func TestEveryKindOfObjectIsCopiedAndCopiedAgain(t *testing.T) {
 
 // Nothing follows the primary between the two copies, as if the stream were down.
 func TestWhatThePrimaryGaveUpDoesNotSurviveACopy(t *testing.T) {
+	pgtest.Needs(t, "adminpack")
 	t.Parallel()
 	w := startTwins(t, `
 		CREATE ROLE leaver LOGIN PASSWORD 'known'; CREATE ROLE old_admin SUPERUSER LOGIN; CREATE ROLE demoted SUPERUSER;
@@ -112,6 +113,7 @@ func TestWhatThePrimaryGaveUpDoesNotSurviveACopy(t *testing.T) {
 
 func TestWhatWasAddedToAnExtensionsTableIsCopied(t *testing.T) {
 	t.Parallel()
+	pgtest.Needs(t, "postgis")
 	w := startTwins(t, `
 		CREATE EXTENSION postgis SCHEMA public; CREATE ROLE mapper;
 		ALTER TABLE spatial_ref_sys OWNER TO mapper; ALTER FUNCTION postgis_version OWNER TO mapper;
@@ -275,6 +277,7 @@ func TestASchemaThatBelongsToAnExtensionDoesNotStopACopy(t *testing.T) {
 }
 
 func TestACopyKeepsWhatPgDumpLeavesOut(t *testing.T) {
+	pgtest.Needs(t, "address_standardizer_data_us")
 	t.Parallel()
 	w := startTwins(t, `
 		CREATE EXTENSION dict_int SCHEMA public; ALTER TEXT SEARCH DICTIONARY intdict (MAXLEN = 4);

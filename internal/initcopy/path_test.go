@@ -3,23 +3,29 @@ package initcopy_test
 import (
 	"strings"
 	"testing"
+
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
 func TestACopyTakesFunctionsThatNameOthersWithoutASchema(t *testing.T) {
 	t.Parallel()
+	indexed := "plain"
+	if pgtest.Major(t) >= 17 {
+		indexed = "folded" // PostgreSQL would inline the other without a search path, and fail
+	}
 	for _, owner := range []string{"app", "postgres"} {
 		t.Run(owner, func(t *testing.T) {
 			w := startTwins(t, `CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app; CREATE EXTENSION unaccent`, `SET ROLE `+owner+`;
 				CREATE FUNCTION plain(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower(unaccent($1))';
 				CREATE FUNCTION folded(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN lower(unaccent($1)); END';
 				CREATE TABLE generated (name text, key text GENERATED ALWAYS AS (plain(name)) STORED, other text GENERATED ALWAYS AS (name || folded('É')) STORED);
-				CREATE TABLE excluding (name text, EXCLUDE (plain(name) WITH =), EXCLUDE (folded(name) WITH =));
+				CREATE TABLE excluding (name text, EXCLUDE (`+indexed+`(name) WITH =), EXCLUDE (folded(name) WITH =));
 				CREATE TABLE checked (name text CHECK (plain(name) <> ''));
 				ALTER TABLE checked ADD CHECK (folded(name) <> 'x') NOT VALID;
 				CREATE TABLE parted (name text CHECK (plain(name) <> '')) PARTITION BY LIST (plain(name));
 				CREATE TABLE part PARTITION OF parted FOR VALUES IN ('zoe');
 				CREATE TABLE rest PARTITION OF parted DEFAULT;
-				CREATE INDEX ON parted (plain(name));
+				CREATE INDEX ON parted (`+indexed+`(name));
 				CREATE DOMAIN payee AS text CHECK (plain(VALUE) <> '');
 				CREATE TABLE typed (name payee DEFAULT 'Zoë');
 				CREATE STATISTICS counted ON (plain(name)) FROM checked;
@@ -119,4 +125,13 @@ func TestACopyTakesAPartitionKeyThatLooksUpAConstant(t *testing.T) {
 	if got := w.ask(`SELECT count(*)::text FROM tidemark.misplaced`); got != "0" {
 		t.Errorf("%s partitions are noted as holding rows of others", got)
 	}
+}
+
+func TestACopyLetsAnOwnerUseTheSchemasThatItsTableNames(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `CREATE ROLE app; CREATE SCHEMA own AUTHORIZATION app; CREATE SCHEMA common; GRANT USAGE ON SCHEMA common TO app;
+		CREATE FUNCTION common.rate() RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 2; END';
+		SET ROLE app; CREATE TABLE own.fees (cents int, taxed int GENERATED ALWAYS AS (cents * common.rate()) STORED)`)
+	w.finish()
+	w.mustBeEqual()
 }

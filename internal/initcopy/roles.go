@@ -13,8 +13,11 @@ import (
 // the settings of roles and of the database, and who may do what with the database and with the server's parameters.
 //
 // The twin's key is enough to ask for this, so the passwords with which Tidemark commands the server are left out.
+//
+// pg_dump also leaves out who may use the language sql, whose OID is 14. That, the memberships among PostgreSQL's own roles and the
+// grantors of privileges are new in format 3, and are given only if $1 is true. A copy that is not told of them leaves them as they are.
 const readRoles = `
-	SELECT jsonb_build_object(
+	SELECT (jsonb_build_object(
 		'roles', ARRAY(SELECT to_jsonb(r) - 'oid' - CASE WHEN oid = 10 OR rolname IN (session_user, 'tidemark_lease') THEN 'rolpassword' ELSE '' END
 		                      || jsonb_build_object('rolvaliduntil', rolvaliduntil AT TIME ZONE 'UTC', 'comment', shobj_description(oid, 'pg_authid'))
 		               FROM pg_authid r WHERE rolname !~ '^pg_' ORDER BY rolname),
@@ -30,18 +33,31 @@ const readRoles = `
 		'owner', pg_get_userbyid(datdba),
 		'comment', shobj_description(d.oid, 'pg_database'),
 		'grants', ARRAY(SELECT jsonb_build_object('role', r.rolname, 'privilege', privilege_type, 'grantable', is_grantable)
+		                       || CASE WHEN $1 AND grantor <> datdba THEN jsonb_build_object('grantor', pg_get_userbyid(grantor)) ELSE '{}' END
 		                FROM aclexplode(coalesce(datacl, acldefault('d', datdba))) LEFT JOIN pg_authid r ON r.oid = grantee ORDER BY 1),
 		'parameters', ARRAY(SELECT jsonb_build_object('name', parname, 'role', r.rolname, 'privilege', privilege_type, 'grantable', is_grantable)
+		                           || CASE WHEN $1 AND grantor <> 10 THEN jsonb_build_object('grantor', pg_get_userbyid(grantor)) ELSE '{}' END
 		                    FROM pg_parameter_acl, aclexplode(paracl) LEFT JOIN pg_authid r ON r.oid = grantee
-		                    WHERE grantee <> 10 ORDER BY 1))::text
+		                    WHERE grantee <> 10 ORDER BY 1)
+	) || CASE WHEN $1 THEN jsonb_build_object(
+		'sql_users', ARRAY(SELECT jsonb_build_object('role', r.rolname, 'privilege', privilege_type, 'grantable', is_grantable,
+		                                             'grantor', pg_get_userbyid(nullif(grantor, lanowner)))
+		                   FROM pg_language l, aclexplode(coalesce(lanacl, acldefault('l', lanowner))) LEFT JOIN pg_authid r ON r.oid = grantee
+		                   WHERE l.oid = 14 AND grantee <> 10 ORDER BY 1),
+		'built_in_members', ARRAY(SELECT jsonb_build_object('role', pg_get_userbyid(roleid), 'member', pg_get_userbyid(member))
+		                          FROM pg_auth_members WHERE pg_get_userbyid(member) ~ '^pg_' AND pg_get_userbyid(roleid) ~ '^pg_' ORDER BY 1)
+	) ELSE '{}' END)::text
 	FROM pg_database d WHERE datname = current_database()`
 
 // adoptRoles ends the claim of this server to a role that the primary has too, such as an application's. The roles that
 // run the server keep their own passwords, whatever the other region's are.
-const adoptRoles = `
-	DELETE FROM tidemark.local_roles USING pg_authid r
-	WHERE r.oid = role AND NOT rolsuper AND NOT rolreplication AND NOT $1::jsonb -> 'own' ? rolname
-	  AND $1::jsonb -> 'roles' @> jsonb_build_array(jsonb_build_object('rolname', rolname))`
+var adoptRoles = `DELETE FROM tidemark.local_roles USING pg_authid r WHERE r.oid = role AND ` + isAdopted(`$1`)
+
+// isAdopted is a condition on a role. roles is SQL for the result of readRoles.
+func isAdopted(roles string) string {
+	return `NOT rolsuper AND NOT rolreplication AND NOT ` + roles + `::jsonb -> 'own' ? rolname
+		AND ` + roles + `::jsonb -> 'roles' @> jsonb_build_array(jsonb_build_object('rolname', rolname))`
+}
 
 // keptRoles are those that a copy leaves as they are: the ones that either twin calls its own, if they exist here.
 const keptRoles = `
@@ -89,6 +105,20 @@ const roleStatements = `
 	), replaced AS (
 		SELECT oid, rolname, rolname NOT IN (SELECT rolname FROM wanted) AS surplus, rolname = ANY ($3::text[]) AS stray
 		FROM pg_authid WHERE rolname <> ALL ($2::text[])
+	), grants AS (
+		SELECT * FROM jsonb_to_recordset(($1::jsonb -> 'grants') || ($1::jsonb -> 'parameters') || coalesce($1::jsonb -> 'sql_users', '[]'))
+		              g (name text, role text, privilege text, grantable boolean, grantor text)
+	), holders (name, privilege, role, depth) AS (
+		-- A REVOKE takes away only what the same role has granted. So each grantor grants again, once it has got its own grant option.
+		SELECT name, privilege, role, 1 FROM grants WHERE grantable AND grantor IS NULL
+		UNION
+		SELECT g.name, g.privilege, g.role, depth + 1 FROM holders h JOIN grants g ON (g.name, g.privilege, g.grantor) IS NOT DISTINCT FROM (h.name, h.privilege, h.role)
+		WHERE grantable AND depth < (SELECT count(*) FROM grants WHERE grantable)
+	), present_built_in AS (
+		SELECT pg_get_userbyid(roleid)::text AS role, pg_get_userbyid(member)::text AS member FROM pg_auth_members
+		WHERE pg_get_userbyid(member) ~ '^pg_' AND pg_get_userbyid(roleid) ~ '^pg_' AND $1::jsonb ? 'built_in_members'
+	), wanted_built_in AS (
+		SELECT * FROM jsonb_to_recordset($1::jsonb -> 'built_in_members') m (role text, member text)
 	)
 	SELECT statement FROM (
 		SELECT 1, format('%s ROLE %I %s CONNECTION LIMIT %s PASSWORD %L %s; COMMENT ON ROLE %2$I IS %7$L',
@@ -110,7 +140,11 @@ const roleStatements = `
 		FROM memberships m, server, LATERAL (
 			SELECT min(depth) AS depth FROM admins a WHERE has_options AND NOT by_bootstrap AND (a.role, name) = (m.role, grantor)) chain
 		UNION ALL
-		-- Privileges on what is not dropped with the replicated schemas. The dump grants those on PostgreSQL's own objects again.
+		SELECT 2, format('REVOKE %I FROM %I', role, member) FROM (TABLE present_built_in EXCEPT TABLE wanted_built_in) surplus
+		UNION ALL
+		SELECT 3, format('GRANT %I TO %I', role, member) FROM (TABLE wanted_built_in EXCEPT TABLE present_built_in) lacking
+		UNION ALL
+		-- Privileges on what is not dropped with the replicated schemas. The dump grants those on PostgreSQL's and Tidemark's own objects again.
 		SELECT 4, format('REVOKE ALL ON %s %s FROM %I CASCADE', word, identity, rolname)
 		FROM pg_shdepend JOIN replaced r ON r.oid = refobjid JOIN (VALUES
 			('pg_class'::regclass, 'TABLE'), ('pg_proc', 'ROUTINE'), ('pg_type', 'TYPE'), ('pg_namespace', 'SCHEMA'), ('pg_language', 'LANGUAGE'),
@@ -118,18 +152,26 @@ const roleStatements = `
 		WHERE deptype = 'a' AND NOT stray AND dbid IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) AND CASE word
 			WHEN 'DATABASE' THEN identity = quote_ident(current_database())
 			WHEN 'PARAMETER' THEN true
-			ELSE objid < 16384 END
+			WHEN 'LANGUAGE' THEN objid < 16384 AND (objid <> 14 OR $1::jsonb ? 'sql_users')
+			ELSE objid < 16384 OR schema = 'tidemark' END
+		UNION ALL
+		SELECT * FROM (` + resetPublic + `) public
+		UNION ALL
+		SELECT 4, format('REVOKE ALL ON LANGUAGE %I FROM PUBLIC', lanname) FROM pg_language
+		WHERE oid = 14 AND NOT $1::jsonb -> 'sql_users' @> '[{"role": null}]'
 		UNION ALL
 		SELECT 4, format('REVOKE ALL ON PARAMETER %I FROM PUBLIC', parname) FROM pg_parameter_acl
 		UNION ALL
 		SELECT 5, format('ALTER DATABASE %I OWNER TO %I; REVOKE ALL ON DATABASE %1$I FROM PUBLIC; COMMENT ON DATABASE %1$I IS %3$L',
 			current_database(), $1::jsonb ->> 'owner', $1::jsonb ->> 'comment')
 		UNION ALL
-		SELECT 6, format('GRANT %s ON %s TO %s %s', privilege,
-			coalesce('PARAMETER ' || quote_ident(name), 'DATABASE ' || quote_ident(current_database())),
+		SELECT 6 + coalesce(depth / (depth + 1.0), 0), format('SET LOCAL ROLE %s; GRANT %s ON %s TO %s %s; SET LOCAL ROLE NONE',
+			CASE WHEN depth IS NULL THEN 'NONE' ELSE quote_ident(grantor) END, privilege,
+			coalesce('PARAMETER ' || quote_ident(name), (SELECT 'LANGUAGE ' || quote_ident(lanname) FROM pg_language WHERE oid = 14 AND privilege = 'USAGE'),
+			         'DATABASE ' || quote_ident(current_database())),
 			coalesce(quote_ident(role), 'PUBLIC'), CASE WHEN grantable THEN 'WITH GRANT OPTION' END)
-		FROM jsonb_to_recordset(($1::jsonb -> 'grants') || ($1::jsonb -> 'parameters')) g (name text, role text, privilege text, grantable boolean)
-		WHERE privilege IN ('CREATE', 'CONNECT', 'TEMPORARY', 'SET', 'ALTER SYSTEM')
+		FROM grants g, LATERAL (SELECT min(depth) AS depth FROM holders h WHERE (g.name, g.privilege, g.grantor) IS NOT DISTINCT FROM (h.name, h.privilege, h.role)) chain
+		WHERE privilege IN ('CREATE', 'CONNECT', 'TEMPORARY', 'SET', 'ALTER SYSTEM', 'USAGE')
 		UNION ALL
 		SELECT 7, format('DO %L', format($$
 			BEGIN

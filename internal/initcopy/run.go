@@ -2,6 +2,7 @@ package initcopy
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -160,7 +161,7 @@ func (c *copier) copyTables(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("could not get a snapshot from the twin: %w", err)
 	}
-	if err := database.RequireLocale(ctx, c.Conn, c.Server.Name, database.Locale(plan.Locale)); err != nil {
+	if err := cmp.Or(database.RequireMajor(ctx, c.Conn, c.Server.Name, plan.Major), database.RequireLocale(ctx, c.Conn, c.Server.Name, database.Locale(plan.Locale))); err != nil {
 		_, _ = c.client.Release(ctx, &wire.SeedRelease{Twin: c.TwinID, Handle: plan.Handle, Failed: true}) // else it expires
 		return err
 	}

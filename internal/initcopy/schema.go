@@ -33,6 +33,8 @@ type step struct {
 	Number                         int
 	Kind, Schema, Name, Owner, SQL string
 	KeyChoices                     string
+	// passages are SQL again, with the notes that it was stored with. They are nil if it had none.
+	passages []passage
 }
 
 // way is how a step is run. The zero value runs it as the superuser, with the search path that pg_dump wrote it for.
@@ -40,10 +42,13 @@ type way struct {
 	asOwner bool
 	// ownersPath appends the owner's search path.
 	ownersPath bool
-	// lendSchema lets the owner create in the step's schema, for the one transaction. A dump grants that only after its last table.
+	// lendSchema lets the owner create in the step's schema, and use the others that the step names, for the one transaction.
+	// A dump grants that only after its last table.
 	lendSchema bool
 	// passOverCode spares the step an application's code that would find the tables empty. See tidemark.pass_over_code.
 	passOverCode bool
+	// hideRivals leaves a call only the function that it has on the primary. See meaning.
+	hideRivals bool
 }
 
 // try runs a step in the first way that works. attempt must change nothing if it fails.
@@ -51,8 +56,17 @@ type way struct {
 // A step that would evaluate an application's code is refused to the superuser, and is then run as the object's owner. PostgreSQL
 // also inlines or folds the functions in a generated column, a check, an exclusion constraint or a partition key, and their bodies may
 // name others without a schema. Only a step that fails for that gets the owner's path, since its own names are meant for none.
+//
+// Rivals are hidden last, since the body of a function that the step runs may call one.
 func (s step) try(attempt func(way) error) error {
-	var w way
+	err := s.tryFrom(way{}, attempt)
+	if MayComeFromCode(err) && slices.ContainsFunc(s.passages, func(p passage) bool { return len(p.Rivals) > 0 }) {
+		return s.tryFrom(way{hideRivals: true}, attempt)
+	}
+	return err
+}
+
+func (s step) tryFrom(w way, attempt func(way) error) error {
 	for {
 		err := attempt(w)
 		switch code := database.ServerError(err).Code; {
@@ -63,7 +77,8 @@ func (s step) try(attempt func(way) error) error {
 		case slices.Contains(undefinedName, code) && !w.ownersPath && s.Owner != "" && s.Schema != "":
 			w.ownersPath = true
 		case MayComeFromCode(err) && !w.passOverCode:
-			w = way{passOverCode: true} // With no code to run, it may not need its owner, who may lack the right to create it.
+			// With no code to run, it may not need its owner, who may lack the right to create it.
+			w = way{passOverCode: true, hideRivals: w.hideRivals}
 		default:
 			return err
 		}
@@ -120,7 +135,11 @@ func storeSteps(ctx context.Context, tx pgx.Tx, steps []*wire.CopyStep) error {
 
 func pendingSteps(ctx context.Context, q database.Querier, beforeRows bool) ([]step, error) {
 	rows, _ := q.Query(ctx, `SELECT number, kind, schema, name, owner, sql, key_choices FROM tidemark.copy_steps WHERE before_rows = $1 ORDER BY number`, beforeRows)
-	return pgx.CollectRows(rows, pgx.RowToStructByPos[step])
+	steps, err := pgx.CollectRows(rows, pgx.RowToStructByPos[step])
+	for i := 0; i < len(steps) && err == nil; i++ {
+		err = steps[i].takeNotes()
+	}
+	return steps, err
 }
 
 // runSteps runs the stored steps that come before the rows, or after. Adjacent indexes are built side by side.
@@ -155,6 +174,9 @@ func (c *copier) runSteps(ctx context.Context, stage string, beforeRows bool) er
 
 // manner is the same for steps that may be run as one lot.
 func (s step) manner() string {
+	if s.passages != nil {
+		return "" // it changes rows of the catalog that another step may change too, or need as they are
+	}
 	switch s.Kind {
 	case "INDEX", "CONSTRAINT", "EXTENSION":
 		return s.Kind
@@ -211,13 +233,50 @@ func (s step) queue(statements *pgx.Batch, w way) {
 		s.queueMarks(statements)
 		return
 	}
+	if s.passages == nil {
+		s.queueText(statements, w, s.SQL)
+	}
+	for _, p := range s.passages {
+		p.queue(statements, w.hideRivals, func(sql string) { s.queueText(statements, w, sql) })
+	}
+}
+
+// lendSchemas notes the privileges that it changes, for takeBackSchemas. A REVOKE would also take what the role had before.
+const (
+	lendSchemas = `
+		WITH lent AS (
+			UPDATE pg_namespace n SET nspacl = coalesce(n.nspacl, acldefault('n', n.nspowner))
+			       || ARRAY(SELECT makeaclitem(r.oid, n.nspowner, privilege, false) FROM unnest('{USAGE,CREATE}'::text[]) privilege
+			                WHERE privilege = 'USAGE' OR n.nspname = $2)
+			FROM pg_authid r, pg_namespace was WHERE rolname = $1 AND was.oid = n.oid AND (n.nspname = $2 OR quote_ident(n.nspname) = ANY ($3))
+			RETURNING was.oid, was.nspacl)
+		SELECT set_config('tidemark_copy.privileges', coalesce(jsonb_object_agg(oid, nspacl::text), '{}')::text, true) FROM lent`
+	takeBackSchemas = `
+		UPDATE pg_namespace SET nspacl = value::aclitem[] FROM jsonb_each_text(current_setting('tidemark_copy.privileges')::jsonb) WHERE oid = key::oid`
+)
+
+// qualifiers gives the names that stand before a dot in a statement, as they are spelled there.
+func qualifiers(sql string) (names []string) {
+	rewrite(sql, true, func(terms []term) []term {
+		terms = joinQuoted(terms)
+		for i := 1; i < len(terms); i++ {
+			if terms[i].text == "." {
+				names = append(names, terms[i-1].text)
+			}
+		}
+		return terms
+	})
+	return names
+}
+
+func (s step) queueText(statements *pgx.Batch, w way, sql string) {
 	var owner *string
 	if w.asOwner {
 		owner = &s.Owner
 	}
 	if w.lendSchema {
-		statements.Queue(`GRANT ALL ON SCHEMA ` + pgx.Identifier{s.Schema}.Sanitize() + ` TO ` + pgx.Identifier{s.Owner}.Sanitize())
-		defer statements.Queue(`REVOKE ALL ON SCHEMA ` + pgx.Identifier{s.Schema}.Sanitize() + ` FROM ` + pgx.Identifier{s.Owner}.Sanitize())
+		statements.Queue(lendSchemas, s.Owner, s.Schema, qualifiers(sql))
+		defer statements.Queue(takeBackSchemas)
 	}
 	if w.ownersPath {
 		statements.Queue(`SELECT set_config('search_path', 'pg_catalog, ' || tidemark.owners_path($1, $2), true)`, s.Owner, s.Schema)
@@ -229,9 +288,9 @@ func (s step) queue(statements *pgx.Batch, w way) {
 		defer statements.Queue(`SELECT tidemark.heed_code()`)
 	}
 	if s.KeyChoices == "" {
-		statements.Queue(`SELECT tidemark.run_dumped($1, $2)`, s.SQL, owner)
+		statements.Queue(`SELECT tidemark.run_dumped($1, $2)`, sql, owner)
 	} else {
-		statements.Queue(`SELECT tidemark.run_dumped_key($1, $2, $3::text::jsonb)`, s.SQL, owner, s.KeyChoices)
+		statements.Queue(`SELECT tidemark.run_dumped_key($1, $2, $3::text::jsonb)`, sql, owner, s.KeyChoices)
 	}
 }
 

@@ -1,6 +1,7 @@
 package initcopy
 
 import (
+	"fmt"
 	"iter"
 	"slices"
 	"strings"
@@ -9,13 +10,34 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// splitScript cuts pg_dump's plain output into its entries, at the comment that heads each one. It drops the settings
+// script is a dump that is being amended.
+type script struct {
+	steps []*wire.CopyStep
+	// of finds the step that creates an object. Its name would not, since a heading neither quotes names nor keeps their line breaks.
+	of map[address]*wire.CopyStep
+}
+
+// address is an object's catalog and its OID, on the server that is dumped.
+type address struct{ class, oid uint32 }
+
+// The OIDs of catalogs are the same on every server.
+const (
+	pgType       = 1247
+	pgProc       = 1255
+	pgClass      = 1259
+	pgAttrdef    = 2604
+	pgConstraint = 2606
+)
+
+// splitScript cuts pg_dump's verbose output into its entries, at the comment that heads each one. It drops the settings
 // before the first, and psql's commands.
 //
 // It follows SQL's quoting, because a function's body or a string may hold text that looks like a heading, and what
 // followed that text would be run by a superuser. odd is for parseHeading.
-func splitScript(script string, odd oddNames) ([]*wire.CopyStep, error) {
+func splitScript(text string, odd oddNames) (*script, error) {
 	var steps []*wire.CopyStep
+	var next address
+	of := map[address]*wire.CopyStep{}
 	var sql strings.Builder
 	finish := func() {
 		if len(steps) > 0 {
@@ -23,7 +45,7 @@ func splitScript(script string, odd oddNames) ([]*wire.CopyStep, error) {
 		}
 		sql.Reset()
 	}
-	for rest := script; rest != ""; {
+	for rest := text; rest != ""; {
 		n := tokenLength(rest)
 		if n < 0 {
 			return nil, problem.New(DumpFailed, "cannot parse pg_dump's output: a quotation has no end")
@@ -37,12 +59,19 @@ func splitScript(script string, odd oddNames) ([]*wire.CopyStep, error) {
 			}
 			finish()
 			steps = append(steps, step)
+			if next.class != 0 {
+				of[next], next = step, address{}
+			}
+		} else if strings.HasPrefix(token, "-- TOC entry ") {
+			if _, err := fmt.Sscanf(token, "-- TOC entry %d (class %d OID %d)", new(int), &next.class, &next.oid); err != nil {
+				return nil, problem.New(DumpFailed, "cannot parse pg_dump's output: %q names no object", token)
+			}
 		} else if !strings.HasPrefix(token, "--") && token[0] != '\\' {
 			sql.WriteString(token)
 		}
 	}
 	finish()
-	return steps, nil
+	return &script{steps, of}, nil
 }
 
 // tokenLength measures the comment, quotation, word or single byte that s starts with. It is -1 if that has no end.

@@ -3,7 +3,17 @@ package initcopy
 import (
 	"strings"
 	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/wire"
 )
+
+func splitSteps(text string, odd oddNames) ([]*wire.CopyStep, error) {
+	dump, err := splitScript(text, odd)
+	if err != nil {
+		return nil, err
+	}
+	return dump.steps, nil
+}
 
 func TestOnlyRealHeadingsSplitTheScript(t *testing.T) {
 	t.Parallel()
@@ -14,14 +24,14 @@ func TestOnlyRealHeadingsSplitTheScript(t *testing.T) {
 		"CREATE FUNCTION f() AS $_$ $$ ' " + forged + "$_$;",
 		"CREATE FUNCTION f(a$b$ int) RETURN ($1 || '" + forged + "$1$b$');",
 	} {
-		steps, err := splitScript("\\restrict key\nSET x = 1;\n-- Name: a; Type: TABLE; Schema: s; Owner: app\n--\n\n"+sql+
+		steps, err := splitSteps("\\restrict key\nSET x = 1;\n-- Name: a; Type: TABLE; Schema: s; Owner: app\n--\n\n"+sql+
 			"\n\n--\n-- Name: b; Type: CAST; Schema: -; Owner: -\n--\nCREATE CAST;\n\\unrestrict key\n", oddNames{})
 		if err != nil || len(steps) != 2 || steps[0].Sql != sql || steps[0].Name != "s.a" || steps[0].Owner != "app" ||
 			steps[1].Sql != "CREATE CAST;" || steps[1].Owner != "" {
 			t.Errorf("%q gave %v, %v", sql, steps, err)
 		}
 	}
-	steps, err := splitScript("-- Name: x; Type: EXTENSION; Schema: -; Owner: -; Type: TABLE; Schema: s; Owner: app\n", oddNames{})
+	steps, err := splitSteps("-- Name: x; Type: EXTENSION; Schema: -; Owner: -; Type: TABLE; Schema: s; Owner: app\n", oddNames{})
 	if err != nil || steps[0].Kind != "TABLE" || steps[0].Owner != "app" {
 		t.Errorf("a table's name passed for its kind: %v, %v", steps, err)
 	}
@@ -48,4 +58,12 @@ func TestThePasswordStaysOffTheCommandLine(t *testing.T) {
 			t.Errorf("%s gave %q and %q", conninfo, rest, password)
 		}
 	}
+}
+
+func FuzzParseTrees(f *testing.F) {
+	f.Add(`({CASEEXPR :arg {VAR :varno 1} :args ({CASEWHEN :expr {OPEXPR :opno 96}}) :name a\ b})`)
+	f.Fuzz(func(_ *testing.T, text string) {
+		trees, _ := parseTrees(text)
+		tree{items: trees}.eachNode((&uses{}).add)
+	})
 }

@@ -82,6 +82,20 @@ func TestTheCopyHasTheSchemaRolesAndRows(t *testing.T) {
 	w.mustBeEqual()
 }
 
+func TestANewCopyRetiresThePublicationsOfWhatItReplaces(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `CREATE TABLE t (id int)`)
+	w.finish()
+	w.onStandby(`CREATE PUBLICATION named FOR TABLE public.t; CREATE PUBLICATION schema FOR TABLES IN SCHEMA public;
+		CREATE PUBLICATION everything FOR ALL TABLES; CREATE PUBLICATION unrelated`)
+	conn, term := w.takeTerm()
+	pgtest.Must(t, initcopy.Reset(t.Context(), conn, term))
+	w.finish()
+	if live := w.ask(`(SELECT string_agg(pubname, ' ') FROM pg_publication WHERE pubname NOT LIKE 'retired%')`); live != "unrelated" {
+		t.Errorf("these publications are still served: %s", live)
+	}
+}
+
 func TestAnIdentitySequenceKeepsATypeThatIsNotItsColumns(t *testing.T) {
 	t.Parallel()
 	w := startTwins(t, `

@@ -125,7 +125,7 @@ func takeSnapshot(ctx context.Context, server config.Server, folder string, shie
 			s.plan.Pages[id] = 1 // so that the standby asks for all of it as one piece
 		}
 	}
-	if err := guard.QueryRow(ctx, `SELECT tidemark.clock(), `+database.LocaleSQL).Scan(&s.plan.Clock, &s.plan.Locale); err != nil {
+	if err := guard.QueryRow(ctx, `SELECT tidemark.clock(), `+database.MajorSQL+`, `+database.LocaleSQL).Scan(&s.plan.Clock, &s.plan.Major, &s.plan.Locale); err != nil {
 		return nil, err
 	}
 	// Else a promoted replica could lack commits that the snapshot saw, and give out their transaction ids again.
@@ -181,9 +181,13 @@ func (s *snapshot) describe(ctx context.Context, server config.Server, folder st
 	}
 	var detaching []string
 	schema := s.plan.Schema
+	updated, err := database.Updated(ctx, s.holder)
+	if err != nil {
+		return err
+	}
 	if err := s.holder.QueryRow(ctx, `
 		SELECT pg_export_snapshot(), pg_current_snapshot()::text, to_regnamespace('public') IS NOT NULL,
-		       ARRAY(SELECT inhrelid::regclass::text FROM pg_inherits WHERE inhdetachpending LIMIT 5), (`+readRoles+`)`).
+		       ARRAY(SELECT inhrelid::regclass::text FROM pg_inherits WHERE inhdetachpending LIMIT 5), (`+readRoles+`)`, updated).
 		Scan(&s.export, &s.plan.Snapshot, &schema.HasPublic, &detaching, &schema.Roles); err != nil {
 		return err
 	}
@@ -218,7 +222,7 @@ func (s *snapshot) describe(ctx context.Context, server config.Server, folder st
 	}); err != nil {
 		return err
 	}
-	_, err := s.holder.Exec(ctx, `ROLLBACK TO unlocked`)
+	_, err = s.holder.Exec(ctx, `ROLLBACK TO unlocked`)
 	if err != nil {
 		return err
 	}

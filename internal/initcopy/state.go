@@ -77,6 +77,7 @@ func Reset(ctx context.Context, conn *pgx.Conn, term history.Term) error {
 		return err
 	}
 	statements := term.Statements()
+	statements.Queue(retirePublications)
 	// An older snapshot finds these empty too, so a read at D fails rather than miss its history.
 	statements.Queue(`TRUNCATE tidemark.batches, tidemark.history, tidemark.commits, tidemark.turns, tidemark.dropped_columns`)
 	statements.Queue(`DELETE FROM tidemark.sums`)

@@ -10,6 +10,11 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
+// ImpliedMember is a condition on a row of pg_depend that makes an object an extension's member. It holds for a type that comes with
+// another object, as an array or a table's row type does. Only from version 17 on are all of those listed.
+const ImpliedMember = `(classid = 'pg_type'::regclass AND EXISTS (
+	SELECT FROM pg_depend whole WHERE (whole.classid, whole.objid, whole.deptype) = (pg_depend.classid, pg_depend.objid, 'i')))`
+
 // An extension's script gives its objects comments, options, indexes and more, and the primary may have changed or dropped any of
 // them since. It cannot tell which, because only running the script shows what that makes. So the primary lists how they all
 // stand, as traits. The server that has just run the script lists its own, and mends the ones that differ.
@@ -24,7 +29,7 @@ const KindTraits = "EXTENSION TRAITS"
 const traitsOfExtensions = `
 	WITH members AS (
 		SELECT extname, classid, objid FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
-		WHERE refclassid = e.tableoid AND deptype = 'e' AND extname = ANY ($1)
+		WHERE refclassid = e.tableoid AND deptype = 'e' AND extname = ANY ($1) AND NOT ` + ImpliedMember + `
 	), relations AS (
 		SELECT extname, c.oid, c.oid::regclass::text AS name, relkind, reloptions FROM members JOIN pg_class c ON (c.tableoid, c.oid) = (classid, objid)
 	), traits (extension, trait, statement, removal) AS (

@@ -3,7 +3,6 @@ package initcopy_test
 import (
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -33,9 +32,6 @@ const tariffScript = `
 
 func startTwinsWithTariffs(t *testing.T) *twins {
 	w := newTwins(t)
-	if !slices.ContainsFunc(w.primary.Install.Settings, func(line string) bool { return strings.HasPrefix(line, "extension_destdir") }) {
-		t.Skip("this needs Debian's PostgreSQL")
-	}
 	for _, server := range []*pgtest.Server{w.primary, w.standby} {
 		base := filepath.Join(server.Install.ExtensionDir, "tariffs")
 		pgtest.Must(t, os.WriteFile(base+".control", []byte("default_version = '1'"), 0o644))

@@ -285,6 +285,9 @@ func (n oneNode) promoteSecond(node string) {
 		pgtest.Eventually(t, replica+" has caught up", func() bool { return n.is(replica, "pg_last_wal_replay_lsn() >= $1::text::pg_lsn", end) })
 	}
 	pgtest.Must(t, n.Kill(ctx, first))
+	if first == primary { // its successor waits for its partner, which is one of these
+		pgtest.Must(t, n.Start(ctx, "coordinator:east"))
+	}
 	pgtest.Must(t, n.Resume(ctx, "agent:"+second, "agent:"+third))
 	n.exec(second, "SELECT pg_promote(true, 120)")
 	n.awaitLeader(second)
@@ -312,6 +315,9 @@ func TestAServerTakesOverFromADeadOneWhoseTimelineHasTheSameNumber(t *testing.T)
 	pgtest.Must(t, n.Start(ctx, "coordinator:all"))
 	n.awaitPoint("east-n0-a")
 
+	pgtest.Eventually(t, "the primary has a partner again", func() bool {
+		return n.write(primary) == nil && n.is(primary, "partner <> '' AND NOT unheard FROM tidemark.hearing()")
+	})
 	promoteTwo("east-n0")
 	n.doWithoutReplicas("east-n0-c")
 	n.awaitLeader("east-n0-c")

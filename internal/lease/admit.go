@@ -79,7 +79,7 @@ func Admit(ctx context.Context, env Env, conn *pgx.Conn, role fleet.Role) (store
 		}
 		var confirmed bool
 		if server.Cluster == role.Primary {
-			if confirmed, err = requireAllHeard(ctx, env, conn, role, candidate, incumbent); err != nil {
+			if confirmed, err = requireLastWord(ctx, env, conn, role, candidate, incumbent); err != nil {
 				return store.Leader{}, err
 			}
 		}
@@ -109,11 +109,25 @@ func Readmit(ctx context.Context, env Env, conn *pgx.Conn, role fleet.Role, last
 }
 
 // pinRole makes the server remember the newest role record that it has heard of, and refuses one that is older.
-func pinRole(ctx context.Context, q database.Querier, o Observation, role fleet.Role) error {
+func pinRole(ctx context.Context, conn *pgx.Conn, o Observation, role fleet.Role) error {
 	if err := checkRole(o, role); err != nil || role.Version().Compare(o.Known) <= 0 {
 		return err
 	}
-	return database.PinRole(ctx, q, role)
+	if o.Side != fleet.Standby {
+		return database.PinRole(ctx, conn, role)
+	}
+	// A standby goes on while its replica is away. A replica that has missed a pause or a resumption knows all that says who may
+	// write, and who the members are. So only those do not wait for it.
+	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+		_, err := tx.Exec(ctx, `
+			SELECT set_config('synchronous_commit', 'local', true) FROM tidemark.pins
+			WHERE (identity_since, highest_epoch, reign, changes - coalesce((role ->> 'pause_changes')::int, 0)) = ($1, $2, $3, $4)`,
+			int64(role.Identity.Since), int64(role.Epoch), int64(role.Reign), role.Version().Changes-role.PauseChanges)
+		if err != nil {
+			return err
+		}
+		return database.PinRole(ctx, tx, role)
+	})
 }
 
 // The reasons for which a server may not lead.
@@ -144,7 +158,7 @@ func MayLead(ctx context.Context, env Env, q database.Querier, role fleet.Role) 
 	if err := mayReplace(ctx, env, q, role, candidate, incumbent); err != nil || env.Server.Cluster != role.Primary {
 		return err
 	}
-	_, err = requireAllHeard(ctx, env, q, role, candidate, incumbent)
+	_, err = requireAllHeard(ctx, env, q, role, candidate, incumbent, recall(ctx, env, role, incumbent.Heard))
 	return err
 }
 

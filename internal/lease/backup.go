@@ -3,6 +3,7 @@ package lease
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -80,9 +81,14 @@ func backUp(ctx context.Context, env Env, wards []config.Server) error {
 	}
 }
 
+// standBy looks at a ward several times in each lease, and renews that once a third of it has passed.
 func (k *keeper) standBy(ctx context.Context) {
-	for {
-		pause := k.role.Lease / RenewalsPerLease
+	var probing sync.WaitGroup
+	defer probing.Wait()
+	env, lease := k.env, k.role.Lease
+	probing.Go(func() { probeWard(ctx, env, lease) })
+	for due := lease; ; {
+		pause := min(k.role.Lease/RenewalsPerLease, due)
 		var wanted bool
 		if k.commitsAwait {
 			wanted = k.awaitNeglectedCommit(ctx, pause)
@@ -93,13 +99,35 @@ func (k *keeper) standBy(ctx context.Context) {
 			return
 		case <-time.After(pause):
 		}
-		if wanted || k.runningLow(ctx) {
-			k.renew(ctx)
+		if !wanted {
+			due = k.untilLow(ctx)
+		}
+		if wanted || due <= 0 {
+			began := time.Now()
+			if due = k.role.Lease; k.renew(ctx) {
+				due = max(k.role.Lease/3-time.Since(began), retryAfter)
+			}
 		}
 	}
 }
 
-func (k *keeper) runningLow(ctx context.Context) bool {
+// probeWard notes that a ward answers, until ctx ends. A backup's own statements show that too, but they can wait for a lock
+// as long as a lease lasts, and the automatic failover would take that for silence. So when no ward has answered lately, this knocks.
+func probeWard(ctx context.Context, env Env, lease time.Duration) {
+	for supervise.Pause(ctx, lease/RenewalsPerLease) == nil {
+		if answered := env.Memory.wardAnswered.Load(); answered != nil && steadyNow().Sub(*answered) < lease/4 {
+			continue
+		}
+		knock, cancel := context.WithTimeout(ctx, lease/2)
+		if serverAnswers(knock, env) {
+			env.Memory.wardAnswered.Store(new(steadyNow()))
+		}
+		cancel()
+	}
+}
+
+// untilLow is how long the ward's lease needs no renewal. It is a whole lease if the ward could not be given one.
+func (k *keeper) untilLow(ctx context.Context) time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, k.role.Lease)
 	defer cancel()
 	k.commitsAwait = false
@@ -112,11 +140,14 @@ func (k *keeper) runningLow(ctx context.Context) bool {
 		k.env.Memory.wardAnswered.Store(new(steadyNow()))
 	}
 	if err != nil || replica {
-		return false
+		return k.role.Lease
 	}
 	asked := time.Now()
 	o, err := Observe(ctx, k.conn, k.env.Server.Name)
 	k.env.Memory.sawLease(k.role, asked, o.State)
-	k.commitsAwait = o.CommitsAwait || o.Hearing.Unheard || o.Leased && !o.Hearing.HasReplica && o.Hearing.Partner == ""
-	return err == nil && o.LeaseLeft < k.role.Lease*2/3
+	k.commitsAwait = o.CommitsAwait || o.Hearing.Unheard || o.Leased && o.Hearing.Partner == ""
+	if err != nil {
+		return k.role.Lease
+	}
+	return o.LeaseLeft - k.role.Lease*2/3
 }

@@ -16,39 +16,48 @@ import (
 )
 
 // That no partner knows of a commit which a disk lacks proves nothing, unless the one who heard last has answered, and remembers.
-// These functions say why that is in doubt, or give "".
+// These functions say why that is in doubt.
+
+// doubt is zero if there is none.
+type doubt struct {
+	why string
+	// passing says that somebody does not answer, and may yet settle it.
+	passing bool
+}
 
 func isSilent(r partner.Recollection) bool { return r.Silent }
 
-func silence(name string) string { return fmt.Sprintf("%q does not answer", name) }
+func silence(name, remark string) doubt {
+	return doubt{why: fmt.Sprintf("%q does not answer%s", name, remark), passing: true}
+}
 
-// doubtOfPartners looks at those whom etcd names. Their editions count only if they attended this very server.
-func doubtOfPartners(said []partner.Recollection, heard store.Heard, sameServer bool) string {
+// doubtOfPartners looks at those whom etcd names.
+func doubtOfPartners(said []partner.Recollection, heard store.Heard) (d doubt) {
 	for _, r := range said {
-		switch recorded := partner.Edition(heard.Editions[r.By]); {
+		switch {
 		case !slices.Contains(heard.Partners, r.By):
 		case r.Silent:
-			return silence(r.By)
-		case sameServer && recorded != 0 && !r.Edition.Continues(recorded):
-			return fmt.Sprintf("its partner %q has lost its notes", r.By)
+			return silence(r.By, "")
+		case !r.Remembers(partner.Edition(heard.Editions[r.By])):
+			d.why = fmt.Sprintf("its partner %q has lost its notes", r.By)
 		}
 	}
-	return ""
+	return d
 }
 
 // doubtWithoutRecord is for an etcd that knows of no renewal. If the node has had a lease all the same, etcd has been rebuilt, and any
 // candidate may have been the partner.
-func doubtWithoutRecord(ctx context.Context, env Env, q database.Querier, role fleet.Role, o Observation, said []partner.Recollection) (string, error) {
-	hadPartner := len(said) > 0 && o.Side == fleet.Primary && o.Epoch >= role.Reign && len(WardsOfAgent(env.Config, env.Server)) == 0
+func doubtWithoutRecord(ctx context.Context, env Env, q database.Querier, role fleet.Role, o Observation, said []partner.Recollection) (doubt, error) {
+	hadPartner := len(said) > 0 && o.Side == fleet.Primary && o.Epoch >= role.Reign
 	if !hadPartner || o.Leased {
-		return "", nil
+		return doubt{}, nil
 	}
 	var last string
 	var edition int64
 	if err := q.QueryRow(ctx, `SELECT partner, edition FROM tidemark.lease_disk_in_doubt()`).Scan(&last, &edition); errors.Is(err, pgx.ErrNoRows) {
-		return "", nil
+		return doubt{}, nil
 	} else if err != nil {
-		return "", err
+		return doubt{}, err
 	}
 	return doubtOfCandidates(said, store.Heard{Partners: []string{last}, Editions: map[string]int64{last: edition}}, o.Vouched), nil
 }
@@ -57,17 +66,17 @@ func doubtWithoutRecord(ctx context.Context, env Env, q database.Querier, role f
 const vouchedLead = 2 * time.Second
 
 // doubtOfCandidates goes by the disk's own record of its partner. If the disk is old, any candidate may have taken over since.
-func doubtOfCandidates(said []partner.Recollection, onDisk store.Heard, vouched fleet.Timestamp) string {
+func doubtOfCandidates(said []partner.Recollection, onDisk store.Heard, vouched fleet.Timestamp) doubt {
 	if away := slices.IndexFunc(said, isSilent); away >= 0 {
-		return silence(said[away].By) + ", which may have been its partner"
+		return silence(said[away].By, ", which may have been its partner")
 	}
 	if !slices.ContainsFunc(said, func(r partner.Recollection) bool { return len(r.Notes) > 0 }) {
-		return "nobody has notes of its commits"
+		return doubt{why: "nobody has notes of its commits"}
 	}
 	for _, r := range said {
 		if vouched.Sub(r.KeptSince) < vouchedLead {
-			return fmt.Sprintf("%q, which may have been its partner, has lost its notes", r.By)
+			return doubt{why: fmt.Sprintf("%q, which may have been its partner, has lost its notes", r.By)}
 		}
 	}
-	return doubtOfPartners(said, onDisk, true)
+	return doubtOfPartners(said, onDisk)
 }

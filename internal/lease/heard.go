@@ -7,31 +7,24 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"sync"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/partner"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
-	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
-// A second machine has heard of every commit that a primary's server acknowledged under a lease: a replica, a partner or etcd. Each
+// A second machine has heard of every commit that a primary's server acknowledged under a lease: the node's partner, or etcd. Each
 // can name a life and a position. So a disk holds all those commits if its log, when that life ended, reached every such position.
+// That goes for any disk, whether its server was restarted or promoted, and whether it is to lead or to list what a failover lost.
 // model/hearing.pml checks this rule.
 
-// Unconfirmed is the code for a primary's server that has crashed with its machine, while the one that knows its last commit is away
+// Unconfirmed is the code for a primary's server whose last life went down with its machine, while the one that knows its last commit is away
 // or has forgotten.
 const Unconfirmed problem.Code = "disk_unconfirmed"
-
-// replicaCatchesUp is how long a replica may seem to be ahead of a sound disk. It has then replayed the first records of the
-// server's new life, and not yet the commit that names that life.
-const replicaCatchesUp = 2 * time.Second
 
 // lifeEnd is what a disk knows of the end of a life.
 type lifeEnd struct {
@@ -82,46 +75,50 @@ func lacksRecorded(ctx context.Context, q database.Querier, heard store.Heard) (
 	return end.lack(heard.Through, "etcd"), nil
 }
 
-// FormerPrimaryLacks is Lacks for a server whose reign, that of role, has ended. It asks the partners too, and waits for none.
+// FormerPrimaryLacks is Lacks for a server whose reign, that of role, has ended. It asks the partners and the replicas too. A disk
+// for which nobody can vouch any more counts as lacking. While one who could is silent, the error has the code Unconfirmed.
 func FormerPrimaryLacks(ctx context.Context, env Env, q database.Querier, role fleet.Role, o Observation, incumbent store.Incumbent) (string, error) {
-	lack, err := Lacks(ctx, q, o, incumbent)
-	if lack == "" && err == nil {
-		lack, _, err = lacksHeard(ctx, env, q, role, incumbent.Heard)
+	if lack, err := Lacks(ctx, q, o, incumbent); lack != "" || err != nil {
+		return lack, err
 	}
-	return lack, err
+	found, err := inquire(ctx, env, q, role, o, incumbent, recall(ctx, env, role, incumbent.Heard))
+	if err == nil && found.doubt.passing && !env.TakeDisk {
+		return "", problem.New(Unconfirmed, "cannot tell yet whether server %q has all that its node acknowledged: its machine has restarted, and %s", env.Server.Name, found.doubt.why).
+			WithHint("Start what is away. If its machine is lost for good, start it on another.")
+	}
+	return cmp.Or(found.lack, found.doubt.why), err
 }
 
-// lacksHeard says how a disk falls short of what its node's partners have heard in role's reign, or gives "" if it does not. It also
-// gives what the candidates said. It needs nothing of etcd, which may have been restored: heard only names more whom to ask.
-func lacksHeard(ctx context.Context, env Env, q database.Querier, role fleet.Role, heard store.Heard) (lack string, all []partner.Recollection, err error) {
+// lacksHeard says how a disk falls short of what its node's partners say that they have heard, or gives "" if it does not.
+func lacksHeard(ctx context.Context, q database.Querier, heard store.Heard, all []partner.Recollection) (string, error) {
 	lastLeased, err := endOfLife(ctx, q, heard.Life)
 	if err != nil {
-		return "", nil, err
+		return "", err
 	}
-	all = recall(ctx, env, role, heard)
 	for _, said := range all {
 		for _, note := range said.Notes {
 			var signed bool
 			if err := q.QueryRow(ctx, `SELECT tidemark.lease_signed($1, $2, $3, $4)`, note.Reign, note.Life, note.Through, note.Signature).Scan(&signed); err != nil {
-				return "", nil, err
+				return "", err
 			}
 			end, err := endOfLife(ctx, q, strconv.FormatInt(note.Life, 10))
 			if err != nil {
-				return "", nil, err
+				return "", err
 			}
 			// A former partner keeps its last note. If a later life has had a lease, an operator may have consented to go on without that.
 			if !signed || end.precedes(lastLeased) {
 				continue
 			}
 			if lack := end.lack(fleet.LSN(note.Through), fmt.Sprintf("its partner %q", said.By)); lack != "" {
-				return lack, nil, nil
+				return lack, nil
 			}
 		}
 	}
-	return "", all, nil
+	return "", nil
 }
 
-// recall asks nobody for a caller who has no transport. That one only forecasts what the server's agent will find.
+// recall needs nothing of etcd, which may have been restored: heard only names more whom to ask.
+// It asks nobody for a caller who has no transport. That one only forecasts what the server's agent will find.
 func recall(ctx context.Context, env Env, role fleet.Role, heard store.Heard) []partner.Recollection {
 	if env.Transport == nil {
 		return nil
@@ -131,149 +128,73 @@ func recall(ctx context.Context, env Env, role fleet.Role, heard store.Heard) []
 	return partner.Recall(ctx, env.Config, env.Transport, role, env.Server, heard.Partners)
 }
 
-// lacksReplicated compares a disk with what the node's replicas have replayed on its timeline, and lists the servers that are silent.
-// PostgreSQL would let a replica that is ahead of its leader acknowledge new commits that it does not have.
-func lacksReplicated(ctx context.Context, env Env, q database.Querier, timeline uint32) (lack string, silent []string, err error) {
-	servers := WardsOfAgent(env.Config, env.Server)
-	for patience := time.Now().Add(replicaCatchesUp); ; {
-		replicas := make([]replayed, len(servers))
-		var all sync.WaitGroup
-		for i, server := range servers {
-			all.Go(func() { replicas[i] = askReplayed(ctx, server.As(env.Server.Login)) })
-		}
-		all.Wait()
-		lack, silent = "", nil
-		for i, replica := range replicas {
-			if !replica.answers {
-				silent = append(silent, string(servers[i].Name))
-			}
-			// On an earlier timeline a replica may be ahead of the one that was promoted, by commits that nobody was told of.
-			if replica.timeline != timeline {
-				continue
-			}
-			end, err := endOfLife(ctx, q, replica.life)
-			if err != nil {
-				return "", nil, err
-			}
-			// A life that is unknown here is another server's, on a timeline with the same number. etcd knows if it had a lease.
-			if end.known && lack == "" {
-				lack = end.lack(replica.through, fmt.Sprintf("its replica %q", servers[i].Name))
-			}
-		}
-		if lack == "" || time.Now().After(patience) {
-			return lack, silent, nil
-		}
-		if err := supervise.Pause(ctx, retryAfter); err != nil {
-			return "", nil, err
-		}
-	}
+// findings are what the other machines say of a disk.
+type findings struct {
+	// lack says how it falls short. The rest is then not filled in.
+	lack string
+	// whole says that its own machine can tell that it has every commit. There is then no doubt.
+	whole bool
+	doubt doubt
+	// unanimous says that every candidate has answered, also those that etcd does not name.
+	unanimous bool
+	// ofReplicas says why a replica may be ahead of it.
+	ofReplicas doubt
 }
 
-// replayed is what a server says that it has of its leader's log. Only a replica has a timeline.
-type replayed struct {
-	answers  bool
-	life     string
-	through  fleet.LSN
-	timeline uint32
-}
-
-func askReplayed(ctx context.Context, server config.Server) (r replayed) {
-	ctx, cancel := context.WithTimeout(ctx, otherTimeout)
-	defer cancel()
-	conn, err := database.Connect(ctx, server, "admission")
-	if err != nil {
-		return r
+// inquire asks everybody who may know of a commit that a primary's disk lacks. said is what the partners have answered.
+func inquire(ctx context.Context, env Env, q database.Querier, role fleet.Role, o Observation, incumbent store.Incumbent, said []partner.Recollection) (found findings, err error) {
+	heard := incumbent.Heard
+	lack, err := lacksHeard(ctx, q, heard, said)
+	if lack != "" || err != nil {
+		return findings{lack: lack}, err
 	}
-	defer database.Close(conn)
-	if conn.PgConn().ParameterStatus("in_hot_standby") == "on" {
-		err = conn.QueryRow(ctx, `SELECT life, through, timeline FROM tidemark.lease_replayed()`).Scan(&r.life, &r.through, &r.timeline)
+	// A promotion begins a timeline on which nobody can be ahead. Asking would only wait for the old leader, which may be frozen.
+	if promoted := incumbent.Server != "" && incumbent.Timeline < o.Leader.Timeline; o.Side == fleet.Primary && !promoted {
+		if lack, found.ofReplicas, err = lacksReplicated(ctx, env, q, o.Leader.Timeline); lack != "" || err != nil {
+			return findings{lack: lack}, err
+		}
 	}
-	r.answers = err == nil || errors.Is(err, pgx.ErrNoRows)
-	return r
+	last, err := endOfLife(ctx, q, heard.Life)
+	if last.whole || err != nil {
+		return findings{whole: last.whole}, err
+	}
+	// Only a replica that has followed this very server can be ahead of it.
+	if heard.Life == "" || incumbent.Leased.Server != o.Leader.Server {
+		found.ofReplicas = doubt{}
+	}
+	found.unanimous = !slices.ContainsFunc(said, isSilent)
+	if heard.Life == "" {
+		found.doubt, err = doubtWithoutRecord(ctx, env, q, role, o, said)
+	} else {
+		found.doubt = doubtOfPartners(said, heard)
+	}
+	return found, err
 }
 
 // requireAllHeard refuses a server of the primary whose disk lacks a commit that a partner or a replica has heard of. It waits for one
 // that is silent or has forgotten, if that may have heard of the last commits and the server's own machine cannot tell.
 // confirmed says that no doubt is left.
-func requireAllHeard(ctx context.Context, env Env, q database.Querier, role fleet.Role, candidate Observation, incumbent store.Incumbent) (confirmed bool, err error) {
-	me, heard := candidate.Leader, incumbent.Heard
-	last, err := endOfLife(ctx, q, heard.Life)
-	if err != nil {
-		return false, err
-	}
-	lack, said, err := lacksHeard(ctx, env, q, role, heard)
-	doubt := doubtOfPartners(said, heard, incumbent.Leased.Server == me.Server)
-	if err == nil && heard.Life == "" {
-		doubt, err = doubtWithoutRecord(ctx, env, q, role, candidate, said)
-	}
-	// A replica that was promoted is itself the second machine. Asking would only wait for its old leader, which may be frozen.
-	promoted := incumbent.Server != "" && incumbent.Timeline < me.Timeline
-	if err == nil && lack == "" && !promoted && candidate.Side == fleet.Primary {
-		var away []string
-		lack, away, err = lacksReplicated(ctx, env, q, me.Timeline)
-		if heard.Life != "" && incumbent.Leased.Server == me.Server && len(away) > 0 {
-			doubt = cmp.Or(doubt, silence(away[0]))
-		}
+func requireAllHeard(ctx context.Context, env Env, q database.Querier, role fleet.Role, candidate Observation, incumbent store.Incumbent, said []partner.Recollection) (confirmed bool, err error) {
+	me := candidate.Leader.Server
+	found, err := inquire(ctx, env, q, role, candidate, incumbent, said)
+	why := cmp.Or(found.doubt.why, found.ofReplicas.why)
+	// A machine that runs both servers took the disk for whole at the promotion, which says nothing of later commits.
+	if d := doubtOfPartners(said, incumbent.Heard); d.passing && rivalMayGoOn(candidate, incumbent) {
+		why = d.why
 	}
 	switch {
 	case err != nil:
 		return false, err
-	case lack != "":
-		return false, oldDisk(me.Server).WithDetail("It is refused because %s.", lack)
-	case doubt != "" && !last.whole && !env.TakeDisk:
-		return false, problem.New(Unconfirmed, "cannot admit server %q yet: its machine has restarted, and %s", me.Server, doubt).
+	case found.lack != "":
+		return false, oldDisk(me).WithDetail("It is refused because %s.", found.lack)
+	case why != "" && !env.TakeDisk:
+		event := "its machine has restarted"
+		if last := incumbent.Leased.Server; last != "" && last != me {
+			event = fmt.Sprintf("it takes over from %q", last)
+		}
+		return false, problem.New(Unconfirmed, "cannot admit server %q yet: %s, and %s", me, event, why).
 			WithDetail("Nobody else knows whether the disk has the node's last commits.").
 			WithHint(`Start what is away. If it or its disk is lost for good, run "tidemark unfence" to go on with the disk as it is.`)
 	}
-	return last.whole || doubt == "" && !slices.ContainsFunc(said, isSilent), nil
-}
-
-// RequireUnheard refuses to fill an empty server anew if a partner has heard from its node in this reign. etcd would know of that
-// too, unless it was restored. An empty disk cannot check a note's signature, so any note counts.
-//
-// If etcd may have been restored, every candidate in the region has to answer. The other region's are asked too, but not waited
-// for, since a failover has usually lost them.
-func RequireUnheard(ctx context.Context, env Env, role fleet.Role) error {
-	inDoubt := !etcdSawWholeReign(ctx, env, role)
-	var far []string
-	for _, c := range partner.Candidates(env.Config, role, env.Server) {
-		if inDoubt && c.Far {
-			far = append(far, c.Name)
-		}
-	}
-	var wait error
-	for _, said := range recall(ctx, env, role, store.Heard{Partners: far}) {
-		if len(said.Notes) > 0 {
-			return problem.New(OldDisk, "cannot open server %q: it is empty, and %q has heard of commits of its node that etcd does not know of", env.Server.Name, said.By).
-				WithDetail("etcd has probably been restored from a snapshot.").
-				WithHint(`Bring back the node's own disk, and run "tidemark rebuild". If that disk is lost, see docs/runbooks/fenced-primary.md.`)
-		}
-		if inDoubt && said.Silent && wait == nil && !slices.Contains(far, said.By) {
-			wait = problem.New(Unconfirmed, "cannot open server %q yet: it is empty, and %s", env.Server.Name, silence(said.By)).
-				WithDetail("etcd may have been restored since the handoff, so only a partner would know whether the node has taken writes.").
-				WithHint("Start that process. If its disk is lost for good, start it on an empty one, which gives up any commits that only it had heard of.")
-		}
-	}
-	return wait
-}
-
-// etcdSawWholeReign reports whether etcd is known to have run since the reign's base was published, and since its handoff began.
-// No restore can then have taken a lease of this reign from it.
-func etcdSawWholeReign(ctx context.Context, env Env, role fleet.Role) bool {
-	ctx, cancel := context.WithTimeout(ctx, 2*askTimeout) // for two questions
-	defer cancel()
-	standing, err := env.Store.Standing(ctx, role.Reign-1)
-	if err != nil {
-		return false
-	}
-	// A failover that is finished again in a restored etcd may publish its base after the restore.
-	since := role.Base
-	if steps := standing.Handoff.Timeline; len(steps) > 0 && steps[0].At.Before(since.Time) {
-		since.Time = steps[0].At
-	}
-	now, agreed := env.Time.Now()
-	if !agreed {
-		now = time.Now()
-	}
-	return env.Store.HasRunSince(ctx, role, since, now)
+	return found.whole || why == "" && found.unanimous, nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/partner"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/truetime"
 	"github.com/tidemark-db/tidemark/internal/wire"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
@@ -36,22 +37,29 @@ func (n oneNode) expectRefusal(server, words string) {
 	})
 }
 
-// loseLastCommit cuts the primary's power just after a commit that neither etcd nor the standby has heard of. It comes back without
-// that commit, and all of Tidemark's processes are left down.
-func (n oneNode) loseLastCommit() {
+// writeUnseen makes a commit that neither etcd nor the standby has heard of, just after a step. It leaves those two down.
+func (n oneNode) writeUnseen(step func()) {
 	n.t.Helper()
 	ctx := n.t.Context()
-	// A slow copy can outlast the lease.
-	pgtest.Eventually(n.t, "a commit is acknowledged after the snapshot", func() bool {
+	// A slow step can outlast the lease.
+	pgtest.Eventually(n.t, "a commit is acknowledged after the step", func() bool {
 		pgtest.Must(n.t, n.Mend(ctx))
 		pgtest.Eventually(n.t, "the lease is fresh", func() bool {
-			return n.is(primary, "lease_ms > 5000 AND (has_replica OR partner LIKE 'east-c%') FROM tidemark.state(), tidemark.hearing()")
+			return n.is(primary, "lease_ms > 5000 AND partner LIKE 'east-c%' FROM tidemark.state(), tidemark.hearing()")
 		})
 		// A cut link would only hold a renewal or a frame back, and deliver it later.
 		pgtest.Must(n.t, n.Kill(ctx, "etcd:all", "agent:west"))
-		pgtest.Must(n.t, n.SnapshotDisk(ctx, "server:"+primary))
+		step()
 		return n.write(primary) == nil
 	})
+}
+
+// loseLastCommit cuts the primary's power just after such a commit. It comes back without that commit, and all of Tidemark's processes
+// are left down.
+func (n oneNode) loseLastCommit() {
+	n.t.Helper()
+	ctx := n.t.Context()
+	n.writeUnseen(func() { pgtest.Must(n.t, n.SnapshotDisk(ctx, "server:"+primary)) })
 	pgtest.Must(n.t, n.CutPower(ctx, primary))
 	pgtest.Must(n.t, n.Kill(ctx, "agent:east", "coordinator:west"))
 	// The partner needs a moment to store its note. It may be a renewer too, and its requests end with it.
@@ -150,7 +158,8 @@ func TestAPartnerTellsOnlyThoseWhoRenewANodesLeaseWhatItHasHeard(t *testing.T) {
 	pgtest.Must(t, err)
 
 	// An empty server of this node must not be filled at the reign's base, whatever etcd says. In a later reign it may be.
-	env := lease.Env{Config: cfg, Server: server, Store: n.etcd, Transport: as(primary)}
+	env := lease.Env{Config: cfg, Server: server, Store: n.etcd, Transport: as(primary), Time: truetime.New(cfg, as(primary))}
+	go env.Time.Run(ctx)
 	pgtest.Eventually(t, "a partner has heard from the node", func() bool { return problem.Has(lease.RequireUnheard(ctx, env, role), lease.OldDisk) })
 	pgtest.Eventually(t, "each candidate knows since when it has had its folder", func() bool {
 		asked := fleet.TimestampAt(time.Now())
@@ -159,7 +168,7 @@ func TestAPartnerTellsOnlyThoseWhoRenewANodesLeaseWhatItHasHeard(t *testing.T) {
 	})
 	later := role
 	later.Reign++
-	pgtest.Must(t, lease.RequireUnheard(ctx, env, later))
+	expectAnswer(t, env, later, "")
 
 	for _, stranger := range []string{"west-n0-a", "viewer"} {
 		conn, err := as(stranger).Shared(cfg.Cluster("east").Coordinators[0].Address)
@@ -206,7 +215,7 @@ func TestASoundDiskWaitsForItsPartnerOnlyIfItsMachineHasRestarted(t *testing.T) 
 func TestADiskThatLacksWhatItsReplicaHasIsRefused(t *testing.T) {
 	n := startOneNode(t, 1)
 	n.loseLastCommit()
-	pgtest.Must(t, n.Mend(t.Context()))
+	pgtest.Must(t, n.Start(t.Context(), "etcd:all", "agent:all")) // but not the partner, whose word would come first
 	n.expectRefusal(primary, "its replica")
 }
 

@@ -233,10 +233,12 @@ func (m *Memory) etcdGrounds(ctx context.Context, env Env, role fleet.Role, serv
 	return g
 }
 
-// Unfence gives a server of the primary one lease, on the word of the operator who calls it that the standby has not been
-// promoted. Its agent goes on from there. A standby that says otherwise still stops it.
+// Unfence gives a server of the primary one lease, with the consents in env. Its agent goes on from there. A standby that says that
+// it has been promoted still stops it.
 func Unfence(ctx context.Context, env Env, role fleet.Role) error {
-	env.ByOperator = true
+	if env.TakeDisk {
+		env.Server = leaderOrHeir(ctx, env)
+	}
 	k := newKeeper(env, role)
 	defer k.disconnect()
 	for {

@@ -9,7 +9,6 @@ import (
 
 // Hearing is what a server says of the second machine that hears of its commits.
 type Hearing struct {
-	HasReplica bool `json:"has_replica"`
 	// Partner is that of the present lease, if it has one.
 	Partner string `json:"partner"`
 	// Unheard says that a commit has waited in vain for that machine, and that nobody has answered since.
@@ -19,10 +18,10 @@ type Hearing struct {
 // listen settles who will hear of commits under a token's lease, and gives what etcd must record for that. It comes just before etcd
 // is asked. The record is zero if the token has become void.
 //
-// With neither a replica nor a partner the server still gets its lease, and each reply waits for a renewal.
+// Without a partner the server still gets its lease, and each reply waits for a renewal.
 func (k *keeper) listen(ctx context.Context, token int64, o Observation) (store.Heard, error) {
 	var found partner.Found
-	if !o.Hearing.HasReplica && k.env.Transport != nil {
+	if k.env.Transport != nil {
 		// Once the lease has ended, nobody could have answered.
 		if o.Hearing.Unheard && o.LeaseLeft > 0 {
 			k.finder.Demote(o.Hearing.Partner)

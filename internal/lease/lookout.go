@@ -25,6 +25,8 @@ type lookout struct {
 	newest  sight
 	readAt  time.Time // on the raw clock
 	watched time.Duration
+	sign    int64
+	signAt  time.Time
 }
 
 // Silence is what a lookout has seen since the primary's newest renewal. It holds only while etcd still shows Last as that.
@@ -38,6 +40,9 @@ type Silence struct {
 	Watched time.Duration
 	// Unanswered is for how long none of the primary's servers has answered this process.
 	Unanswered time.Duration
+	// Sign is the revision of the primary's newest sign of life (ShowLife), or 0. SignAge is for how long that has been known.
+	Sign    int64
+	SignAge time.Duration
 }
 
 // KeepLookout runs the lookout of env.Memory whenever a cluster is the standby, until ctx ends.
@@ -52,7 +57,8 @@ func KeepLookout(ctx context.Context, env Env, cluster fleet.ClusterName, acts f
 		}
 		return supervise.Every(ctx, lookoutEvery, func(ctx context.Context) error {
 			overdue := env.Memory.Silence().Quiet > role.Lease/3
-			if renewals, err := env.Store.Renewals(ctx, role, overdue && acts()); err == nil {
+			if renewals, sign, err := env.Store.RenewalsAndSign(ctx, role, overdue && acts()); err == nil {
+				env.Memory.lookout.noteSign(sign, steadyNow())
 				env.Memory.lookout.note(role.Version(), renewals.Newest(), steadyNow())
 			}
 			return nil
@@ -75,6 +81,14 @@ func (l *lookout) note(role fleet.RoleVersion, newest store.LastRenewal, now tim
 	l.readAt = now
 }
 
+func (l *lookout) noteSign(sign int64, now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if sign != l.sign {
+		l.sign, l.signAt = sign, now
+	}
+}
+
 func (l *lookout) forget() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -87,7 +101,7 @@ func (l *lookout) silence(now time.Time) Silence {
 	if l.readAt.IsZero() {
 		return Silence{}
 	}
-	s := Silence{Role: l.role, Last: l.newest.LastRenewal, Quiet: now.Sub(l.newest.at)}
+	s := Silence{Role: l.role, Last: l.newest.LastRenewal, Quiet: now.Sub(l.newest.at), Sign: l.sign, SignAge: now.Sub(l.signAt)}
 	if now.Sub(l.readAt) <= blindAfter {
 		s.Watched = l.watched
 	}

@@ -61,6 +61,27 @@ func askOther(ctx context.Context, server config.Server) other {
 	return o
 }
 
+// leaderOrHeir gives env.Server, unless that leads no more and another server of its node is out of recovery. etcd goes on naming the
+// old leader for as long as a promoted replica waits to be admitted.
+func leaderOrHeir(ctx context.Context, env Env) config.Server {
+	ctx, cancel := context.WithTimeout(ctx, otherTimeout)
+	defer cancel()
+	heir := make(chan config.Server, 1)
+	go func() {
+		conn, server, err := database.ConnectLeader(ctx, config.Node{Name: env.Server.Node, Servers: WardsOfAgent(env.Config, env.Server)}, "admission")
+		if err != nil {
+			heir <- env.Server
+			return
+		}
+		database.Close(conn)
+		heir <- server
+	}()
+	if leader := askOther(ctx, env.Server); leader.answers && !leader.replica {
+		return env.Server
+	}
+	return <-heir
+}
+
 // MayStartEmpty says whether a server that is not enrolled may be taken in as its node's leader, and filled anew. That
 // empties the spools of all the node's servers. But a machine that has a new disk often comes up with a fresh PostgreSQL
 // before it is made a replica, so every other server must first show that it has nothing to lose.
@@ -82,7 +103,7 @@ func requireNotStale(ctx context.Context, env Env, q database.Querier, role flee
 	var held, followed bool
 	err = q.QueryRow(ctx, `
 		SELECT coalesce(max(u), 0), EXISTS (SELECT FROM pg_prepared_xacts WHERE gid = $1),
-		       EXISTS (SELECT FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum') AND state = 'streaming')
+		       EXISTS (SELECT FROM `+database.SynchronousSQL+` WHERE state = 'streaming')
 		FROM tidemark.batches`, history.HeldName(head.U)).Scan(&applied, &held, &followed)
 	if err != nil || held || applied >= head.U {
 		return err
@@ -157,7 +178,7 @@ func askSuccession(ctx context.Context, env Env, q database.Querier, role fleet.
 	// A narrow login is not shown the state of replicas, and so leaves this to the server's own agent.
 	err = q.QueryRow(ctx, `
 		SELECT current_setting('synchronous_standby_names') = ''
-		    OR EXISTS (SELECT FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum') AND state = 'streaming')`).Scan(&s.commits)
+		    OR EXISTS (SELECT FROM `+database.SynchronousSQL+` WHERE state = 'streaming')`).Scan(&s.commits)
 	if err != nil {
 		return s, err
 	}

@@ -4,7 +4,9 @@ import (
 	"context"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/partner"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
 
@@ -37,10 +39,38 @@ func TimeRenewals(ctx context.Context, env Env, role fleet.Role) error {
 // the leader, so the renewal that it names was the rival's last. seen may be nil. model/succession.pml checks this rule.
 func endOfRivalsLease(now time.Time, o Observation, v store.Verdict, lease time.Duration, seen *sight) time.Time {
 	switch {
-	case o.HandedBackBy != "" && o.HandedBackBy == v.Leased.Incarnation:
+	case handedBack(o, v.Leased):
 		return now
 	case seen != nil && seen.Revision != 0 && seen.LastRenewal == v.Last:
 		return seen.at.Add(Outlast(lease))
 	}
 	return now.Add(Outlast(lease))
+}
+
+// handedBack reports whether the server's disk shows that a life gave its lease back, after its last commit.
+func handedBack(o Observation, leased store.Leader) bool {
+	return o.HandedBackBy != "" && o.HandedBackBy == leased.Incarnation
+}
+
+// rivalMayGoOn reports whether another server of the candidate's node may still be committing under a lease.
+func rivalMayGoOn(candidate Observation, incumbent store.Incumbent) bool {
+	last := incumbent.Leased
+	return last.Server != "" && last.Server != candidate.Leader.Server && !handedBack(candidate, last)
+}
+
+// requireLastWord is requireAllHeard for a candidate that is about to replace the incumbent in etcd.
+//
+// A rival's lease outlasts that step, and with a replica of its own it can go on committing. But each reply needs the partner, or a renewal.
+// So the partners are told to answer the rival no more, and the disk is judged by what they had heard until then. Only a renewal gives
+// the rival a partner again. One that comes before the replacement makes that fail, and etcd allows none after it.
+func requireLastWord(ctx context.Context, env Env, q database.Querier, role fleet.Role, candidate Observation, incumbent store.Incumbent) (confirmed bool, err error) {
+	// A candidate that is refused keeps trying, and must not hold up the true leader's commits.
+	said := recall(ctx, env, role, incumbent.Heard)
+	confirmed, err = requireAllHeard(ctx, env, q, role, candidate, incumbent, said)
+	if err != nil || !rivalMayGoOn(candidate, incumbent) {
+		return confirmed, err
+	}
+	asking, cancel := context.WithTimeout(ctx, askPatience(role))
+	defer cancel()
+	return requireAllHeard(ctx, env, q, role, candidate, incumbent, partner.Dismiss(asking, env.Config, env.Transport, role, env.Server, said))
 }

@@ -67,3 +67,15 @@ func TestARenewalOutlivesAChangeOfTheRoleRecord(t *testing.T) {
 		})
 	}
 }
+
+func TestAStandbyIsPausedAndResumedWhileItsReplicaIsAway(t *testing.T) {
+	n := startOneNode(t, 1)
+	ctx := t.Context()
+	n.awaitPoint(primary)
+	pgtest.Must(t, n.Kill(ctx, "west-n0-b"))
+	for _, command := range [][]string{{"pause", "--yes"}, {"resume"}} {
+		_, err := n.Output(ctx, command...)
+		pgtest.Must(t, err)
+	}
+	n.awaitPoint(primary)
+}

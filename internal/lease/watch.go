@@ -27,6 +27,8 @@ type Pulse struct {
 	// Last is the newest renewal of any node. It had been made by QuietSince, on the watcher's own clock.
 	Last       store.LastRenewal
 	QuietSince time.Time
+	// Lapses is about when the leases end, unless one is renewed after Last. It may rest on a lookout's word.
+	Lapses time.Time
 	// Slew is what that clock has gained since the watch began.
 	Slew Slew
 }
@@ -66,8 +68,10 @@ func (known Silence) Watch(ctx context.Context, s *store.Store, role fleet.Role,
 			p.Last, p.QuietSince = newest, now
 		}
 		before, readAt = renewals, now
+		p.Lapses = p.QuietSince.Add(role.Lease)
 		if p.Watched = own; p.Last == known.Last {
 			p.Watched += known.Watched
+			p.Lapses = p.Lapses.Add(-known.Quiet)
 		}
 		if p.Watched >= role.Lease || enough(p) {
 			return p, nil

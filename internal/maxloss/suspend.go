@@ -141,12 +141,20 @@ func (o Overseer) oversee(ctx context.Context, role fleet.Role, record store.Sus
 		if err != nil {
 			return err
 		}
+		through := standing.Secured.Through
+		if role.Upgraded() {
+			twice, err := o.Store.SecuredTwice(ctx)
+			if err != nil {
+				return err
+			}
+			through = min(through, twice.Through) // that of an earlier reign is old, and stands still
+		}
 		now, err := o.Clock.Await(ctx)
 		if err != nil {
 			return err
 		}
-		age := now.Add(standing.Head.ClockAhead()).Sub(standing.Secured.Through.Time())
-		if *suspension = watch.look(was, now.UTC(), standing.Secured.Through, age); *suspension == was {
+		age := now.Add(standing.Head.ClockAhead()).Sub(through.Time())
+		if *suspension = watch.look(was, now.UTC(), through, age); *suspension == was {
 			return nil
 		}
 		stored, err := o.Store.ReplaceSuspensions(ctx, role, record)

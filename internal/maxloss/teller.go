@@ -8,6 +8,7 @@ package maxloss
 import (
 	"context"
 	"log/slog"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,8 @@ const (
 )
 
 // Teller passes the secured watermark on to the leader of a primary node, while transactions there ask for it.
+//
+// It passes on no more than would outlive a machine of the standby (store/twice.go), once the format is one in which nodes report that.
 //
 // It believes only etcd. The twin would know sooner, but a failover catches up to what etcd holds, and a twin whose key was stolen
 // could say anything. A watch that is stale only delays replies.
@@ -61,37 +64,46 @@ func (t Teller) tell(ctx context.Context, conn *pgx.Conn) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	tips, records, suspensions := t.Store.WatchTip(ctx), t.Store.WatchSecured(ctx), t.watchSuspension(ctx)
+	seconds := t.Store.WatchSecuredTwice(ctx)
 	var waits atomic.Int64
 	go t.hurryStandby(ctx, &waits)
-	var through fleet.Timestamp
+	var secured, twice fleet.Timestamp
+	if !t.Role.Upgraded() {
+		twice = math.MaxInt64
+	}
 	var suspendedUntil time.Time
-	var hasTip, hasRecord, hasSuspension bool
+	var hasTip, hasRecord, hasTwice, hasSuspension bool
 	for asked, repeat := true, time.Tick(repeatEvery); asked; {
-		told := through
+		told := min(secured, twice)
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case tip := <-tips:
-			if through = max(through, t.securedByTip(tip)); hasTip && through == told {
+			if secured = max(secured, t.securedByTip(tip)); hasTip && min(secured, twice) == told {
 				continue
 			}
 			hasTip = true
 		case record := <-records:
-			if through = max(through, t.securedByRecord(record)); hasRecord && through == told {
+			if secured = max(secured, t.securedByRecord(record)); hasRecord && min(secured, twice) == told {
 				continue
 			}
 			hasRecord = true
+		case record := <-seconds:
+			if twice = max(twice, t.securedByRecord(record)); hasTwice && min(secured, twice) == told {
+				continue
+			}
+			hasTwice = true
 		case suspendedUntil = <-suspensions:
 			hasSuspension = true
 		case <-repeat:
 		}
-		if !hasTip || !hasRecord || !hasSuspension {
+		if !hasTip || !hasRecord || !hasTwice || !hasSuspension {
 			continue // the server would refuse on half of the news
 		}
-		awaitsRejoin := t.Role.Diverged && through <= t.Role.Base.U
+		awaitsRejoin := t.Role.Diverged && secured <= t.Role.Base.U
 		var waited int64
 		err := conn.QueryRow(ctx, `SELECT tidemark.note_secured($1, $2, $3, $4), (tidemark.max_loss_state()).waits`,
-			int64(t.Role.Reign), int64(through), awaitsRejoin, max(time.Until(suspendedUntil), 0).Milliseconds()).Scan(&asked, &waited)
+			int64(t.Role.Reign), int64(min(secured, twice)), awaitsRejoin, max(time.Until(suspendedUntil), 0).Milliseconds()).Scan(&asked, &waited)
 		if err != nil {
 			return err
 		}

@@ -49,6 +49,34 @@ func TestCandidatesAreTheNextMembersAndThenTheCoordinators(t *testing.T) {
 	}
 }
 
+func TestTheFirstCandidateSharesNeitherTheServersMachineNorItsZone(t *testing.T) {
+	for _, c := range []struct {
+		servers, coordinators, want []string // hosts
+	}{
+		{[]string{"db"}, []string{"db", "other"}, []string{"other", "db", "west-c0"}},
+		{[]string{"db1", "db2"}, []string{"zone1", "zone2", "zone3"}, []string{"zone2", "zone3", "zone1", "west-c0"}},
+	} {
+		cfg := fleetOf("a")
+		east := &cfg.Clusters[1]
+		east.Coordinators, east.Nodes[0].Servers = nil, nil
+		for _, host := range c.servers {
+			server := config.Server{Name: fleet.ServerName(host), Cluster: "east", Node: "a"}
+			server.Address = host + ":7400"
+			east.Nodes[0].Servers = append(east.Nodes[0].Servers, server)
+		}
+		for _, host := range c.coordinators {
+			east.Coordinators = append(east.Coordinators, config.Coordinator{Name: host, Endpoint: config.Endpoint{Address: host + ":7410"}})
+		}
+		var names []string
+		for _, candidate := range Candidates(cfg, fleet.Role{Nodes: []fleet.NodeName{"a"}}, east.Nodes[0].Servers[0]) {
+			names = append(names, candidate.Name)
+		}
+		if !slices.Equal(names, c.want) {
+			t.Errorf("the first server of %v has %v, want %v", c.servers, names, c.want)
+		}
+	}
+}
+
 func TestASearchPassesOverTheDeadAndTheSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const dead, hangs = -1, time.Hour

@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"hash"
 	"net"
+	"os"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -45,6 +46,32 @@ type line struct {
 	key   []byte
 	mac   hash.Hash
 	notes *notebook
+	// unsynced holds the answers that wait for the disk. Each sends itself.
+	unsynced chan func()
+}
+
+// mostUnsynced is more than a server has commits in flight. A datagram beyond it is as good as lost on the way.
+const mostUnsynced = 1024
+
+// sendAnswers sends each answer once its note is synced, until ctx ends. After a failure the server asks the other way, and that says why.
+func (l *line) sendAnswers(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case first := <-l.unsynced:
+			group := []func(){first}
+			for range len(l.unsynced) {
+				group = append(group, <-l.unsynced)
+			}
+			if l.notes.sync() != nil || ctx.Err() != nil {
+				continue
+			}
+			for _, send := range group {
+				send()
+			}
+		}
+	}
 }
 
 func (l *line) sign(text []byte) []byte {
@@ -59,32 +86,32 @@ type switchboard struct{ lines sync.Map }
 func (b *switchboard) connect(notes *notebook) *line {
 	key := make([]byte, lineIDSize+sha256.Size)
 	rand.Read(key)
-	l := &line{key: key, mac: hmac.New(sha256.New, key), notes: notes}
+	l := &line{key: key, mac: hmac.New(sha256.New, key), notes: notes, unsynced: make(chan func(), mostUnsynced)}
 	b.lines.Store(lineID(key), l)
 	return l
 }
 
 func (b *switchboard) disconnect(l *line) { b.lines.Delete(lineID(l.key)) }
 
-// answer gives nil to a stranger, and once the lease has ended. The server then asks the other way, and learns why.
-// It belongs to one goroutine.
-func (b *switchboard) answer(question []byte) []byte {
+// answer gives the reply, and the line on which that must wait for the disk. It gives nil to a stranger, and once the lease has ended.
+// The server then asks the other way, and learns why. It belongs to one goroutine.
+func (b *switchboard) answer(question []byte) ([]byte, *line) {
 	field := func(at int) int64 { return int64(binary.BigEndian.Uint64(question[at:])) }
 	if len(question) != signedSize+halfMAC || field(atFormat) != lineFormat {
-		return nil
+		return nil, nil
 	}
 	found, connected := b.lines.Load(lineID(question[atLine:]))
 	if !connected {
-		return nil
+		return nil, nil
 	}
 	l := found.(*line)
 	mac := l.sign(question[:signedSize])
 	note := Note{Reign: field(atReign), Life: field(atLife), Through: field(atThrough), Signature: field(atSignature)}
 	now := clock()
 	if !hmac.Equal(mac[:halfMAC], question[signedSize:]) || !l.notes.extend(note) || now >= field(atLeaseEnd) {
-		return nil
+		return nil, nil
 	}
-	return binary.BigEndian.AppendUint64(mac[halfMAC:], uint64(now))
+	return binary.BigEndian.AppendUint64(mac[halfMAC:], uint64(now)), l
 }
 
 // listenBlocking gives a socket on which a thread of its own waits. Go's poller would look at it only between the agent's other work.
@@ -111,7 +138,13 @@ func (b *switchboard) serve(ctx context.Context, address string) error {
 	if err != nil {
 		return err
 	}
-	defer unix.Close(socket)
+	// An answer may outlast the socket, whose number must not be used again meanwhile.
+	file := os.NewFile(uintptr(socket), address)
+	defer file.Close()
+	sender, err := file.SyscallConn()
+	if err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		for question := make([]byte, 2*signedSize); ctx.Err() == nil; {
@@ -119,8 +152,14 @@ func (b *switchboard) serve(ctx context.Context, address string) error {
 			if err != nil && err != unix.EINTR {
 				return err
 			}
-			if answer := b.answer(question[:max(size, 0)]); answer != nil {
-				_ = unix.Sendto(socket, answer, unix.MSG_DONTWAIT, from) // as good as lost on the way
+			answer, l := b.answer(question[:max(size, 0)])
+			if answer == nil {
+				continue
+			}
+			send := func(socket uintptr) { _ = unix.Sendto(int(socket), answer, unix.MSG_DONTWAIT, from) }
+			select {
+			case l.unsynced <- func() { _ = sender.Control(send) }: // a failure is as good as a loss on the way
+			default:
 			}
 		}
 		return nil

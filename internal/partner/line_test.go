@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"os"
 	"testing"
 	"time"
 
@@ -18,10 +19,14 @@ import (
 )
 
 func TestCommitsAreHeardByDatagramsOrElseByTheConnectionAndOnlyDuringTheLease(t *testing.T) {
-	ctx, server := t.Context(), pgtest.Start(t, "tidemark.stall_timeout = 2min")
+	ctx, server := t.Context(), pgtest.Start(t, "tidemark.stall_timeout = 2min", "tidemark.order_delay = 0")
 	server.Exec(`CREATE TABLE t (a int)`)
 	server.Exec(`SELECT tidemark.enrol('d', 'east', 'n0', 'primary', 1, 'shard_*', '{}')`)
-	s := NewService(&config.Config{StateDir: t.TempDir()}, "partner", "", slog.Default())
+	// A datagram is enough only if the disk takes less than the 10 ms for which a commit waits.
+	folder, err := os.MkdirTemp(pgtest.Scratch(), "partner")
+	pgtest.Must(t, err)
+	defer os.RemoveAll(folder)
+	s := NewService(&config.Config{StateDir: folder}, "partner", "", slog.Default())
 	defer s.Close()
 	port := pgtest.FreePort(t)
 	s.Listen(fmt.Sprint("127.0.0.1:", port))
@@ -39,11 +44,18 @@ func TestCommitsAreHeardByDatagramsOrElseByTheConnectionAndOnlyDuringTheLease(t 
 		pgtest.Must(t, admin.QueryRow(ctx, `SELECT tidemark.peer_hear($1, 0, $2) FROM set_config('tidemark.internal', 'on', true)`, a.secret, clock()).Scan(&note))
 		return string(note[:8])
 	}
+	onDisk := func() page {
+		a.notes.writing.Lock()
+		defer a.notes.writing.Unlock()
+		text, _ := os.ReadFile(a.notes.path)
+		stored, _ := decodePage(text)
+		return stored
+	}
 	commitsByDatagram := func() bool {
 		before := questions()
 		var position int64
 		pgtest.Must(t, app.QueryRow(ctx, `INSERT INTO t VALUES (1) RETURNING pg_current_wal_insert_lsn() - '0/0'`).Scan(&position))
-		last, _ := a.notes.newest()
+		last := onDisk()
 		n, signed := last.Note, false
 		pgtest.Must(t, admin.QueryRow(ctx, `SELECT tidemark.note_is_signed($1, $2, $3, $4)`, n.Reign, n.Life, n.Through, n.Signature).Scan(&signed))
 		if !signed || n.Through <= position {
@@ -60,6 +72,21 @@ func TestCommitsAreHeardByDatagramsOrElseByTheConnectionAndOnlyDuringTheLease(t 
 	grant(port, clock())
 	pgtest.Eventually(t, "the line is up again", commitsByDatagram)
 
+	// Neither way is a commit answered while the partner's disk hangs.
+	a.notes.writing.Lock()
+	held, asked := make(chan error, 1), questions()
+	go func() {
+		_, err := app.Exec(ctx, `INSERT INTO t VALUES (3)`)
+		held <- err
+	}()
+	pgtest.Eventually(t, "the commit asks the other way too", func() bool { return len(held) > 0 || questions() != asked })
+	time.Sleep(300 * time.Millisecond)
+	if len(held) > 0 {
+		t.Error("a commit was acknowledged before its note was on the partner's disk")
+	}
+	a.notes.writing.Unlock()
+	pgtest.Must(t, <-held)
+
 	// commit_delay has one flush serve them all.
 	group := []*pgx.Conn{app}
 	for range 15 {
@@ -73,7 +100,7 @@ func TestCommitsAreHeardByDatagramsOrElseByTheConnectionAndOnlyDuringTheLease(t 
 				err := conn.QueryRow(context.Background(), `
 					INSERT INTO t SELECT 2 FROM set_config('commit_siblings', '0', false) a, set_config('commit_delay', '100000', false) b
 					RETURNING pg_current_wal_insert_lsn() - '0/0'`).Scan(&position)
-				if last, _ := a.notes.newest(); err == nil && last.Note.Through <= position {
+				if last := onDisk(); err == nil && last.Note.Through <= position {
 					t.Errorf("a commit after %d was acknowledged, and the partner has %+v", position, last)
 				}
 				replied <- err
@@ -82,12 +109,12 @@ func TestCommitsAreHeardByDatagramsOrElseByTheConnectionAndOnlyDuringTheLease(t 
 	}
 	pgtest.Eventually(t, "commits that are flushed together share a datagram", func() bool {
 		asked := questions()
-		before, _ := a.notes.newest()
+		before := a.notes.newest()
 		commitTogether()
 		for range group {
 			pgtest.Must(t, <-replied)
 		}
-		after, _ := a.notes.newest()
+		after := a.notes.newest()
 		return int(after.Edition-before.Edition) < len(group) && questions() == asked
 	})
 
@@ -128,7 +155,9 @@ func FuzzOnlyASignedNoteOfThePresentLifeIsKept(f *testing.F) {
 		if sound {
 			want.Through = max(want.Through, through)
 		}
-		if answered := board.answer(question) != nil; answered != sound || l.notes.last.Note != want || board.answer(question[:place]) != nil {
+		answer, _ := board.answer(question)
+		toPart, _ := board.answer(question[:place])
+		if answered := answer != nil; answered != sound || l.notes.last.Note != want || toPart != nil {
 			t.Errorf("answered: %v, and the note is %+v", answered, l.notes.last.Note)
 		}
 	})

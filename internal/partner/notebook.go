@@ -3,7 +3,6 @@ package partner
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -11,15 +10,14 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark-db/tidemark/internal/durable"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
 // Note says that a life of a server may have acknowledged its log up to a position. Only a disk of that node can check the signature.
@@ -27,12 +25,7 @@ type Note struct {
 	Reign, Life, Through, Signature int64
 }
 
-const (
-	noteVersion = 1
-	// No commit waits for the partner's disk. So a partner that loses its power may forget what it heard in the last syncEvery. That
-	// matters only if the server's machine restarts at the same moment, with a disk that has lost what it had flushed.
-	syncEvery = 250 * time.Millisecond
-)
+const noteVersion = 1
 
 // storedNote is the whole content of a note's file, big-endian. It lies within one sector, and is overwritten in place.
 type storedNote struct {
@@ -76,24 +69,24 @@ func decodePage(text []byte) (p page, sound bool) {
 }
 
 // notebook keeps the last note from one server, in memory and in a file.
+//
+// A loss of power often hits a server and its partner together, and is just when a disk drops writes that it had confirmed. So no
+// question is answered before its note has been synced.
 type notebook struct {
 	path string
 
-	mu     sync.Mutex
-	last   page // its edition is zero until the file has been read
-	heard  bool // the note has come by a connection of this process
-	jotter jotter
-	// jotted is the failure of the last jotting, or nil.
-	jotted error
+	mu    sync.Mutex
+	last  page // its edition is zero until the file has been read
+	heard bool // the note has come by a connection of this process
 
-	// synced is an edition that outlasts a loss of power. opened is closed once there is one.
+	// writing guards file, which is nil at first and after a failure.
+	writing sync.Mutex
+	file    *os.File
+	// synced is an edition that outlasts a loss of power.
 	synced atomic.Int64
-	opened chan struct{}
 }
 
-func newNotebook(path string) *notebook {
-	return &notebook{path: path, opened: make(chan struct{})}
-}
+func newNotebook(path string) *notebook { return &notebook{path: path} }
 
 // take keeps a note that has come by the server's connection, and so is of its present life.
 func (b *notebook) take(n Note) {
@@ -126,20 +119,17 @@ func (b *notebook) keep(n Note) {
 	if b.last.Edition != 0 {
 		b.last.Edition++
 	}
-	if b.jotter != nil {
-		b.jotted = b.jotter.jot(b.last)
-	}
 }
 
-func (b *notebook) newest() (p page, jotted error) {
+func (b *notebook) newest() page {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.last, b.jotted
+	return b.last
 }
 
 // read gives the zero page if this process has no trace of the server.
 func (b *notebook) read() (page, error) {
-	if p, _ := b.newest(); p.Edition != 0 {
+	if p := b.newest(); p.Edition != 0 {
 		return p, nil
 	}
 	text, err := os.ReadFile(b.path)
@@ -153,55 +143,70 @@ func (b *notebook) read() (page, error) {
 		return page{}, problem.New(problem.Corrupt, "cannot read %s: it is damaged, or a later release wrote it", b.path).
 			WithHint("Run the release that wrote it. If it is damaged, remove it.")
 	}
-	return withJottings(b.path, stored), nil
+	return withFormerNotes(b.path, stored), nil
 }
 
-// resume goes on from a stored page, with this jotter or with none.
-func (b *notebook) resume(stored page, j jotter) {
+// withFormerNotes gives the newest page that follows a stored one. A process of format 2 synced its file only now and then, and kept its
+// last two pages in a second one. If it was killed just before its upgrade, only that has the last note. After a loss of power it may hold anything.
+func withFormerNotes(path string, stored page) page {
+	text, _ := os.ReadFile(path + ".last")
+	for place := range slices.Chunk(text, binary.Size(storedNote{})) {
+		if later, sound := decodePage(place); sound && later.Edition.Continues(stored.Edition) {
+			stored = later
+		}
+	}
+	return stored
+}
+
+// resume goes on from a stored page.
+func (b *notebook) resume(stored page) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if !b.heard {
 		b.last.Note = stored.Note
 	}
 	b.last.Edition = cmp.Or(b.last.Edition, stored.Edition, firstEdition())
-	b.jotter, b.jotted = j, nil
 }
 
-// store keeps the file up to date until ctx ends, and writes the last note before it returns.
-func (b *notebook) store(ctx context.Context) error {
-	stored, err := b.read()
-	if err != nil {
-		return err
-	}
-	file, err := b.open()
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	j, err := openJotter(b.path)
-	if err != nil {
-		return err
-	}
-	defer unix.Munmap(j)
-	b.resume(stored, j)
-	defer b.resume(stored, nil)
-	write := func(context.Context) error {
-		p, jotted := b.newest()
-		if int64(p.Edition) <= b.synced.Load() {
-			return nil
-		}
-		if _, err := file.WriteAt(p.appendTo(nil), 0); err != nil {
+// sync returns once the disk has every note that was kept before the call. Callers that have waited together share one write.
+func (b *notebook) sync() error {
+	wanted := b.newest().Edition
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	if b.file == nil {
+		stored, err := b.read()
+		if err != nil {
 			return err
 		}
-		if err := unix.Fdatasync(int(file.Fd())); err != nil {
+		if b.file, err = b.open(); err != nil {
 			return err
 		}
-		if b.synced.Swap(int64(p.Edition)) == 0 {
-			close(b.opened)
-		}
-		return jotted
+		b.resume(stored)
+	} else if int64(wanted) <= b.synced.Load() {
+		return nil
 	}
-	return errors.Join(supervise.Every(ctx, syncEvery, write), write(ctx))
+	p := b.newest()
+	_, err := b.file.WriteAt(p.appendTo(nil), 0)
+	if err == nil {
+		err = unix.Fdatasync(int(b.file.Fd()))
+	}
+	if err != nil {
+		b.file.Close()
+		b.file = nil
+		return err
+	}
+	b.synced.Store(int64(p.Edition))
+	return nil
+}
+
+// close loses nothing that was answered.
+func (b *notebook) close() {
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	if b.file != nil {
+		b.file.Close()
+		b.file = nil
+	}
 }
 
 // open makes the file if need be, and makes sure that its name outlasts a loss of power.

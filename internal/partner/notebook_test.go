@@ -1,7 +1,6 @@
 package partner
 
 import (
-	"context"
 	"os"
 	"path/filepath"
 	"testing"
@@ -16,27 +15,22 @@ func TestANoteOutlivesItsProcessAndIsNeverMisread(t *testing.T) {
 		t.Fatalf("with no file it read %v, %v", n, err)
 	}
 	notes := newNotebook(path)
-	ctx, stop := context.WithCancel(t.Context())
-	stopped := make(chan error)
-	go func() { stopped <- notes.store(ctx) }()
-	stored := func(want Note) bool {
-		n, _ := newNotebook(path).read()
-		return n.Note == want
-	}
-	notes.take(Note{1, 2, 3, 4})
-	pgtest.Eventually(t, "the note is stored", func() bool { return stored(Note{1, 2, 3, 4}) })
-	// What another process can read outlives this one, however it ends.
-	for signature := range int64(5) {
-		if notes.extend(Note{1, 2, 4, signature}); !stored(Note{1, 2, 4, signature}) {
-			t.Fatal("a note would be lost if the process were killed")
+	defer notes.close()
+	for through := range int64(5) {
+		want := Note{1, 2, through, -6}
+		notes.take(want)
+		pgtest.Must(t, notes.sync())
+		if got, err := newNotebook(path).read(); got.Note != want || int64(got.Edition) != notes.synced.Load() {
+			t.Fatalf("another process would read %v, %v", got, err)
 		}
 	}
-	notes.take(Note{1, 2, 5, -6})
-	pgtest.Must(t, os.WriteFile(path+jotterSuffix, []byte("what a loss of power has left"), 0o600))
-	stop()
-	if <-stopped; !stored(Note{1, 2, 5, -6}) {
-		t.Fatal("the last note was not stored at the end")
+	// A failure is reported, and the next try begins afresh.
+	notes.file.Close()
+	notes.take(Note{1, 2, 9, -6})
+	if notes.sync() == nil {
+		t.Fatal("a note that could not be written counts as synced")
 	}
+	pgtest.Must(t, notes.sync())
 
 	sound, err := os.ReadFile(path)
 	pgtest.Must(t, err)
@@ -50,4 +44,25 @@ func TestANoteOutlivesItsProcessAndIsNeverMisread(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestTheLastNoteOfAKilledProcessOfFormat2IsKept(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "east-n0")
+	at := func(n int64) page { return page{Note{1, 2, n, -6}, Edition(100 + n)} }
+	pgtest.Must(t, os.WriteFile(path, at(1).appendTo(nil), 0o600))
+	pgtest.Must(t, os.WriteFile(path+".last", at(3).appendTo(at(4).appendTo(nil)), 0o600))
+	expect := func(want page) {
+		t.Helper()
+		if got, err := newNotebook(path).read(); got != want || err != nil {
+			t.Fatalf("it read %v, %v, want %v", got, err, want)
+		}
+	}
+	expect(at(4))
+
+	notes := newNotebook(path)
+	defer notes.close()
+	pgtest.Must(t, notes.sync())
+	notes.take(at(5).Note)
+	pgtest.Must(t, notes.sync())
+	expect(at(5))
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -54,10 +53,21 @@ type ward struct {
 	attendance *attendance // nil between two
 }
 
+// dismiss ends the attendance, if there is one. The next has a new secret, which the server believes only after a renewal of its lease.
+// The caller holds the service's lock.
+func (w *ward) dismiss() {
+	if w.attendance != nil {
+		w.attendance.end()
+		w.attendance = nil
+	}
+}
+
 // attendance lasts as long as one connection to a server.
 type attendance struct {
 	secret int64
 	*line
+	// end stops it for good. No note that is kept after that is answered.
+	end func()
 	// expiry ends it, unless another request comes first.
 	expiry  *time.Timer
 	askedAt atomic.Pointer[time.Time]
@@ -76,12 +86,15 @@ func NewService(cfg *config.Config, name, login string, log *slog.Logger) *Servi
 // Register adds the service to a server.
 func (s *Service) Register(server *grpc.Server) { wire.RegisterPartnerServer(server, s) }
 
-// Close ends every attendance, and stores the last notes.
+// Close ends every attendance.
 func (s *Service) Close() {
 	s.mu.Lock()
 	s.end()
 	s.mu.Unlock()
 	s.running.Wait()
+	for _, w := range s.wards {
+		w.notes.close()
+	}
 }
 
 // lookUp reads the configuration again for a node or a server that was added since the process started.
@@ -128,27 +141,27 @@ func (s *Service) prolong(server config.Server, span time.Duration) (*attendance
 	if w == nil {
 		w = &ward{notes: s.notebookOf(server.Name)}
 		s.wards[server.Name] = w
-		s.running.Go(func() { _ = supervise.Retry(s.life, s.log, "storing the notes of "+string(server.Name), w.notes.store) })
 	}
 	now := time.Now()
 	if w.attendance != nil && w.attendance.expiry.Reset(span) {
 		w.attendance.askedAt.Store(&now)
 		return w.attendance, nil
 	}
+	w.dismiss()
 	ctx, cancel := context.WithCancel(s.life)
 	a := &attendance{secret: newSecret(), line: s.board.connect(w.notes), expiry: time.AfterFunc(span, cancel), settled: make(chan struct{})}
+	a.end = func() { cancel(); s.board.disconnect(a.line) }
 	a.askedAt.Store(&now)
 	w.attendance = a
 	s.running.Go(func() {
-		defer cancel()
-		defer s.board.disconnect(a.line)
-		if err := a.run(ctx, server.As(s.login)); err != nil && ctx.Err() == nil && a.err == nil {
+		s.running.Go(func() { a.line.sendAnswers(ctx) })
+		if err := a.run(ctx, server.As(s.login), s.log); err != nil && ctx.Err() == nil && a.err == nil {
 			s.log.Info("no longer hearing commits", "of", server.Name, "error", err)
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if w.attendance == a {
-			w.attendance = nil
+			w.dismiss()
 		}
 	})
 	return a, nil
@@ -166,10 +179,12 @@ func newSecret() int64 {
 }
 
 // run answers the server's questions until ctx ends, the connection fails, or the server has another partner.
-func (a *attendance) run(ctx context.Context, server config.Server) error {
-	select {
-	case <-ctx.Done(): // Connect says so
-	case <-a.notes.opened:
+func (a *attendance) run(ctx context.Context, server config.Server, log *slog.Logger) error {
+	// A process whose disk fails declines, so that another is chosen.
+	if a.err = a.notes.sync(); a.err != nil {
+		log.Error("cannot store notes, and so cannot be a partner", "of", server.Name, "error", problem.Render(a.err))
+		close(a.settled)
+		return a.err
 	}
 	var e *exchange
 	conn, err := database.Connect(ctx, server, "partner")
@@ -183,9 +198,10 @@ func (a *attendance) run(ctx context.Context, server config.Server) error {
 	close(a.settled)
 	for heard := int64(0); err == nil && ctx.Err() == nil; {
 		var next *question
-		if next, err = e.answer(heard); next != nil {
+		// A note of a commit that will get no answer could have a sound successor refused.
+		if next, err = e.answer(heard); next != nil && ctx.Err() == nil {
 			a.notes.take(next.Note)
-			heard = next.Number
+			heard, err = next.Number, a.notes.sync()
 		} else if time.Since(*a.askedAt.Load()) > unnamedFor {
 			break
 		}
@@ -206,6 +222,9 @@ func (s *Service) Recall(ctx context.Context, request *wire.RecallRequest) (*wir
 		s.mu.Lock()
 		if w := s.wards[server.Name]; w != nil {
 			notes = w.notes
+			if request.Dismiss && string(server.Name) == request.Server {
+				w.dismiss()
+			}
 		}
 		s.mu.Unlock()
 		kept, err := notes.read()

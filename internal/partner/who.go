@@ -1,4 +1,4 @@
-// Package partner has a second machine hear of every commit on a server that has no synchronous replica.
+// Package partner has a second machine hear of every commit on a primary's server.
 //
 // A server cannot tell that it was frozen with its clocks, or that its disk has lost its last moment. So it holds each reply until
 // its partner, a nearby agent or coordinator, has noted how far its log reaches and has read its own clock. Whoever renews the lease
@@ -7,6 +7,7 @@
 package partner
 
 import (
+	"net"
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -41,22 +42,44 @@ type Candidate struct {
 
 // Candidates lists a server's possible partners, the first choice first. Agents come before coordinators, because a fleet has as many
 // of them as it needs. The other region's coordinators come last: they keep the writes going, slowly, when nothing else is left.
+//
+// Where nodes have replicas, their first servers often share a zone. A replica is promoted when its leader's zone is lost, and must
+// then ask the partner. So that is the neighbour's server, or the coordinator, at the next place in its list.
 func Candidates(cfg *config.Config, role fleet.Role, server config.Server) (all []Candidate) {
 	own := cfg.Cluster(server.Cluster)
+	servers := own.Node(server.Node).Servers
+	place := (1 + slices.IndexFunc(servers, func(s config.Server) bool { return s.Name == server.Name })) % max(len(servers), 1)
 	for _, node := range Neighbours(own, role.Nodes, server.Node) {
-		all = append(all, Candidate{Name: string(node.Servers[0].Name), Address: node.Servers[0].Address})
+		beside := node.Servers[place%len(node.Servers)]
+		all = append(all, Candidate{Name: string(beside.Name), Address: beside.Address})
 	}
-	var far []Candidate
+	for i := range own.Coordinators {
+		c := own.Coordinators[(place+i)%len(own.Coordinators)]
+		all = append(all, Candidate{Name: c.Name, Address: c.Address})
+	}
+	all = ownMachineLast(all, server)
 	for _, cluster := range cfg.Clusters {
 		for _, c := range cluster.Coordinators {
-			if cluster.Name == own.Name {
-				all = append(all, Candidate{Name: c.Name, Address: c.Address})
-			} else {
-				far = append(far, Candidate{Name: c.Name, Address: c.Address, Far: true})
+			if cluster.Name != own.Name {
+				all = append(all, Candidate{Name: c.Name, Address: c.Address, Far: true})
 			}
 		}
 	}
-	return append(all, far...)
+	return all
+}
+
+// ownMachineLast moves back those whose address names the server's own host. They would be frozen, or lose their disk, together with it.
+func ownMachineLast(candidates []Candidate, server config.Server) []Candidate {
+	own, _, _ := net.SplitHostPort(server.Address)
+	var elsewhere, beside []Candidate
+	for _, c := range candidates {
+		if host, _, _ := net.SplitHostPort(c.Address); host == own {
+			beside = append(beside, c)
+		} else {
+			elsewhere = append(elsewhere, c)
+		}
+	}
+	return append(elsewhere, beside...)
 }
 
 // named finds a process by its name, unless it has been taken out of the configuration.

@@ -3,9 +3,15 @@ package release
 
 import "runtime/debug"
 
-// Format is the level of all that this release stores, and of its protocol. The extension's version is this number and ".0".
-// docs/reference/formats.md says where each thing carries it.
-const Format = 2
+// docs/reference/formats.md says where each thing carries its format.
+const (
+	// Format is the level of all that this release stores. The extension's version is this number and ".0".
+	Format = 3
+	// FormerFormat is that of the release before. This one works beside it, and keeps to it until "tidemark upgrade" has run.
+	FormerFormat = 2
+	// FileFormat is the format in which spools, notes and schema changes last changed. They carry it, so both releases read them.
+	FileFormat = 2
+)
 
 // version is set by "make".
 var version string

@@ -17,7 +17,7 @@ type note[T any] struct {
 
 // WriteNote replaces such a file.
 func WriteNote[T any](path string, content *T) error {
-	text, err := json.Marshal(note[T]{release.Format, content})
+	text, err := json.Marshal(note[T]{release.FileFormat, content})
 	if err != nil {
 		return err
 	}
@@ -30,7 +30,7 @@ func ReadNote[T any](path string) *T {
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	var n note[T]
-	if decoder.Decode(&n) != nil || n.Format != release.Format {
+	if decoder.Decode(&n) != nil || n.Format != release.FileFormat {
 		return nil
 	}
 	return n.Note

@@ -20,11 +20,11 @@ const (
 
 // Enter refuses a folder that a later release has used. It comes before anything in the folder is opened.
 //
-// A folder with files and no stamp is of format 1, which this release reads as it is. That one is stamped only once the deployment
-// is known to be upgraded, so a program that was started too early changes nothing.
-func Enter(dir string, upgraded bool) error {
+// A folder with files and no stamp is of format 1, which this release reads as it is. A stamp rises only to the format that
+// "tidemark upgrade" has noted in the configuration, or 0 if none, so until then the former release can be started again.
+func Enter(dir string, noted int) error {
 	verdict := make(chan error, 1)
-	go func() { verdict <- enter(dir, upgraded) }()
+	go func() { verdict <- enter(dir, noted) }()
 	select {
 	case err := <-verdict:
 		return err
@@ -33,7 +33,7 @@ func Enter(dir string, upgraded bool) error {
 	}
 }
 
-func enter(dir string, upgraded bool) error {
+func enter(dir string, noted int) error {
 	stamp := filepath.Join(dir, stampName)
 	var found int
 	text, _ := os.ReadFile(stamp)
@@ -41,11 +41,12 @@ func enter(dir string, upgraded bool) error {
 	if found > release.Format {
 		return problem.Newer(dir).WithDetail("It has format %d, and this release has %d.", found, release.Format)
 	}
-	if entries, _ := os.ReadDir(dir); found == release.Format || len(entries) > 0 && !upgraded {
+	format := max(noted, release.FileFormat)
+	if entries, _ := os.ReadDir(dir); found >= format || len(entries) > 0 && noted == 0 {
 		return nil
 	}
 	if os.MkdirAll(dir, 0o700) == nil {
-		_ = os.WriteFile(stamp, fmt.Appendf(nil, stampText, release.Format), 0o600) // the next start tries again
+		_ = os.WriteFile(stamp, fmt.Appendf(nil, stampText, format), 0o600) // the next start tries again
 	}
 	return nil
 }

@@ -22,9 +22,16 @@ type storedRole struct {
 	fleet.Role
 }
 
+func (s storedRole) role() fleet.Role {
+	if s.Format > release.FormerFormat {
+		s.Role.Format = s.Format
+	}
+	return s.Role
+}
+
 func encode(value any) string {
 	if role, ok := value.(fleet.Role); ok {
-		value = storedRole{release.Format, "needs a later release", role}
+		value = storedRole{max(role.Format, release.FormerFormat), "needs a later release", role}
 	}
 	text, err := json.Marshal(value)
 	if err != nil {
@@ -55,10 +62,10 @@ func decodeRole(key, text []byte, role *fleet.Role) error {
 	if err := decodeWhole(key, text, &stored); err != nil {
 		return err
 	}
-	if stored.Format < release.Format {
+	if stored.Format < release.FormerFormat {
 		return problem.Older("the deployment in etcd")
 	}
-	*role = stored.Role
+	*role = stored.role()
 	return nil
 }
 

@@ -16,6 +16,11 @@ func TestARecordOfAnotherFormatIsRefused(t *testing.T) {
 	if read, err := ParseRole([]byte(stored)); err != nil || !reflect.DeepEqual(read, role) {
 		t.Fatalf("%s was read as %+v (%v)", stored, read, err)
 	}
+	upgraded := role
+	upgraded.Format = 3
+	if read, err := ParseRole([]byte(encode(upgraded))); err != nil || !read.Upgraded() || role.Upgraded() {
+		t.Errorf("an upgraded record was read as %+v (%v)", read, err)
+	}
 	if json.Unmarshal([]byte(stored), new(struct {
 		Epoch uint64 `json:"epoch"`
 	})) == nil {
@@ -23,8 +28,8 @@ func TestARecordOfAnotherFormatIsRefused(t *testing.T) {
 	}
 	for text, into := range map[string]any{
 		encode(formerRole(role)):                                       new(fleet.Role),
-		strings.Replace(stored, `"format":2`, `"format":3`, 1):         new(fleet.Role),
-		`{"format":3,"epoch":{"a":1}}`:                                 new(fleet.Role),
+		strings.Replace(stored, `"format":2`, `"format":4`, 1):         new(fleet.Role),
+		`{"format":4,"epoch":{"a":1}}`:                                 new(fleet.Role),
 		strings.Replace(stored, `"epoch":7`, `"epoch":7,"new":1`, 1):   new(fleet.Role),
 		`{"epoch":1,"timeline":[{"step":"done","countersigned":"x"}]}`: new(fleet.Handoff),
 		`{"number":1,"new":1}`:                                         new(fleet.Marker),

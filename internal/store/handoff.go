@@ -75,8 +75,8 @@ type Move struct {
 	HeadSince int64
 	// Rejoin, in a move that begins a way out of a handoff, is the revision that the consent to a rejoin must still have.
 	Rejoin int64
-	// LastRenewal, if it is set, is the revision after which no node of the primary may have renewed its lease.
-	LastRenewal int64
+	// SilentAfter, if it is set, is the revision after which no node of the primary may have renewed its lease, or left a sign of life.
+	SilentAfter int64
 }
 
 // Standing reads the role record, the head, and the record of the handoff that ends an epoch.
@@ -109,8 +109,8 @@ func (s *Store) Advance(ctx context.Context, m Move) (Standing, error) {
 	if m.HeadSince != 0 {
 		when = append(when, clientv3.Compare(clientv3.ModRevision(s.headKey()), ">", m.HeadSince-1))
 	}
-	if m.LastRenewal != 0 {
-		when = append(when, s.notRenewedAfter(m.Role, m.LastRenewal))
+	if m.SilentAfter != 0 {
+		when = append(when, s.silentAfter(m.Role, m.SilentAfter)...)
 	}
 	if m.Forget != 0 {
 		writes = append(writes, clientv3.OpDelete(s.epochPrefix(0), clientv3.WithRange(s.epochPrefix(m.Forget))))

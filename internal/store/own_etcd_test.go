@@ -19,7 +19,7 @@ import (
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
-// startOwnEtcd follows the recipe in docs/security.md, with one member and the operator's user alone.
+// startOwnEtcd follows the recipe in docs/concepts/security.md, with one member and the operator's user alone.
 func startOwnEtcd(t *testing.T) *config.Config {
 	cfg := &config.Config{Deployment: "d", TLS: config.TLS{Dir: t.TempDir()}, Etcd: []config.EtcdMember{{Name: "own", Client: "127.0.0.1:1", Peer: "127.0.0.1:2"}}}
 	_, err := identity.Provide(cfg, time.Hour, false)

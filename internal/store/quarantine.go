@@ -21,6 +21,8 @@ type DamagedTable struct {
 	// OnPrimary says that it is the twin's rows that are wrong. Such a table is not in quarantine. The entry is for the twin, which
 	// looks at the table when it becomes the standby.
 	OnPrimary bool `json:"on_primary,omitempty"`
+	// ID finds such a table if it has been renamed since. It is 0 in format 2.
+	ID int64 `json:"id,omitempty,string"`
 }
 
 func (d DamagedTable) String() string {
@@ -38,7 +40,9 @@ func (s *Store) SetQuarantine(ctx context.Context, reign fleet.Epoch, node fleet
 	for {
 		var stored []DamagedTable
 		revision, err := s.get(ctx, key, &stored)
-		if err != nil || slices.EqualFunc(stored, tables, func(a, b DamagedTable) bool { return a.String() == b.String() && a.OnPrimary == b.OnPrimary }) {
+		if err != nil || slices.EqualFunc(stored, tables, func(a, b DamagedTable) bool {
+			return a.String() == b.String() && a.OnPrimary == b.OnPrimary && a.ID == b.ID
+		}) {
 			return err
 		}
 		// An empty list stays, so that the revision never returns to one that a late copy of this request would match.

@@ -39,7 +39,7 @@ type NodeIncumbent struct {
 }
 
 // Install replaces the deployment's records, if the role record is still at this revision (0 for none). It keeps the finished
-// handoffs and the last points of retired nodes, which stay true however old they are.
+// handoffs, the departures and the last points of retired nodes, which stay true however old they are.
 //
 // It takes several transactions. The first deletes the role record and the last puts the new one, so nobody acts on a part.
 func (s *Store) Install(ctx context.Context, revision int64, c Contents) (fleet.Role, error) {
@@ -49,7 +49,8 @@ func (s *Store) Install(ctx context.Context, revision int64, c Contents) (fleet.
 	}
 	between := func(from, to string) clientv3.Op { return clientv3.OpDelete(from, clientv3.WithRange(to)) }
 	wipe := []clientv3.Op{
-		between(s.prefix, s.prefix+"handoffs/"),
+		between(s.prefix, s.departuresPrefix()),
+		between(clientv3.GetPrefixRangeEnd(s.departuresPrefix()), s.prefix+"handoffs/"),
 		between(clientv3.GetPrefixRangeEnd(s.prefix+"handoffs/"), s.lastPointKey("")),
 		between(clientv3.GetPrefixRangeEnd(s.lastPointKey("")), s.removalKey()),
 	}

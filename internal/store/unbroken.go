@@ -136,11 +136,8 @@ func (s *Store) haveRunFor(ctx context.Context, needed int, length time.Duration
 	answers := make(chan bool, len(s.members))
 	for _, m := range s.members {
 		go func() {
-			uptime, err := wire.NewWitnessClient(m.client.ActiveConnection()).Uptime(ctx, &wire.UptimeRequest{})
-			if err != nil {
-				_, err = m.client.Get(ctx, s.identityKey(), clientv3.WithSerializable()) // is the connection still open?
-			}
-			answers <- err == nil && (m.connected.allBefore(since) || uptime.GetMs() > time.Since(since).Milliseconds())
+			ran, _ := s.memberRanSince(ctx, m, since)
+			answers <- ran
 		}()
 	}
 	have := 0
@@ -153,6 +150,14 @@ func (s *Store) haveRunFor(ctx context.Context, needed int, length time.Duration
 		}
 	}
 	return false
+}
+
+func (s *Store) memberRanSince(ctx context.Context, m member, since time.Time) (bool, error) {
+	uptime, err := wire.NewWitnessClient(m.client.ActiveConnection()).Uptime(ctx, &wire.UptimeRequest{})
+	if err != nil {
+		_, err = m.client.Get(ctx, s.identityKey(), clientv3.WithSerializable()) // is the connection still open?
+	}
+	return err == nil && (m.connected.allBefore(since) || uptime.GetMs() > time.Since(since).Milliseconds()), err
 }
 
 // ConnectedSince reports whether this Store has made a connection to some member at or after a time.

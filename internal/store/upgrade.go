@@ -2,7 +2,8 @@ package store
 
 import (
 	"context"
-	"slices"
+	"errors"
+	"fmt"
 	"sync"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -25,8 +26,8 @@ type formerRole fleet.Role
 type Upgrading struct {
 	Role fleet.Role // zero if there is none
 	Head Tip
-	// Former says that the records are in format 1.
-	Former bool
+	// Format1 says that the records are in format 1.
+	Format1 bool
 	// Drained says that an upgrade has drained Role's epoch, so the primary is waiting for the next.
 	Drained bool
 }
@@ -45,7 +46,7 @@ func (s *Store) Upgrading(ctx context.Context) (u Upgrading, err error) {
 	if err != nil {
 		return u, err
 	}
-	u.Role, u.Former = stored.Role, revision != 0 && stored.Format < release.Format
+	u.Role, u.Format1 = stored.role(), revision != 0 && stored.Format < release.FormerFormat
 	u.Role.Revision = revision
 	if u.Head.Revision, err = decodeReply(reply, 1, &u.Head); err != nil {
 		return u, err
@@ -56,37 +57,53 @@ func (s *Store) Upgrading(ctx context.Context) (u Upgrading, err error) {
 	return u, err
 }
 
-// FormerMembers names the members that "tidemark witness" of the former release runs. It passes over those that do not answer.
-func (s *Store) FormerMembers(ctx context.Context) []string {
+// ErrAwaitsRestart is the cause for a server that still has an earlier release's library loaded, or a member of etcd that still runs its program.
+var ErrAwaitsRestart = errors.New("has not been restarted")
+
+// RequireMembersRestarted fails unless every member is known to run this release's "tidemark witness", or to be an etcd of your own.
+func (s *Store) RequireMembersRestarted(ctx context.Context) error {
+	return errors.Join(s.AskMembersIfRestarted(ctx)...)
+}
+
+// AskMembersIfRestarted gives, for each member, nil, ErrAwaitsRestart, or why it could not be asked.
+func (s *Store) AskMembersIfRestarted(ctx context.Context) []error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	names := make([]string, len(s.members))
+	answers := make([]error, len(s.members))
 	var all sync.WaitGroup
 	for i, m := range s.members {
 		all.Go(func() {
-			// Such a member tells the time, unlike an etcd of your own, and has no Uptime yet.
+			// Every release's witness tells the time, unlike an etcd of your own. That of format 1 has no Uptime.
 			_, noTime := wire.NewClockClient(m.client.ActiveConnection()).Read(ctx, &wire.WallClockRequest{})
-			_, noUptime := wire.NewWitnessClient(m.client.ActiveConnection()).Uptime(ctx, &wire.UptimeRequest{})
-			if noTime == nil && status.Code(noUptime) == codes.Unimplemented {
-				names[i] = m.Name
+			uptime, err := wire.NewWitnessClient(m.client.ActiveConnection()).Uptime(ctx, &wire.UptimeRequest{})
+			switch {
+			case status.Code(noTime) == codes.Unimplemented || uptime.GetFormat() >= release.Format:
+			case err == nil || noTime == nil && status.Code(err) == codes.Unimplemented:
+				answers[i] = fmt.Errorf("etcd member %q %w", m.Name, ErrAwaitsRestart)
+			default:
+				answers[i] = fmt.Errorf("etcd member %q does not answer: %w", m.Name, err)
 			}
 		})
 	}
 	all.Wait()
-	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
+	return answers
 }
 
-// RaiseFormat writes a role record of format 1 in this release's, if it is still the same. From then on the former release's
+// RaiseFormat writes the role record in this release's format, if it is still the same. From then on an earlier release's
 // programs can neither read it, nor write under the one that they last read.
-func (s *Store) RaiseFormat(ctx context.Context, role fleet.Role) error {
-	return s.rewriteRole(ctx, role, put(s.roleKey(), role), put(s.upgradeKey(), role.Epoch))
+func (s *Store) RaiseFormat(ctx context.Context, u Upgrading) error {
+	raised := u.Role.Upgrade()
+	if u.Format1 {
+		return s.rewriteRole(ctx, u.Role, put(s.roleKey(), raised), put(s.upgradeKey(), raised.Epoch))
+	}
+	return s.rewriteRole(ctx, u.Role, put(s.roleKey(), raised))
 }
 
 // Reopen gives a primary that an upgrade has drained a new epoch, if the role record is still the same. It keeps the record's format.
 func (s *Store) Reopen(ctx context.Context, u Upgrading) error {
 	next := u.Role
 	next.Epoch++
-	if u.Former {
+	if u.Format1 {
 		return s.rewriteRole(ctx, u.Role, put(s.roleKey(), formerRole(next)))
 	}
 	return s.rewriteRole(ctx, u.Role, put(s.roleKey(), next), clientv3.OpDelete(s.upgradeKey()))

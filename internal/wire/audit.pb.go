@@ -525,8 +525,10 @@ type InventoryRequest struct {
 	OwnRoles []string `protobuf:"bytes,2,rep,name=own_roles,json=ownRoles,proto3" json:"own_roles,omitempty"`
 	// Asks only for the versions of the collations that partition keys sort by, which takes no dump. An older peer gives everything.
 	KeyCollationsOnly bool `protobuf:"varint,3,opt,name=key_collations_only,json=keyCollationsOnly,proto3" json:"key_collations_only,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Asks only for hand_changes, which takes no dump.
+	HandChangesOnly bool `protobuf:"varint,4,opt,name=hand_changes_only,json=handChangesOnly,proto3" json:"hand_changes_only,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *InventoryRequest) Reset() {
@@ -580,14 +582,23 @@ func (x *InventoryRequest) GetKeyCollationsOnly() bool {
 	return false
 }
 
+func (x *InventoryRequest) GetHandChangesOnly() bool {
+	if x != nil {
+		return x.HandChangesOnly
+	}
+	return false
+}
+
 type InventoryReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The own roles of both twins.
 	OwnRoles []string `protobuf:"bytes,1,rep,name=own_roles,json=ownRoles,proto3" json:"own_roles,omitempty"`
 	// The dump has every schema change up to the first of these timestamps, and none after the second.
-	From          int64              `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
-	Through       int64              `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
-	Objects       []*InventoryObject `protobuf:"bytes,4,rep,name=objects,proto3" json:"objects,omitempty"`
+	From    int64              `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	Through int64              `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	Objects []*InventoryObject `protobuf:"bytes,4,rep,name=objects,proto3" json:"objects,omitempty"`
+	// How many transactions have changed the schema by hand, and are in no base snapshot of this server.
+	HandChanges   int64 `protobuf:"varint,5,opt,name=hand_changes,json=handChanges,proto3" json:"hand_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -648,6 +659,13 @@ func (x *InventoryReply) GetObjects() []*InventoryObject {
 		return x.Objects
 	}
 	return nil
+}
+
+func (x *InventoryReply) GetHandChanges() int64 {
+	if x != nil {
+		return x.HandChanges
+	}
+	return 0
 }
 
 type InventoryObject struct {
@@ -824,16 +842,18 @@ const file_internal_wire_audit_proto_rawDesc = "" +
 	"\tuntracked\x18\b \x03(\v2\x16.tidemark.v1.TableNameR\tuntracked\x1a9\n" +
 	"\vImagesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x86\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xb2\x01\n" +
 	"\x10InventoryRequest\x12%\n" +
 	"\x04twin\x18\x01 \x01(\v2\x11.tidemark.v1.TwinR\x04twin\x12\x1b\n" +
 	"\town_roles\x18\x02 \x03(\tR\bownRoles\x12.\n" +
-	"\x13key_collations_only\x18\x03 \x01(\bR\x11keyCollationsOnly\"\x93\x01\n" +
+	"\x13key_collations_only\x18\x03 \x01(\bR\x11keyCollationsOnly\x12*\n" +
+	"\x11hand_changes_only\x18\x04 \x01(\bR\x0fhandChangesOnly\"\xb6\x01\n" +
 	"\x0eInventoryReply\x12\x1b\n" +
 	"\town_roles\x18\x01 \x03(\tR\bownRoles\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x03R\athrough\x126\n" +
-	"\aobjects\x18\x04 \x03(\v2\x1c.tidemark.v1.InventoryObjectR\aobjects\"i\n" +
+	"\aobjects\x18\x04 \x03(\v2\x1c.tidemark.v1.InventoryObjectR\aobjects\x12!\n" +
+	"\fhand_changes\x18\x05 \x01(\x03R\vhandChanges\"i\n" +
 	"\x0fInventoryObject\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06schema\x18\x02 \x01(\tR\x06schema\x12\x12\n" +

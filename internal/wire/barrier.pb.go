@@ -29,8 +29,10 @@ type Secured struct {
 	Earliest int64                  `protobuf:"varint,3,opt,name=earliest,proto3" json:"earliest,omitempty"`
 	Through  int64                  `protobuf:"varint,4,opt,name=through,proto3" json:"through,omitempty"`
 	// The report is from a partner that stands in for the node. It then has the twin's word for "through".
-	StandsIn      bool  `protobuf:"varint,5,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"`
-	Word          *Word `protobuf:"bytes,6,opt,name=word,proto3" json:"word,omitempty"`
+	StandsIn bool  `protobuf:"varint,5,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"`
+	Word     *Word `protobuf:"bytes,6,opt,name=word,proto3" json:"word,omitempty"`
+	// The part of "through" that would outlive the leader's machine. A partner leaves it out.
+	Twice         int64 `protobuf:"varint,7,opt,name=twice,proto3" json:"twice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -105,6 +107,13 @@ func (x *Secured) GetWord() *Word {
 		return x.Word
 	}
 	return nil
+}
+
+func (x *Secured) GetTwice() int64 {
+	if x != nil {
+		return x.Twice
+	}
+	return 0
 }
 
 type SecureReply struct {
@@ -299,7 +308,9 @@ type Seal struct {
 	// The primary's, for u or a later timestamp.
 	Word *Word `protobuf:"bytes,3,opt,name=word,proto3" json:"word,omitempty"`
 	// The last link of the chain of the node's commits.
-	Link          []byte `protobuf:"bytes,4,opt,name=link,proto3" json:"link,omitempty"`
+	Link []byte `protobuf:"bytes,4,opt,name=link,proto3" json:"link,omitempty"`
+	// It is the first after a repair or a copy.
+	Departs       bool `protobuf:"varint,5,opt,name=departs,proto3" json:"departs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +371,13 @@ func (x *Seal) GetLink() []byte {
 		return x.Link
 	}
 	return nil
+}
+
+func (x *Seal) GetDeparts() bool {
+	if x != nil {
+		return x.Departs
+	}
+	return false
 }
 
 type Directive struct {
@@ -448,6 +466,7 @@ type Marker struct {
 	BackTo        uint64                 `protobuf:"varint,21,opt,name=back_to,json=backTo,proto3" json:"back_to,omitempty"`
 	Commits       []byte                 `protobuf:"bytes,9,opt,name=commits,proto3" json:"commits,omitempty"`
 	LostUntil     int64                  `protobuf:"varint,10,opt,name=lost_until,json=lostUntil,proto3" json:"lost_until,omitempty"`
+	Departs       bool                   `protobuf:"varint,11,opt,name=departs,proto3" json:"departs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,18 +585,26 @@ func (x *Marker) GetLostUntil() int64 {
 	return 0
 }
 
+func (x *Marker) GetDeparts() bool {
+	if x != nil {
+		return x.Departs
+	}
+	return false
+}
+
 var File_internal_wire_barrier_proto protoreflect.FileDescriptor
 
 const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/barrier.proto\x12\vtidemark.v1\x1a\x18internal/wire/feed.proto\"\xad\x01\n" +
+	"\x1binternal/wire/barrier.proto\x12\vtidemark.v1\x1a\x18internal/wire/feed.proto\"\xc3\x01\n" +
 	"\aSecured\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05reign\x18\x02 \x01(\x04R\x05reign\x12\x1a\n" +
 	"\bearliest\x18\x03 \x01(\x03R\bearliest\x12\x18\n" +
 	"\athrough\x18\x04 \x01(\x03R\athrough\x12\x1b\n" +
 	"\tstands_in\x18\x05 \x01(\bR\bstandsIn\x12%\n" +
-	"\x04word\x18\x06 \x01(\v2\x11.tidemark.v1.WordR\x04word\"\r\n" +
+	"\x04word\x18\x06 \x01(\v2\x11.tidemark.v1.WordR\x04word\x12\x14\n" +
+	"\x05twice\x18\a \x01(\x03R\x05twice\"\r\n" +
 	"\vSecureReply\"\xfc\x02\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
@@ -593,17 +620,18 @@ const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\x0fnotes_proposals\x18( \x01(\bR\x0enotesProposals\x12\x14\n" +
 	"\x05noted\x18) \x01(\fR\x05noted\x12\x1d\n" +
 	"\n" +
-	"lacks_head\x18* \x01(\bR\tlacksHead\"g\n" +
+	"lacks_head\x18* \x01(\bR\tlacksHead\"\x81\x01\n" +
 	"\x04Seal\x12\f\n" +
 	"\x01u\x18\x01 \x01(\x03R\x01u\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12%\n" +
 	"\x04word\x18\x03 \x01(\v2\x11.tidemark.v1.WordR\x04word\x12\x12\n" +
-	"\x04link\x18\x04 \x01(\fR\x04link\"\xa1\x01\n" +
+	"\x04link\x18\x04 \x01(\fR\x04link\x12\x18\n" +
+	"\adeparts\x18\x05 \x01(\bR\adeparts\"\xa1\x01\n" +
 	"\tDirective\x12\x16\n" +
 	"\x06gather\x18\x01 \x01(\bR\x06gather\x12\x18\n" +
 	"\atargets\x18\x02 \x03(\x03R\atargets\x121\n" +
 	"\tpublished\x18\x03 \x03(\v2\x13.tidemark.v1.MarkerR\tpublished\x12/\n" +
-	"\bproposal\x18( \x01(\v2\x13.tidemark.v1.MarkerR\bproposal\"\xa5\x02\n" +
+	"\bproposal\x18( \x01(\v2\x13.tidemark.v1.MarkerR\bproposal\"\xbf\x02\n" +
 	"\x06Marker\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\f\n" +
@@ -618,7 +646,8 @@ const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\acommits\x18\t \x01(\fR\acommits\x12\x1d\n" +
 	"\n" +
 	"lost_until\x18\n" +
-	" \x01(\x03R\tlostUntil2\x80\x01\n" +
+	" \x01(\x03R\tlostUntil\x12\x18\n" +
+	"\adeparts\x18\v \x01(\bR\adeparts2\x80\x01\n" +
 	"\aBarrier\x129\n" +
 	"\x06Attend\x12\x13.tidemark.v1.Report\x1a\x16.tidemark.v1.Directive(\x010\x01\x12:\n" +
 	"\x06Secure\x12\x14.tidemark.v1.Secured\x1a\x18.tidemark.v1.SecureReply(\x01B/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"

@@ -23,7 +23,7 @@ func NewMarker(m fleet.Marker) *Marker {
 	message := &Marker{
 		Number: m.Number, Epoch: uint64(m.Epoch), U: int64(m.U), D: int64(m.D), TimeUs: m.Time.UnixMicro(),
 		Nodes: uint32(m.Nodes), Checksum: m.Checksum[:], Previous: m.Previous[:], BackTo: m.BackTo, Skipped: m.Skipped,
-		LostUntil: int64(m.LostUntil),
+		LostUntil: int64(m.LostUntil), Departs: m.Departs,
 	}
 	if m.Commits != (fleet.Digest{}) {
 		message.Commits = m.Commits[:]
@@ -37,7 +37,7 @@ func (m *Marker) Value() fleet.Marker {
 		Number: m.GetNumber(), Epoch: fleet.Epoch(m.GetEpoch()), U: fleet.Timestamp(m.GetU()), D: fleet.Timestamp(m.GetD()),
 		Time: fleet.Timestamp(m.GetTimeUs()).Time(), Nodes: int(m.GetNodes()),
 		Checksum: fleet.DigestFrom(m.GetChecksum()), Previous: fleet.DigestFrom(m.GetPrevious()), BackTo: m.GetBackTo(), Skipped: m.GetSkipped(),
-		Commits: fleet.DigestFrom(m.GetCommits()), LostUntil: fleet.Timestamp(m.GetLostUntil()),
+		Commits: fleet.DigestFrom(m.GetCommits()), LostUntil: fleet.Timestamp(m.GetLostUntil()), Departs: m.GetDeparts(),
 	}
 }
 

@@ -146,10 +146,12 @@ func (x *Attendance) GetLineKey() []byte {
 }
 
 type RecallRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Node          string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
-	Server        string                 `protobuf:"bytes,3,opt,name=server,proto3" json:"server,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Node    string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	Server  string                 `protobuf:"bytes,3,opt,name=server,proto3" json:"server,omitempty"`
+	// Asks the partner first to answer no more commits under that server's present lease. Release 2 ignores this.
+	Dismiss       bool `protobuf:"varint,4,opt,name=dismiss,proto3" json:"dismiss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +205,13 @@ func (x *RecallRequest) GetServer() string {
 		return x.Server
 	}
 	return ""
+}
+
+func (x *RecallRequest) GetDismiss() bool {
+	if x != nil {
+		return x.Dismiss
+	}
+	return false
 }
 
 type PartnerNotes struct {
@@ -349,11 +358,12 @@ const file_internal_wire_partner_proto_rawDesc = "" +
 	"\x06secret\x18\x01 \x01(\x10R\x06secret\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x18\n" +
 	"\aedition\x18\x03 \x01(\x03R\aedition\x12\x19\n" +
-	"\bline_key\x18\x04 \x01(\fR\alineKey\"U\n" +
+	"\bline_key\x18\x04 \x01(\fR\alineKey\"o\n" +
 	"\rRecallRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
-	"\x06server\x18\x03 \x01(\tR\x06server\"w\n" +
+	"\x06server\x18\x03 \x01(\tR\x06server\x12\x18\n" +
+	"\adismiss\x18\x04 \x01(\bR\adismiss\"w\n" +
 	"\fPartnerNotes\x12.\n" +
 	"\x05notes\x18\x01 \x03(\v2\x18.tidemark.v1.PartnerNoteR\x05notes\x12\x18\n" +
 	"\aedition\x18\x02 \x01(\x03R\aedition\x12\x1d\n" +

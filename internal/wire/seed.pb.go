@@ -380,7 +380,9 @@ type CopyPlan struct {
 	// The OID of each table and sequence on the primary. A TRUNCATE can change an id, and keeps this.
 	Oids map[int64]int64 `protobuf:"bytes,9,rep,name=oids,proto3" json:"oids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// A database.Locale.
-	Locale        string `protobuf:"bytes,20,opt,name=locale,proto3" json:"locale,omitempty"`
+	Locale string `protobuf:"bytes,20,opt,name=locale,proto3" json:"locale,omitempty"`
+	// The major version of PostgreSQL, from format 3 on.
+	Major         int32 `protobuf:"varint,300,opt,name=major,proto3" json:"major,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -476,6 +478,13 @@ func (x *CopyPlan) GetLocale() string {
 		return x.Locale
 	}
 	return ""
+}
+
+func (x *CopyPlan) GetMajor() int32 {
+	if x != nil {
+		return x.Major
+	}
+	return 0
 }
 
 type CopySchema struct {
@@ -720,7 +729,7 @@ const file_internal_wire_seed_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\x03R\x05table\x12\x1d\n" +
 	"\n" +
 	"first_page\x18\x02 \x01(\x03R\tfirstPage\x12\x14\n" +
-	"\x05pages\x18\x03 \x01(\x03R\x05pages\"\xb8\x04\n" +
+	"\x05pages\x18\x03 \x01(\x03R\x05pages\"\xcf\x04\n" +
 	"\bCopyPlan\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x12\n" +
@@ -730,7 +739,8 @@ const file_internal_wire_seed_proto_rawDesc = "" +
 	"\x05pages\x18\x06 \x03(\v2 .tidemark.v1.CopyPlan.PagesEntryR\x05pages\x12B\n" +
 	"\tsequences\x18\b \x03(\v2$.tidemark.v1.CopyPlan.SequencesEntryR\tsequences\x123\n" +
 	"\x04oids\x18\t \x03(\v2\x1f.tidemark.v1.CopyPlan.OidsEntryR\x04oids\x12\x16\n" +
-	"\x06locale\x18\x14 \x01(\tR\x06locale\x1a8\n" +
+	"\x06locale\x18\x14 \x01(\tR\x06locale\x12\x15\n" +
+	"\x05major\x18\xac\x02 \x01(\x05R\x05major\x1a8\n" +
 	"\n" +
 	"PagesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +

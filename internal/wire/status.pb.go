@@ -69,6 +69,10 @@ func (x *StatusRequest) GetWithRecentPoints() bool {
 type ProcessStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Release string                 `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	// The release.Format of its program, from format 3 on.
+	Format int32 `protobuf:"varint,300,opt,name=format,proto3" json:"format,omitempty"`
+	// Its configuration has it write the archive in plain text.
+	UnencryptedArchive bool `protobuf:"varint,301,opt,name=unencrypted_archive,json=unencryptedArchive,proto3" json:"unencrypted_archive,omitempty"`
 	// The JSON of the role record as this process last heard it, and its revision. Callers use it while etcd is away.
 	Role         []byte `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
 	RoleRevision int64  `protobuf:"varint,3,opt,name=role_revision,json=roleRevision,proto3" json:"role_revision,omitempty"`
@@ -162,6 +166,20 @@ func (x *ProcessStatus) GetRelease() string {
 		return x.Release
 	}
 	return ""
+}
+
+func (x *ProcessStatus) GetFormat() int32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *ProcessStatus) GetUnencryptedArchive() bool {
+	if x != nil {
+		return x.UnencryptedArchive
+	}
+	return false
 }
 
 func (x *ProcessStatus) GetRole() []byte {
@@ -1560,9 +1578,11 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/status.proto\x12\vtidemark.v1\x1a\x1binternal/wire/barrier.proto\x1a\x1ainternal/wire/second.proto\x1a\x19internal/wire/trace.proto\"=\n" +
 	"\rStatusRequest\x12,\n" +
-	"\x12with_recent_points\x18\x01 \x01(\bR\x10withRecentPoints\"\xd0\v\n" +
+	"\x12with_recent_points\x18\x01 \x01(\bR\x10withRecentPoints\"\x9b\f\n" +
 	"\rProcessStatus\x12\x18\n" +
-	"\arelease\x18\x01 \x01(\tR\arelease\x12\x12\n" +
+	"\arelease\x18\x01 \x01(\tR\arelease\x12\x17\n" +
+	"\x06format\x18\xac\x02 \x01(\x05R\x06format\x120\n" +
+	"\x13unencrypted_archive\x18\xad\x02 \x01(\bR\x12unencryptedArchive\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\fR\x04role\x12#\n" +
 	"\rrole_revision\x18\x03 \x01(\x03R\froleRevision\x128\n" +
 	"\x18certificate_expires_unix\x18\x04 \x01(\x03R\x16certificateExpiresUnix\x12)\n" +

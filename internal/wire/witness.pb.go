@@ -347,7 +347,9 @@ func (*UptimeRequest) Descriptor() ([]byte, []int) {
 type UptimeReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How long the member has run etcd. It is 0 if it does not yet.
-	Ms            int64 `protobuf:"varint,1,opt,name=ms,proto3" json:"ms,omitempty"`
+	Ms int64 `protobuf:"varint,1,opt,name=ms,proto3" json:"ms,omitempty"`
+	// The release.Format of its program, from format 3 on.
+	Format        int32 `protobuf:"varint,2,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -385,6 +387,13 @@ func (*UptimeReply) Descriptor() ([]byte, []int) {
 func (x *UptimeReply) GetMs() int64 {
 	if x != nil {
 		return x.Ms
+	}
+	return 0
+}
+
+func (x *UptimeReply) GetFormat() int32 {
+	if x != nil {
+		return x.Format
 	}
 	return 0
 }
@@ -634,9 +643,10 @@ const file_internal_wire_witness_proto_rawDesc = "" +
 	"\x05after\x18\x03 \x01(\x03R\x05after\"\f\n" +
 	"\n" +
 	"FoundReply\"\x0f\n" +
-	"\rUptimeRequest\"\x1d\n" +
+	"\rUptimeRequest\"5\n" +
 	"\vUptimeReply\x12\x0e\n" +
-	"\x02ms\x18\x01 \x01(\x03R\x02ms\"$\n" +
+	"\x02ms\x18\x01 \x01(\x03R\x02ms\x12\x16\n" +
+	"\x06format\x18\x02 \x01(\x05R\x06format\"$\n" +
 	"\n" +
 	"LogRequest\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\"{\n" +

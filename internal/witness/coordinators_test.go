@@ -92,10 +92,31 @@ func TestAnAutomaticFailoverBeginsOnlyInTheStandbyAndOnlyIfNothingWasRenewed(t *
 		return renewals.Newest().Revision
 	}
 	first, last := renew("n2"), renew("n1")
-	for _, revoke.LastRenewal = range []int64{first, last} {
-		if now, err := west.Advance(ctx, revoke); err != nil || now.Role.CatchingUp != (revoke.LastRenewal == last) {
-			t.Errorf("the last renewal was %d, and a fence that rests on %d left the phase %q: %v", last, revoke.LastRenewal, now.Role.Phase, err)
+	for _, revoke.SilentAfter = range []int64{first, last} {
+		if now, err := west.Advance(ctx, revoke); err != nil || now.Role.CatchingUp != (revoke.SilentAfter == last) {
+			t.Errorf("the last renewal was %d, and a fence that rests on %d left the phase %q: %v", last, revoke.SilentAfter, now.Role.Phase, err)
 		}
+	}
+}
+
+func TestASignOfLifeOvertakesAnAutomaticFailover(t *testing.T) {
+	t.Parallel()
+	cfg, revoke := withCoordinators(t, true)
+	ctx, west := t.Context(), openStore(t, cfg, "west-c")
+	role, err := west.Role(ctx)
+	pgtest.Must(t, err)
+	show := func(node fleet.NodeName) int64 {
+		pgtest.Must(t, west.NoteSignOfLife(ctx, role, node))
+		_, sign, err := west.RenewalsAndSign(ctx, role, true)
+		pgtest.Must(t, err)
+		return sign
+	}
+	revoke.SilentAfter = show("n2")
+	if later := show("n1"); later <= revoke.SilentAfter {
+		t.Fatalf("the sign at %d hides a later one", later)
+	}
+	if now, err := west.Advance(ctx, revoke); err != nil || now.Role.CatchingUp {
+		t.Errorf("a fence that had missed a sign left the phase %q: %v", now.Role.Phase, err)
 	}
 }
 

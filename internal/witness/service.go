@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/release"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -115,9 +116,9 @@ func (s service) Log(_ context.Context, r *wire.LogRequest) (*wire.LogReply, err
 // Uptime implements wire.WitnessServer.
 func (s service) Uptime(context.Context, *wire.UptimeRequest) (*wire.UptimeReply, error) {
 	if s.etcd == nil {
-		return &wire.UptimeReply{}, nil
+		return &wire.UptimeReply{Format: release.Format}, nil
 	}
-	return &wire.UptimeReply{Ms: time.Since(s.began).Milliseconds()}, nil
+	return &wire.UptimeReply{Ms: time.Since(s.began).Milliseconds(), Format: release.Format}, nil
 }
 
 // Readmit implements wire.WitnessServer. The new member has a new id, so nobody counts on what the old one promised. It is

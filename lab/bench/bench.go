@@ -1,6 +1,6 @@
 // Package bench measures how fresh the standby stays under the payments load, with Tidemark or with a peer.
 //
-// docs/benchmark.md defines each figure. Every run is also judged by the oracle, after the measured window.
+// docs/internals/benchmark.md defines each figure. Every run is also judged by the oracle, after the measured window.
 package bench
 
 import (

@@ -62,6 +62,12 @@ func alarms() []alarm {
 			_, err := r.Handoff(ctx, "switchover")
 			return err
 		}},
+		{name: "lapse-behind-cut-link", alone: true, harm: func(ctx context.Context, r *Run) error {
+			return errors.Join(
+				r.Lab.Kill(ctx, "coordinator:"+r.Primary()), r.outlastAfter(ctx),
+				r.Lab.Pause(ctx, "etcd:all"), r.Lab.Partition(ctx, topology.East, topology.West), r.Linger(ctx, 12*time.Second, 16*time.Second),
+				r.Lab.Resume(ctx, "etcd:all"), r.Linger(ctx, 15*time.Second, 20*time.Second))
+		}},
 	}
 }
 

@@ -315,7 +315,8 @@ func failoverWithoutCoordinator(ctx context.Context, r *Run) error {
 	}
 	started := trial.Now()
 	err = r.Tidemark(ctx, heir, new(any), "failover", "--yes", "--to", heir, "--deadline", "7s")
-	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 4 || !strings.Contains(err.Error(), "no coordinator") {
+	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 4 || !strings.Contains(err.Error(), "no coordinator") ||
+		!strings.Contains(err.Error(), "(needs_consent)") {
 		return fmt.Errorf("a failover that could not catch up did not say so at its deadline: %v", err)
 	}
 	if err := r.Lab.Start(ctx, "coordinator:"+heir); err != nil {

@@ -53,12 +53,9 @@ func harmlessly(harm func(context.Context, *Run) error) func(context.Context, *R
 	}
 }
 
-// losePartner takes a node's partner away, and has the node write until it has found another. Where nodes have replicas, they have none.
+// losePartner takes a node's partner away, and has the node write until it has found another.
 func losePartner(how string, lose func(*rig.Lab, context.Context, ...string) error) func(context.Context, *Run) error {
 	return func(ctx context.Context, r *Run) error {
-		if r.setup.Lab.Replicas > 0 {
-			return nil
-		}
 		server := r.pickLeader(r.Primary())
 		partner, err := awaitPartner(ctx, server, "")
 		if err != nil {

@@ -64,21 +64,41 @@ func drawAmidMigrations(faults []Fault) func(context.Context, *Run) error {
 // Half of the later faults come just after a restart, before the lab has recovered, because recovery is the code that
 // runs least.
 func (r *Run) playRound(ctx context.Context, faults []Fault) error {
-	var urn []Fault
-	for _, fault := range faults {
-		for range fault.Weight {
-			urn = append(urn, fault)
-		}
-	}
 	if err := r.Linger(ctx, 200*time.Millisecond, 1500*time.Millisecond); err != nil {
 		return err
 	}
 	for i := range 1 + r.Random.IntN(3) {
-		if err := r.inject(ctx, urn[r.Random.IntN(len(urn))], i > 0); err != nil {
+		if err := r.inject(ctx, r.drawFault(faults), i > 0); err != nil {
 			return err
 		}
 	}
 	return r.Recover(ctx)
+}
+
+// drawFault goes by the weights, once the run's own hand has been played.
+func (r *Run) drawFault(faults []Fault) Fault {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.drawn == nil {
+		r.drawn = map[string]int{}
+	}
+	var urn, hand []Fault
+	for i, fault := range faults {
+		urn = append(urn, slices.Repeat([]Fault{fault}, fault.Weight)...)
+		if r.drawn[fault.Name] > 0 {
+			continue
+		}
+		r.drawn[fault.Name] = 0
+		if n := r.options.Hands; n > 0 && uint64(i)%n == r.options.Seed%n {
+			hand = append(hand, fault)
+		}
+	}
+	if len(hand) > 0 {
+		urn = hand
+	}
+	fault := urn[r.Random.IntN(len(urn))]
+	r.drawn[fault.Name]++
+	return fault
 }
 
 func (r *Run) inject(ctx context.Context, fault Fault, harmed bool) error {

@@ -14,6 +14,8 @@ type Report struct {
 	Seed         uint64         `json:"seed"`
 	Faults       int            `json:"faults"`
 	FaultsByKind map[string]int `json:"faults_by_kind"`
+	// Drawn has every fault that the scenario could draw, even at 0. One of them may count as several kinds above.
+	Drawn map[string]int `json:"drawn,omitempty"`
 	trial.Findings
 	measure.Age
 	measure.Traffic

@@ -47,6 +47,8 @@ type Options struct {
 	Going func() bool
 	// Resize, if there is one, has the last word on the lab and the load.
 	Resize func(*Setup)
+	// Hands, if above 0, deals out the kinds of fault among that many consecutive seeds. A run draws its own hand first.
+	Hands uint64
 }
 
 // Run is a scenario in play: a lab under load, and the means to harm it.
@@ -68,6 +70,7 @@ type Run struct {
 
 	mu         sync.Mutex
 	faults     map[string]int
+	drawn      map[string]int
 	recoveries []time.Duration
 	notes      map[string]int64
 	figures    map[string]float64
@@ -198,7 +201,7 @@ func (r *Run) judge(report *Report, window *measure.Tally, failure, unverified e
 		verdict.Add(Crashed, "%s ended by itself:\n%s", id, log)
 	}
 	report.Faults, report.FaultsByKind, report.Notes = r.faultCount(), r.faults, r.noted()
-	report.Figures = r.figures
+	report.Figures, report.Drawn = r.figures, r.drawn
 	report.Findings = trial.FindingsOf(verdict)
 	if slices.Sort(r.recoveries); len(r.recoveries) > 0 {
 		report.RecoveryP50 = measure.Milliseconds(r.recoveries[len(r.recoveries)/2])

@@ -16,7 +16,7 @@ import (
 	"github.com/tidemark-db/tidemark/lab/trial"
 )
 
-// roleScenarios each try one thing that docs/handoff.md claims.
+// roleScenarios each try one thing that docs/concepts/handoff.md claims.
 func roleScenarios() []Scenario {
 	// A client that waits less for a dead server lets a scenario stop its load sooner.
 	impatient := func(s *Setup) { s.Load.Patience = 2 * time.Second }

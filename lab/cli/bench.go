@@ -26,7 +26,7 @@ func benchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "bench",
 		Short: "Measure the age of the standby under the payments load, on a new lab",
-		Long:  "The last line is JSON. Every run is checked, and one with violations exits with 1. docs/benchmark.md defines the figures.",
+		Long:  "The last line is JSON. Every run is checked, and one with violations exits with 1. docs/internals/benchmark.md defines the figures.",
 		Example: `  tidemark-lab bench --size small
   tidemark-lab bench --size local --peer logical --series age.csv
   tidemark-lab bench --size local --drain --workload hot
@@ -143,7 +143,7 @@ func completeBench(o *bench.Options) error {
 	i := slices.IndexFunc(bench.Sizes(), func(s bench.Size) bool { return s.Name == o.Name })
 	if i < 0 {
 		return problem.New(problem.BadConfig, "cannot run the size %q on one machine", o.Name).
-			WithHint(`Choose small, local, dense or large. For full, see "Several machines" in docs/benchmark.md.`)
+			WithHint(`Choose small, local, dense or large. For full, see "Several machines" in docs/internals/benchmark.md.`)
 	}
 	size := bench.Sizes()[i]
 	o.Nodes, o.Accounts, o.Rate = cmp.Or(o.Nodes, size.Nodes), cmp.Or(o.Accounts, size.Accounts), cmp.Or(o.Rate, size.Rate)

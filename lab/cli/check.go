@@ -29,6 +29,7 @@ func checkCommand() *cobra.Command {
 	var short bool
 	var nodes, shards, replicas, faults int
 	var rate int64
+	var hands uint64
 	cmd := &cobra.Command{
 		Use:     "check",
 		Short:   "Run faults under load on a new lab, and judge the record by the promises",
@@ -67,7 +68,7 @@ func checkCommand() *cobra.Command {
 			}
 			return judged.run(cmd, func(dir string) (fmt.Stringer, int, error) {
 				report, err := check.Play(cmd.Context(), scenario, check.Options{
-					Dir: dir, Seed: judged.seed, Extent: extent, Log: cmd.ErrOrStderr(), Topology: spread, Resize: resize,
+					Dir: dir, Seed: judged.seed, Extent: extent, Log: cmd.ErrOrStderr(), Topology: spread, Resize: resize, Hands: hands,
 				})
 				return report, report.Violations, err
 			})
@@ -77,6 +78,7 @@ func checkCommand() *cobra.Command {
 	cmd.Flags().StringVar(&name, "scenario", scenarios[0].Name, "what to do to the lab")
 	cmd.Flags().DurationVar(&length, "for", 0, "go on for this long (default: as far as the scenario says)")
 	cmd.Flags().IntVar(&faults, "faults", 0, "go on for this many faults (default: as far as the scenario says)")
+	cmd.Flags().Uint64Var(&hands, "hands", 0, "deal the kinds of fault among this many consecutive seeds, and draw this seed's first")
 	cmd.Flags().IntVar(&nodes, "nodes", 0, "nodes a region (default: the scenario's)")
 	cmd.Flags().IntVar(&shards, "shards", 0, "shards in all (default: the scenario's)")
 	cmd.Flags().IntVar(&replicas, "replicas", 0, "replicas of each node (default: the scenario's)")

@@ -143,6 +143,7 @@ func (f *faults) addMoveLeader() {
 			return lab.MoveLeader(ctx, nodes[0], move)
 		})
 	cmd.Flags().StringVar((*string)(&move.How), "how", string(rig.Planned), "how the old leader leaves: planned, kill or pause")
+	cmd.Flags().DurationVar(&move.Unnoticed, "unnoticed", 0, "the time from its leaving to the promotion")
 	cmd.Flags().DurationVar(&move.Away, "away", 0, "how long it stays away after the promotion")
 	cmd.Flags().DurationVar(&move.Deluded, "deluded", 2*time.Second, "with --how pause: how long it runs as a leader after it wakes")
 }

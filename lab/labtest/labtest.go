@@ -24,7 +24,7 @@ const upPatience = 10 * time.Minute
 func Start(t testing.TB, o rig.Options) *rig.Lab {
 	t.Helper()
 	TakeTurn(t)
-	o.Nodes = cmp.Or(o.Nodes, 2)
+	o.Nodes, o.Hooks.Fence = cmp.Or(o.Nodes, 2), cmp.Or(o.Hooks.Fence, rig.TrustingFence)
 	o.Dir, o.BinDir, o.Tethered = Dir(t), cmp.Or(o.BinDir, pgtest.BinDir()), true
 	ctx, cancel := context.WithTimeout(t.Context(), upPatience)
 	defer cancel()

@@ -142,3 +142,56 @@ func TestALargeTransactionIsAppliedWhileItRuns(t *testing.T) {
 	f.compare()
 	pgtest.Must(t, trial.Exec(t.Context(), standby.AdminConninfo, `DO $$ BEGIN ASSERT NOT EXISTS (SELECT FROM tidemark.history WHERE u < 0); END $$`))
 }
+
+// A batch replays a function's new body in its own open transaction, where the lanes of a large transaction that follows cannot see it.
+func TestALargeTransactionIsIndexedByTheFunctionOfItsTime(t *testing.T) {
+	t.Parallel()
+	f := &fleet{t: t, primary: "east", standby: "west", Lab: labtest.Start(t, rig.Options{
+		Nodes: 1, RTT: 20 * time.Millisecond, Settings: []string{"logical_decoding_work_mem = 64kB"},
+	})}
+	primary, standby := f.Leaders(f.primary)[0], f.Leaders(f.standby)[0]
+	large := f.connect(primary.Conninfo)
+	run := func(sql string) {
+		t.Helper()
+		_, err := large.Exec(t.Context(), sql)
+		pgtest.Must(t, err)
+	}
+	const known = `CREATE OR REPLACE FUNCTION shard_1.known(currency text) RETURNS boolean IMMUTABLE LANGUAGE sql RETURN currency IN `
+	run(`CREATE SCHEMA shard_1;` + known + `('EUR'); CREATE TABLE shard_1.payments (id int PRIMARY KEY, currency text);
+		CREATE INDEX ON shard_1.payments (id) WHERE shard_1.known(currency); CREATE TABLE shard_1.other (id int)`)
+	f.catchUp()
+
+	// One batch is kept waiting, so that the next one has both the function and the load.
+	blocker := f.connect(standby.AdminConninfo)
+	await := func(server rig.Server, what, sql string, args ...any) {
+		t.Helper()
+		pgtest.Eventually(t, what, func() bool {
+			done, err := trial.Ask[bool](t.Context(), server.AdminConninfo, sql, args...)
+			pgtest.Must(t, err)
+			return done
+		})
+	}
+	_, err := blocker.Exec(t.Context(), `SET tidemark.internal = on; BEGIN READ WRITE; LOCK shard_1.other`)
+	pgtest.Must(t, err)
+	run(`INSERT INTO shard_1.other VALUES (1)`)
+	await(standby, "a batch waits", `SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'shard_1.other'::regclass AND NOT granted)`)
+	run(known + `('EUR', 'CHF')`)
+	run(`BEGIN; INSERT INTO shard_1.payments SELECT generate_series(1, 20000), 'CHF'`)
+	await(standby, "the load is to be applied early", `SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'tidemark early watch')`)
+	run(`COMMIT`)
+	committed, err := trial.Ask[string](t.Context(), primary.AdminConninfo, `SELECT pg_current_wal_flush_lsn()::text`)
+	pgtest.Must(t, err)
+	await(primary, "the commit has been decoded", `SELECT EXISTS (SELECT FROM pg_stat_replication JOIN pg_replication_slots ON active_pid = pid
+		WHERE slot_name = 'tidemark' AND sent_lsn > $1::text::pg_lsn)`, committed)
+	pgtest.Must(t, blocker.Close(t.Context()))
+	f.catchUp()
+
+	reader := f.connect(standby.AdminConninfo)
+	_, err = reader.Exec(t.Context(), `SET enable_seqscan = off`)
+	pgtest.Must(t, err)
+	var found int
+	pgtest.Must(t, reader.QueryRow(t.Context(), `SELECT count(*) FROM shard_1.payments WHERE shard_1.known(currency)`).Scan(&found))
+	if found != 20000 {
+		t.Fatalf("the standby's index has %d of the rows", found)
+	}
+}

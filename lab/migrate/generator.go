@@ -96,7 +96,7 @@ func Judge(sql string, err error) error {
 
 // A random statement can fall between the two halves of another session's concurrent detach. docs/reference/schema-changes.md lists
 // this refusal, which changes nothing.
-var metADetach = regexp.MustCompile(`^cannot replicate a change to an index, constraint or trigger of ".*" while it is being detached$`)
+var metADetach = regexp.MustCompile(`^cannot replicate a change to a column, index, constraint or trigger of ".*" while it is being detached$`)
 
 func (g *Generator) recover(ctx context.Context, conn *pgx.Conn, sql string, err error) error {
 	var refusal *pgconn.PgError

@@ -30,10 +30,12 @@ func TestWhatOnlyAPrimaryFillsAcrossHandoffs(t *testing.T) {
 	f := start(t)
 	east, west := f.Leaders("east")[0], f.Leaders("west")[0]
 	// "first" is older than the view that it reads through a function, which finds that by the owner's search path. "slow" waits
-	// for as long as the test holds a lock.
+	// for as long as the test holds a lock. "cramped" meets a full disk until then.
 	f.run(east.Conninfo, `CREATE SCHEMA shard_1; ALTER ROLE app SET search_path = shard_1; SET search_path = shard_1;
 		CREATE TABLE t (i int); INSERT INTO t VALUES (1), (2); CREATE UNLOGGED TABLE leader (id int PRIMARY KEY); INSERT INTO leader VALUES (1);
 		CREATE FUNCTION total() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (TABLE second); END';
+		CREATE FUNCTION room() RETURNS int LANGUAGE plpgsql AS 'BEGIN IF 3 NOT IN (TABLE t) THEN RAISE disk_full; END IF; RETURN 1; END';
+		CREATE MATERIALIZED VIEW cramped AS SELECT room() WITH NO DATA;
 		CREATE MATERIALIZED VIEW slow AS SELECT pg_advisory_xact_lock_shared(7)::text AS waited, current_setting('tidemark.internal') AS internal, current_user AS who,
 			current_setting('session_replication_role') AS triggers;
 		CREATE MATERIALIZED VIEW first AS SELECT total() WITH NO DATA;
@@ -51,6 +53,7 @@ func TestWhatOnlyAPrimaryFillsAcrossHandoffs(t *testing.T) {
 	pgtest.Must(t, f.Restart(t.Context(), "agent:"+west.Name))
 	pgtest.Must(t, gate.Close(context.Background()))
 	f.awaitAnswer(west, "TABLE shard_1.first", "6")
+	f.awaitAnswer(west, "TABLE shard_1.cramped", "1")
 	f.expectAnswer(west, "SELECT concat_ws(' ', internal, who, triggers) FROM shard_1.slow", "off app origin")
 	f.awaitAnswer(west, "SELECT count(*) FROM tidemark.unrefreshed_views", "1")
 	report, _ := f.Tidemark(t.Context(), "doctor").Output()

@@ -108,3 +108,35 @@ func TestAStaleReplicaSealsOnlyWhatWasPublished(t *testing.T) {
 		}
 	}
 }
+
+func TestADiskFromBeforeARepairIsRefusedAlthoughNoOtherNodeHasThatSyncPoint(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	f := &fleet{t: t, primary: "east", standby: "west", Lab: labtest.Start(t, rig.Options{Nodes: 2})}
+	conninfo := f.Leaders(f.standby)[0].AdminConninfo
+	pgtest.Must(t, trial.Exec(ctx, f.Leaders(f.primary)[0].Conninfo,
+		`CREATE SCHEMA shard_1; CREATE TABLE shard_1.events (kind int)`, `INSERT INTO shard_1.events VALUES (1)`))
+	f.catchUp()
+	pgtest.Eventually(t, "the row is on the standby", func() bool {
+		n, _ := trial.Ask[int](ctx, conninfo, `SELECT count(*) FROM shard_1.events`)
+		return n == 1
+	})
+	pgtest.Must(t, f.SnapshotDisk(ctx, "server:west"))
+	pgtest.Must(t, trial.Exec(ctx, conninfo, "SET tidemark.internal = on", orderMend, `SELECT tidemark.take_term()`))
+	var repaired int64
+	pgtest.Eventually(t, "the repair is published", func() bool {
+		repaired, _ = trial.Ask[int64](ctx, conninfo, `SELECT u FROM tidemark.mends WHERE u <= (SELECT max(u) FROM tidemark.sync_points)`)
+		return repaired > 0
+	})
+
+	// The other node's agent stays away, so that its server has no digest of that sync point.
+	pgtest.Must(t, f.Kill(ctx, "agent:west"))
+	pgtest.Must(t, f.RollBackDisk(ctx, "server:west"))
+	pgtest.Must(t, f.Start(ctx, "agent:west-n0-a"))
+	pgtest.Eventually(t, "the node refuses the sync point", func() bool {
+		if n, _ := trial.Ask[int](ctx, conninfo, fmt.Sprint(`SELECT count(*) FROM tidemark.batches WHERE u >= `, repaired)); n > 0 {
+			t.Fatal("it has sealed a published sync point without its repair")
+		}
+		return strings.Contains(f.LogTail("agent-west-n0-a", 1<<20), "published checksum")
+	})
+}

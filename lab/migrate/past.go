@@ -88,7 +88,7 @@ func (m Memory) Check(ctx context.Context, conn *pgx.Conn, d int64) (answers int
 			continue
 		}
 		found, err := readRows(ctx, conn, fmt.Sprintf("tidemark.at(NULL::%s, %d)", s.Is, d), slices.Collect(maps.Keys(s.Columns)))
-		if pg := new(pgconn.PgError); errors.As(err, &pg) && (pg.Code == "55000" || strings.HasPrefix(pg.Code, "22")) {
+		if IsRefusalOfThePast(err) && (!namesNoRole(err) || hasRoleColumn(ctx, conn, s.Is)) {
 			continue
 		} else if err != nil {
 			return 0, fmt.Errorf("cannot read %s at %d: %w", s.Is, d, err)
@@ -107,6 +107,24 @@ func (m Memory) Check(ctx context.Context, conn *pgx.Conn, d int64) (answers int
 		answers++
 	}
 	return answers, nil
+}
+
+// IsRefusalOfThePast reports whether tidemark.at has said that a table's present shape cannot show its earlier rows. A regrole says
+// that in its own way, if a value is not the name of a role any more.
+func IsRefusalOfThePast(err error) bool {
+	pg := new(pgconn.PgError)
+	return errors.As(err, &pg) && (pg.Code == "55000" || strings.HasPrefix(pg.Code, "22")) || namesNoRole(err)
+}
+
+func namesNoRole(err error) bool {
+	pg := new(pgconn.PgError)
+	return errors.As(err, &pg) && (pg.Code == "42704" || pg.Code == "42602") && strings.Contains(pg.Where, "fitting the past rows")
+}
+
+// hasRoleColumn is false if that is not known, so that the refusal then counts as a fault.
+func hasRoleColumn(ctx context.Context, conn *pgx.Conn, table string) (has bool) {
+	err := conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_attribute WHERE attrelid = $1::text::regclass AND atttypid = 'regrole'::regtype)`, table).Scan(&has)
+	return err == nil && has
 }
 
 // survivor is a childless table that existed at a sync point, under its names then and now.

@@ -4,6 +4,7 @@
 package pgserver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -21,34 +22,53 @@ import (
 // Superuser is the role that initdb creates.
 const Superuser = "postgres"
 
+// DefaultConfig is the pg_config that "make" uses unless it is given another.
+const DefaultConfig = "/usr/lib/postgresql/15/bin/pg_config"
+
 // Waiver is the line with which a server that has the library takes writes before it is enrolled.
 const Waiver = "tidemark.require_enrolment = off"
 
 // Install is PostgreSQL's programs, and a private copy of the extension.
 type Install struct {
 	BinDir string
+	// Major is the version, as 15. It is unknown after At.
+	Major int
 	// Settings are the lines of postgresql.conf that load the extension and let it decode.
 	Settings []string
 	// ExtensionDir is the private folder. Servers look in it for any extension, before their own.
 	ExtensionDir string
 	shareDir     string
+	libDir       string
 	owner        *syscall.Credential
 }
 
 // Find locates PostgreSQL's programs. The result has no extension.
-func Find() (*Install, error) {
-	pgConfig := os.Getenv("PG_CONFIG")
-	if pgConfig == "" {
-		pgConfig = "/usr/lib/postgresql/15/bin/pg_config"
-	}
-	out, err := exec.Command(pgConfig, "--bindir", "--sharedir").Output()
+//
+// They are those for which the extension in extensionDir was built, since it loads into no others.
+func Find(extensionDir string) (*Install, error) {
+	builtFor, _ := os.ReadFile(filepath.Join(extensionDir, "built-for")) // the former release wrote none
+	pgConfig := cmp.Or(strings.TrimSpace(string(builtFor)), os.Getenv("PG_CONFIG"), DefaultConfig)
+	out, err := exec.Command(pgConfig, "--bindir", "--sharedir", "--pkglibdir", "--version").Output()
 	if err != nil {
-		return nil, fmt.Errorf("cannot run %s (install PostgreSQL 15, or set PG_CONFIG): %w", pgConfig, err)
+		return nil, fmt.Errorf("cannot run %s (run \"make build\", with PG_CONFIG set unless you use Debian's PostgreSQL 15): %w", pgConfig, err)
 	}
-	in := &Install{}
-	in.BinDir, in.shareDir, _ = strings.Cut(strings.TrimSpace(string(out)), "\n")
+	lines := strings.Split(strings.TrimSpace(string(out)), "\n")
+	if len(lines) != 4 {
+		return nil, fmt.Errorf("%s is no pg_config: it printed %q", pgConfig, out)
+	}
+	in := &Install{BinDir: lines[0], shareDir: lines[1], libDir: lines[2]}
+	if _, err := fmt.Sscanf(lines[3], "PostgreSQL %d", &in.Major); err != nil {
+		return nil, fmt.Errorf("cannot read the version in %q: %w", lines[3], err)
+	}
 	in.owner, err = unprivileged()
 	return in, err
+}
+
+// Has reports whether an extension, or a library that has no SQL, came with the installation.
+func (in *Install) Has(name string) bool {
+	_, noControl := os.Stat(filepath.Join(in.shareDir, "extension", name+".control"))
+	_, noLibrary := os.Stat(filepath.Join(in.libDir, name+".so"))
+	return noControl == nil || noLibrary == nil
 }
 
 // At is the install whose programs are in binDir, for a caller that has found them before.
@@ -59,7 +79,7 @@ func At(binDir string) (*Install, error) {
 
 // NewInstall copies the built extension from extensionDir to below dir, where the servers' user can read it.
 func NewInstall(extensionDir, dir string) (*Install, error) {
-	in, err := Find()
+	in, err := Find(extensionDir)
 	if err != nil {
 		return nil, err
 	}
@@ -78,11 +98,16 @@ func NewInstall(extensionDir, dir string) (*Install, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot run postgres: %w", err)
 	}
-	// The first is Debian's addition; elsewhere the extension must be installed. The second came in a minor release.
-	for _, optional := range [][2]string{{"extension_destdir", dir}, {"output_plugin_libraries", "pgoutput, test_decoding, tidemark"}} {
-		if strings.Contains(string(known), optional[0]+"\t") {
-			in.Settings = append(in.Settings, setting(optional[0], optional[1]))
-		}
+	knows := func(name string) bool { return strings.Contains(string(known), name+"\t") }
+	if knows("output_plugin_libraries") { // it came in a minor release
+		in.Settings = append(in.Settings, setting("output_plugin_libraries", "pgoutput, test_decoding, tidemark"))
+	}
+	if knows("extension_control_path") { // since 18
+		in.Settings = append(in.Settings, setting("extension_control_path", filepath.Dir(scripts)+":$system"))
+	} else if knows("extension_destdir") { // Debian's addition
+		in.Settings = append(in.Settings, setting("extension_destdir", dir))
+	} else if err := in.relocate(dir); err != nil {
+		return nil, fmt.Errorf("cannot make a private installation of PostgreSQL: %w", err)
 	}
 	return in, nil
 }

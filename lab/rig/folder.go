@@ -54,11 +54,10 @@ func create(o Options, t *topology.Topology, host string) (*Lab, error) {
 	if s.BinDir, err = findPrograms(o); err != nil {
 		return nil, err
 	}
-	postgres, err := pgserver.Find()
+	postgres, err := pgserver.Find(filepath.Join(s.BinDir, "extension"))
 	if err != nil {
 		return nil, err
 	}
-	s.PostgresDir = postgres.BinDir
 	if err := clearFolder(dir); err != nil {
 		return nil, err
 	}
@@ -76,6 +75,7 @@ func create(o Options, t *topology.Topology, host string) (*Lab, error) {
 		}
 		s.Settings = append([]string{include}, s.Settings...)
 	}
+	s.PostgresDir = postgres.BinDir
 	s.Settings = append(s.Settings, o.Settings...)
 	err = errors.Join(writeJSON(filepath.Join(dir, "topology.json"), t), writeJSON(filepath.Join(dir, "setup.json"), s))
 	for _, name := range []string{"sites", "state", "archive", "log"} {

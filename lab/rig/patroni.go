@@ -22,7 +22,7 @@ import (
 	"github.com/tidemark-db/tidemark/lab/topology"
 )
 
-// patroniConfig is what docs/patroni.md recommends, with the lab's addresses and its servers' limits.
+// patroniConfig is what docs/operating/patroni.md recommends, with the lab's addresses and its servers' limits.
 const patroniConfig = `
 scope: %[1]s
 name: %[2]s

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tidemark-db/tidemark/lab/topology"
 )
 
@@ -42,7 +44,26 @@ func (l *Lab) follow(ctx context.Context, replica topology.Process) error {
 	if err := l.startServer(ctx, replica); err != nil {
 		return err
 	}
-	return l.awaitStreaming(ctx, replica)
+	if err := l.awaitStreaming(ctx, replica); err != nil {
+		return err
+	}
+	return l.awaitLevel(ctx, replica)
+}
+
+// awaitLevel waits until a replica has all that its leader has flushed by now. One that reaches a new timeline fetches that timeline's
+// first segment from its start. If it is killed halfway, as the keeper might do next, PostgreSQL cannot start from the half.
+func (l *Lab) awaitLevel(ctx context.Context, replica topology.Process) error {
+	var flushed string
+	return until(ctx, replica.Name+" has caught up", func() error {
+		return l.connected(ctx, l.leader(replica.Place()), func(conn *pgx.Conn) error {
+			if flushed == "" {
+				if err := conn.QueryRow(ctx, "SELECT pg_current_wal_flush_lsn()::text").Scan(&flushed); err != nil {
+					return err
+				}
+			}
+			return conn.QueryRow(ctx, "SELECT FROM pg_stat_replication WHERE application_name = $1 AND flush_lsn >= $2::pg_lsn", replica.Name, flushed).Scan()
+		})
+	})
 }
 
 func (l *Lab) awaitStreaming(ctx context.Context, replica topology.Process) error {

@@ -21,6 +21,9 @@ import (
 	"github.com/tidemark-db/tidemark/lab/topology"
 )
 
+// TrustingFence is a hook "fence" that stops nothing. Tests bring down what they mean to, or check what holds even if it runs on.
+const TrustingFence = "true"
+
 // Options describe a lab.
 type Options struct {
 	Dir string

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/lab/pgserver"
 	"github.com/tidemark-db/tidemark/lab/process"
 	"github.com/tidemark-db/tidemark/lab/topology"
@@ -20,6 +21,11 @@ import (
 
 // upgradeUnfinished is the exit code with which "tidemark upgrade" asks for the restart.
 const upgradeUnfinished = 10
+
+type upgradeStep struct {
+	name string
+	do   func() error
+}
 
 // Upgrade follows docs/runbooks/upgrade.md on a lab that an earlier release has started. Of the options it takes BinDir and Progress.
 // It can be killed anywhere and called again.
@@ -35,6 +41,13 @@ func (l *Lab) Upgrade(ctx context.Context, o Options) error {
 	// From the restart on etcd may be down, so that "tidemark upgrade" cannot say how far things have come.
 	restarting := l.path("run", "upgrade.restarting")
 	if _, err := os.Stat(restarting); err != nil {
+		now, err := l.beforeUpgrade(ctx, o)
+		if err != nil {
+			return err
+		}
+		if now.Role.Epoch != 0 && !now.Format1 && !now.Drained {
+			return l.rollUpgrade(ctx, o, programs, now.Role)
+		}
 		if err := l.drainForUpgrade(ctx, o, programs); err != nil {
 			return err
 		}
@@ -43,13 +56,10 @@ func (l *Lab) Upgrade(ctx context.Context, o Options) error {
 		}
 	}
 	l.setup.BinDir = programs
-	for _, step := range []struct {
-		name string
-		do   func() error
-	}{
+	for _, step := range []upgradeStep{
 		{"handing out the configuration", l.adoptRelease},
 		{"stopping Tidemark's processes", func() error { return l.stopForUpgrade(ctx) }},
-		{"restarting PostgreSQL", func() error { return l.restartServers(ctx) }},
+		{"restarting PostgreSQL", func() error { return l.restartServers(ctx, l.local(topology.Server)) }},
 		{"starting etcd", func() error { return errors.Join(l.start(ctx, l.local(topology.Etcd)), l.awaitEtcd(ctx)) }},
 		{"finishing the upgrade", func() error { return l.runUpgrade(ctx, o, false) }},
 		{"starting the agents and the coordinators", func() error {
@@ -65,14 +75,28 @@ func (l *Lab) Upgrade(ctx context.Context, o Options) error {
 	return os.Remove(restarting)
 }
 
-// drainForUpgrade is the part of the runbook during which the earlier release runs.
-func (l *Lab) drainForUpgrade(ctx context.Context, o Options, programs string) error {
+// beforeUpgrade asks etcd which format the lab has.
+func (l *Lab) beforeUpgrade(ctx context.Context, o Options) (now store.Upgrading, err error) {
 	if !l.table.Supervised() {
 		o.say("starting the earlier release")
 		if err := l.Mend(ctx); err != nil {
-			return err
+			return now, err
 		}
 	}
+	etcd, err := l.openStore()
+	if err != nil {
+		return now, err
+	}
+	defer etcd.Close()
+	err = until(ctx, "etcd answers", func() (err error) {
+		now, err = etcd.Upgrading(ctx)
+		return err
+	})
+	return now, err
+}
+
+// drainForUpgrade is the part of the runbook during which the release of format 1 runs.
+func (l *Lab) drainForUpgrade(ctx context.Context, o Options, programs string) error {
 	l.setup.BinDir = programs
 	o.say("installing the extension")
 	if err := l.installExtension(); err != nil {
@@ -133,12 +157,8 @@ func (l *Lab) runUpgrade(ctx context.Context, o Options, beforeRestart bool) err
 
 // adoptRelease makes the folder this release's: later commands start its programs, and earlier ones refuse the configuration.
 func (l *Lab) adoptRelease() error {
-	for site, path := range l.configPaths() {
-		for _, path := range []string{l.wholeConfigPath(site), path} {
-			if err := (&config.Config{Path: path}).NoteFormat(); err != nil {
-				return err
-			}
-		}
+	if err := l.noteFormat(true); err != nil {
+		return err
 	}
 	// A lab of format 1 had the library's settings in its data folders.
 	installed, err := l.install()
@@ -152,6 +172,16 @@ func (l *Lab) adoptRelease() error {
 	rest := slices.DeleteFunc(l.setup.Settings, func(line string) bool { return line == include || slices.Contains(installed.Settings, line) })
 	l.setup.Settings = append([]string{include}, rest...)
 	return writeJSON(l.path("setup.json"), l.setup)
+}
+
+// noteFormat does to every copy of the configuration what "tidemark upgrade" has done to its own.
+func (l *Lab) noteFormat(fromFormat1 bool) (err error) {
+	for site, path := range l.configPaths() {
+		for _, path := range []string{l.wholeConfigPath(site), path} {
+			err = errors.Join(err, (&config.Config{Path: path}).NoteFormat(fromFormat1))
+		}
+	}
+	return err
 }
 
 // stopForUpgrade also replaces the lab's own link. The supervisor stays, since it holds the ports and only starts what it is told to.
@@ -175,8 +205,7 @@ func (l *Lab) stopForUpgrade(ctx context.Context) error {
 }
 
 // restartServers shuts the leaders down first, so that their replicas get all of their logs.
-func (l *Lab) restartServers(ctx context.Context) error {
-	servers := l.local(topology.Server)
+func (l *Lab) restartServers(ctx context.Context, servers []topology.Process) error {
 	for _, leaders := range []bool{true, false} {
 		some := slices.DeleteFunc(slices.Clone(servers), func(p topology.Process) bool { return l.leads(p) != leaders })
 		if err := inParallel(ctx, some, func(ctx context.Context, server topology.Process) error {

@@ -16,7 +16,7 @@ import (
 const rewindPatience = 30 * time.Second
 
 // outlast waits until a leader that has woken, with its Patroni and its agent, is a replica. It must never take writes.
-// Under EtcdV3 it may depose its successor instead. This then does what docs/patroni.md tells an operator to.
+// Under EtcdV3 it may depose its successor instead. This then does what docs/operating/patroni.md tells an operator to.
 // promoted is the timeline that the successor began.
 func (p *Patroni) outlast(ctx context.Context, old, next topology.Process, promoted int64) error {
 	l := p.lab

@@ -1,6 +1,7 @@
 package suites
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -99,7 +100,11 @@ type player struct {
 
 // Run plays the suites. Its error means that the run itself could not go on, and says nothing about Tidemark.
 func Run(ctx context.Context, o Options) (*Report, error) {
-	install, err := pgserver.Find()
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	install, err := pgserver.Find(filepath.Join(cmp.Or(o.BinDir, filepath.Dir(self)), "extension"))
 	if err != nil {
 		return nil, err
 	}

@@ -81,6 +81,9 @@ func Enrol(ctx context.Context, options rig.Options, layout payments.Layout, spr
 
 func start(ctx context.Context, options rig.Options, layout payments.Layout, up func(context.Context, rig.Options) (*rig.Lab, error)) (*Trial, error) {
 	options.Nodes, options.Shards, options.Tethered = layout.Nodes, layout.Shards, true
+	if options.Hooks.Fence == "" {
+		options.Hooks.Fence = rig.TrustingFence
+	}
 	more := options.Populate
 	options.Populate = func(ctx context.Context, lab *rig.Lab) error {
 		if err := Populate(layout)(ctx, lab); err != nil || more == nil {

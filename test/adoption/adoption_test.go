@@ -3,8 +3,10 @@ package adoption
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -26,31 +28,38 @@ func blocksOf(t *testing.T, guide string) (blocks []block) {
 
 func TestTheGuideLeadsToASwitchoverAndOutAgain(t *testing.T) {
 	f := newFleet(t)
-	f.run("east", `pgbench -i -q -s 1 "$APP"`)
+	theExtensionsPackageIsForOneVersion(f)
+	for _, machine := range serversOf("east") {
+		f.run(machine, `pgbench -i -q -s 1 "$APP"`)
+	}
 	acknowledged := 0
 	pay := func(site string) {
 		t.Helper()
-		f.run(site, `pgbench -n -c 2 -t 10 "$APP"`)
+		for _, machine := range serversOf(site) {
+			f.run(machine, `pgbench -n -c 2 -t 10 "$APP"`)
+		}
 		acknowledged += 20
 	}
 	balanced := func(site string) {
 		t.Helper()
-		f.expect(site, `SELECT count(*), sum(delta) = (SELECT sum(abalance) FROM pgbench_accounts) FROM pgbench_history`, acknowledged, "t")
+		for _, machine := range serversOf(site) {
+			f.expect(machine, `SELECT count(*), sum(delta) = (SELECT sum(abalance) FROM pgbench_accounts) FROM pgbench_history`, acknowledged, "t")
+		}
 	}
 
 	primary, standby := "east", "west"
 	follow := func(guide string) (transcript string) {
 		for _, b := range blocksOf(t, guide) {
-			sites, known := map[string][]string{
+			machines, known := map[string][]string{
 				// One machine plays them all.
-				"on every machine": {"east"}, "on every coordinator's machine": {"east"}, "at your desk": {"east"}, "on the machine that each belongs to": {"east"},
-				"on every PostgreSQL server": {"east", "west"}, "on a server of the standby": {standby}, "on a server of the primary": {primary},
+				"on every machine": {anywhere}, "on every coordinator's machine": {anywhere}, "at your desk": {anywhere}, "on the machine that each belongs to": {anywhere},
+				"on every PostgreSQL server": serversOf("east", "west"), "on a server of the standby": serversOf(standby), "on a server of the primary": serversOf(primary),
 			}[b.where]
 			if !known {
 				t.Fatalf("cannot tell where %q is", b.where)
 			}
-			for _, site := range sites {
-				transcript += f.run(site, b.script)
+			for _, machine := range machines {
+				transcript += f.run(machine, b.script)
 			}
 			if strings.Contains(b.script, "switchover") {
 				primary, standby = standby, primary
@@ -71,33 +80,56 @@ func TestTheGuideLeadsToASwitchoverAndOutAgain(t *testing.T) {
 		}
 	}
 	balanced("west")
-	f.refused("east")
+	for _, machine := range serversOf("east") {
+		f.refused(machine)
+	}
 	var status struct {
 		Primary string
 		Epoch   int
 	}
-	must(t, json.Unmarshal([]byte(f.run("east", `tidemark init --primary east >&2; tidemark status --json`)), &status))
+	must(t, json.Unmarshal([]byte(f.run(anywhere, `tidemark init --primary east >&2; tidemark status --json`)), &status))
 	if status.Primary != "west" || status.Epoch != 2 {
 		t.Errorf("after a second init the status is %+v", status)
 	}
-	f.run("east", `tidemark verify --deep`)
-	if seen := f.run("east", `cat "$ROOT"/log/* /proc/[0-9]*/cmdline 2>/dev/null || true`) + transcript; strings.Contains(seen, f.password) {
+	f.run(anywhere, `tidemark verify --deep`)
+	f.run(anywhere, `until tidemark status --check; do sleep 0.2; done`)
+	if seen := f.run(anywhere, `cat "$ROOT"/log/* /proc/[0-9]*/cmdline 2>/dev/null || true`) + transcript; strings.Contains(seen, f.password) {
 		t.Error("the password is in a log, a command line or a command's output")
 	}
 
-	aNewDiskIsFenced(f, "east")
+	aNewDiskIsFenced(f, "db0.east")
 
 	follow("../../docs/runbooks/remove.md")
 	balanced("west")
-	f.expect("west", `SELECT (SELECT count(*) FROM pg_replication_slots), count(*) FROM pg_settings WHERE name LIKE 'tidemark.%'`, 0, 0)
-	f.expect("east", `SELECT count(*) FROM pg_replication_slots`, 0)
-	f.refused("east")
+	for _, machine := range serversOf("west") {
+		f.expect(machine, `SELECT (SELECT count(*) FROM pg_replication_slots), count(*) FROM pg_settings WHERE name LIKE 'tidemark.%'`, 0, 0)
+	}
+	for _, machine := range serversOf("east") {
+		f.expect(machine, `SELECT count(*) FROM pg_replication_slots`, 0)
+		f.refused(machine)
+	}
 }
 
-// aNewDiskIsFenced starts a second server with a site's configuration and an empty data directory.
-func aNewDiskIsFenced(f *fleet, site string) {
+// theExtensionsPackageIsForOneVersion checks that it demands a server which can load it, and has no file that another version's package would have too.
+func theExtensionsPackageIsForOneVersion(f *fleet) {
 	f.t.Helper()
-	got := f.run(site, `
+	name := fmt.Sprintf("postgresql-%d-tidemark", f.postgres.Major)
+	release := regexp.MustCompile(`[\d.]+`).FindString(f.output(f.pgConfig, "--version"))
+	if depends := f.run(anywhere, "dpkg-deb --field "+name+"_*.deb Depends"); !strings.Contains(depends, fmt.Sprintf("postgresql-%d (>= %s)", f.postgres.Major, release)) {
+		f.t.Errorf("the package for %s depends on %s", release, depends)
+	}
+	own := append(strings.Fields(f.output(f.pgConfig, "--pkglibdir", "--sharedir")), "/usr/share/doc/"+name)
+	for file := range strings.FieldsSeq(f.run(anywhere, "dpkg-deb --fsys-tarfile "+name+"_*.deb | tar -t | grep -v /$")) {
+		if !slices.ContainsFunc(own, func(folder string) bool { return strings.HasPrefix(file, "."+folder) }) {
+			f.t.Errorf("%s has %s", name, file)
+		}
+	}
+}
+
+// aNewDiskIsFenced starts a second server with a machine's configuration and an empty data directory.
+func aNewDiskIsFenced(f *fleet, machine string) {
+	f.t.Helper()
+	got := f.run(machine, `
 		config=$(psql -XAtc 'SHOW config_file')
 		export PGHOST=$PGHOST/new-disk
 		PGDATA=$PGHOST/data
@@ -109,7 +141,7 @@ func aNewDiskIsFenced(f *fleet, site string) {
 		createdb payments
 		psql -X -v VERBOSITY=verbose -d payments -c 'CREATE TABLE t ()' 2>&1 || true`)
 	if !strings.Contains(got, "25006") {
-		f.t.Errorf("a server of %s with a new disk did not refuse a write: %s", site, got)
+		f.t.Errorf("a server of %s with a new disk did not refuse a write: %s", machine, got)
 	}
 }
 
@@ -118,12 +150,12 @@ func doctorNamesWhatIsMissing(f *fleet) {
 	f.t.Helper()
 	const setting = `sudo -u postgres psql -q -c "ALTER SYSTEM SET fsync = %s" -c "SELECT pg_reload_conf()" >&2
 		until [ "$(psql -XAtc 'SHOW fsync')" = %s ]; do sleep 0.1; done`
-	f.run("west", strings.ReplaceAll(setting, "%s", "off"))
-	report := f.run("west", `tidemark doctor || echo "exit $?"`)
+	f.run("db0.west", strings.ReplaceAll(setting, "%s", "off"))
+	report := f.run("db0.west", `tidemark doctor || echo "exit $?"`)
 	for _, want := range []string{`Run "tidemark certs"`, "on:  west-n0\n         fix: ALTER SYSTEM SET fsync = on", "pgbench_history", "exit 9"} {
 		if !strings.Contains(report, want) {
 			f.t.Errorf("doctor did not say %q:\n%s", want, report)
 		}
 	}
-	f.run("west", strings.ReplaceAll(setting, "%s", "on"))
+	f.run("db0.west", strings.ReplaceAll(setting, "%s", "on"))
 }

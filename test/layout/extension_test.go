@@ -14,7 +14,7 @@ var extension = filepath.Join(root, "extension/src")
 // extensionOrder reads the table of the extension's folders in the architecture. It gives a function that tells how
 // high a file lies. The files at the top, which load the others, lie above all folders.
 func extensionOrder(t *testing.T) func(file string) int {
-	text, err := os.ReadFile(filepath.Join(root, "docs/architecture.md"))
+	text, err := os.ReadFile(filepath.Join(root, "docs/internals/architecture.md"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -31,7 +31,7 @@ func extensionOrder(t *testing.T) func(file string) int {
 	return func(file string) int {
 		height, ok := heights[filepath.Dir(file)]
 		if !ok {
-			t.Fatalf("the folder of %s is not in docs/architecture.md", file)
+			t.Fatalf("the folder of %s is not in docs/internals/architecture.md", file)
 		}
 		return height
 	}
@@ -50,8 +50,10 @@ func extensionFiles(t *testing.T, pattern string) []string {
 func TestNoFolderOfTheExtensionCallsAHigherOne(t *testing.T) {
 	height := extensionOrder(t)
 	definedIn, uses := map[string]string{}, map[string][]string{}
+	linked, _ := os.ReadFile(filepath.Join(root, "extension/build/linked")) // without it, no object is found
+	objects := filepath.Join(root, "extension", strings.TrimSpace(string(linked)))
 	for _, source := range extensionFiles(t, "*.c") {
-		object, err := elf.Open(strings.TrimSuffix(source, ".c") + ".o")
+		object, err := elf.Open(objects + strings.TrimSuffix(strings.TrimPrefix(source, extension), ".c") + ".o")
 		if err != nil {
 			t.Fatalf(`%v; run "make build" first`, err)
 		}
@@ -71,7 +73,7 @@ func TestNoFolderOfTheExtensionCallsAHigherOne(t *testing.T) {
 	for source, names := range uses {
 		for _, name := range names {
 			if other, ours := definedIn[name]; ours && height(other) > height(source) {
-				t.Errorf("%s uses %s of %s, which lies above it in docs/architecture.md", source, name, other)
+				t.Errorf("%s uses %s of %s, which lies above it in docs/internals/architecture.md", source, name, other)
 			}
 		}
 	}
@@ -87,7 +89,7 @@ func TestNoFolderOfTheExtensionIncludesAHigherOne(t *testing.T) {
 		for _, include := range regexp.MustCompile(`#include "(\w+/\w+\.h)"`).FindAllStringSubmatch(string(text), -1) {
 			header := filepath.Join(extension, include[1])
 			if _, err := os.Stat(header); err == nil && height(header) > height(file) {
-				t.Errorf("%s includes %s, which lies above it in docs/architecture.md", file, include[1])
+				t.Errorf("%s includes %s, which lies above it in docs/internals/architecture.md", file, include[1])
 			}
 		}
 	}

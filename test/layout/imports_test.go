@@ -54,14 +54,14 @@ func imports(t *testing.T) map[string][]string {
 
 // layers reads the diagram in the architecture, and gives the line of each folder in it.
 func layers(t *testing.T) map[string]int {
-	text, err := os.ReadFile(filepath.Join(root, "docs/architecture.md"))
+	text, err := os.ReadFile(filepath.Join(root, "docs/internals/architecture.md"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	_, section, _ := strings.Cut(string(text), "Imports point one way")
 	parts := strings.Split(section, "```")
 	if len(parts) < 3 {
-		t.Fatal("docs/architecture.md has no diagram of the imports")
+		t.Fatal("docs/internals/architecture.md has no diagram of the imports")
 	}
 	lines := map[string]int{}
 	for i, line := range strings.Split(parts[1], "\n") {
@@ -85,7 +85,7 @@ func TestImportsPointDownTheDiagram(t *testing.T) {
 				return at
 			}
 		}
-		t.Fatalf("%s is not in the diagram in docs/architecture.md", dir)
+		t.Fatalf("%s is not in the diagram in docs/internals/architecture.md", dir)
 		return ""
 	}
 	for dir, imported := range all {
@@ -95,13 +95,13 @@ func TestImportsPointDownTheDiagram(t *testing.T) {
 		from := entry(dir)
 		for _, other := range imported {
 			if within(other, "internal") && entry(other) != from && lines[entry(other)] <= lines[from] {
-				t.Errorf("%s imports %s, which is not below it in docs/architecture.md", dir, other)
+				t.Errorf("%s imports %s, which is not below it in docs/internals/architecture.md", dir, other)
 			}
 		}
 	}
 	for name := range lines {
 		if !used[name] {
-			t.Errorf("docs/architecture.md names %s, which holds no package", name)
+			t.Errorf("docs/internals/architecture.md names %s, which holds no package", name)
 		}
 	}
 }

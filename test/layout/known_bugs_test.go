@@ -12,14 +12,10 @@ import (
 
 const bugID = `[A-Z][0-9]+[a-z]?`
 
-func TestEachKnownBugHasACaseAndALineInTheReadme(t *testing.T) {
-	_, section, found := strings.Cut(prose(t, filepath.Join(root, "README.md")), "\n## Known issues\n")
-	if !found {
-		t.Fatal(`the README has no section "Known issues"`)
-	}
-	section, _, _ = strings.Cut(section, "\n## ")
+func TestEachKnownBugHasACaseAndALineInTheList(t *testing.T) {
+	page := prose(t, filepath.Join(root, "docs/known-issues.md"))
 	listed := map[string]bool{}
-	for _, ids := range regexp.MustCompile(`\((`+bugID+`(?:, `+bugID+`)*)\)`).FindAllStringSubmatch(section, -1) {
+	for _, ids := range regexp.MustCompile(`\((`+bugID+`(?:, `+bugID+`)*)\)`).FindAllStringSubmatch(page, -1) {
 		for id := range strings.SplitSeq(ids[1], ", ") {
 			listed[id] = true
 		}
@@ -34,11 +30,11 @@ func TestEachKnownBugHasACaseAndALineInTheReadme(t *testing.T) {
 			continue
 		}
 		if !listed[name[1]] {
-			t.Errorf("the README's known issues lack (%s), which test/known-bugs/%s shows", name[1], file.Name())
+			t.Errorf("docs/known-issues.md lacks (%s), which test/known-bugs/%s shows", name[1], file.Name())
 		}
 		delete(listed, name[1])
 	}
 	for _, id := range slices.Sorted(maps.Keys(listed)) {
-		t.Errorf("the README's known issues name %s, which has no case in test/known-bugs", id)
+		t.Errorf("docs/known-issues.md names %s, which has no case in test/known-bugs", id)
 	}
 }

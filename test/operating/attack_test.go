@@ -63,7 +63,7 @@ func TestOnlyAnOperatorCanHandOver(t *testing.T) {
 		must(t, err)
 		conn, err := thief.Shared(cfg.Cluster("east").Node("n0").Servers[0].Address)
 		must(t, err)
-		for _, method := range []string{"Feed/Ship", "Seed/Open", "Seed/Read", "Audit/Scan", "Audit/Check", "Audit/Mend", "Reign/Base"} {
+		for _, method := range []string{"Feed/Ship", "Seed/Open", "Seed/Read", "Audit/Scan", "Audit/Introduce", "Audit/Check", "Audit/Mend", "Reign/Base"} {
 			err := wire.FromStatus(conn.Invoke(t.Context(), "/tidemark.v1."+method, &wire.StatusRequest{}, &wire.StatusRequest{}))
 			if !problem.Has(err, problem.Forbidden) {
 				t.Errorf("%s calling %s of another node: %v", name, method, err)
@@ -127,7 +127,7 @@ func TestAnApplicationGainsNothing(t *testing.T) {
 		"lease_end", "lease_facts", "lease_grant", "lease_life", "lease_life_end",
 		"lease_listen", "lease_monotonic", "lease_note", "lease_replayed", "lease_sees_agent", "lease_set_time", "lease_signed", "lease_steer",
 		"observe", "peer_decision", "peer_digests", "peer_hear", "peer_inquire",
-		"peer_markers", "peer_resolve", "peer_settle", "setval", "shards", "sync_points", "ticket"}; !slices.Equal(open, want) {
+		"peer_markers", "peer_resolve", "peer_settle", "published_tables", "setval", "shards", "sync_points", "ticket"}; !slices.Equal(open, want) {
 		t.Errorf("an application may use %v, not %v", open, want)
 	}
 	for _, server := range []string{east.Conninfo, west.Conninfo} {

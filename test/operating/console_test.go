@@ -29,7 +29,11 @@ func (d *deployment) browse() *browser {
 	console := &url.URL{Scheme: "http", Host: fmt.Sprint("127.0.0.1:", pgtest.FreePort(d.t))}
 	d.daemon(d.Tidemark(d.t.Context(), "--as", "viewer", "console", "--listen", console.Host))
 	pgtest.Eventually(d.t, "the console answers", func() bool { return get(console.String()) != "" })
-	b, forward := &browser{t: d.t}, httputil.NewSingleHostReverseProxy(console)
+	return openPage(d.t, httputil.NewSingleHostReverseProxy(console))
+}
+
+func openPage(t *testing.T, forward http.Handler) *browser {
+	b := &browser{t: t}
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if b.loggedOut.Load() {
 			http.Error(w, `{"error": "log in"}`, http.StatusUnauthorized)
@@ -37,15 +41,15 @@ func (d *deployment) browse() *browser {
 		}
 		forward.ServeHTTP(w, r)
 	}))
-	d.t.Cleanup(proxy.Close)
+	t.Cleanup(proxy.Close)
 	// chromedp turns the sandbox off by itself if it runs as root.
 	program, end := chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath("chromium"),
 		chromedp.WSURLReadTimeout(pgtest.Patience), chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))...)
-	d.t.Cleanup(end)
+	t.Cleanup(end)
 	b.tab, end = chromedp.NewContext(program)
-	d.t.Cleanup(end)
-	must(d.t, chromedp.Do(b.tab, chromedp.Navigate(proxy.URL)))
+	t.Cleanup(end)
+	must(t, chromedp.Do(b.tab, chromedp.Navigate(proxy.URL)))
 	return b
 }
 

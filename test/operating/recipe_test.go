@@ -22,7 +22,7 @@ import (
 	"github.com/tidemark-db/tidemark/lab/trial"
 )
 
-// installRecipe sets a PgBouncer up as docs/hooks.md says, with a database for each node.
+// installRecipe sets a PgBouncer up as docs/operating/hooks.md says, with a database for each node.
 func (d *deployment) installRecipe(dir string) (conninfo func(node string) string) {
 	for _, cluster := range []string{"east", "west"} {
 		databases := "[databases]\n"
@@ -186,4 +186,22 @@ func TestTheRecipeForPgBouncerHidesASwitchoverAndFollowsAFailover(t *testing.T) 
 		_, err := open.PgConn().ReceiveMessage(ctx)
 		return !pgconn.Timeout(err)
 	})
+}
+
+func TestTheRecipeEndsNoTransactionOnThePrimaryThatItFollows(t *testing.T) {
+	t.Parallel()
+	ctx, dir, d := t.Context(), labtest.Dir(t), &deployment{t: t}
+	server := pgtest.Start(t)
+	for _, file := range []string{"east.ini", "primary.ini"} {
+		write(t, filepath.Join(dir, file), fmt.Sprintf("[databases]\nn0 = host=127.0.0.1 port=%d user=postgres dbname=postgres\n", server.Port))
+	}
+	pooled := d.runPooler(dir, "%include "+filepath.Join(dir, "primary.ini")+"\n", "admin_users = app\n")
+	write(t, filepath.Join(dir, "settings"), fmt.Sprintf("console='%s'\n", pooled("pgbouncer")))
+	open := d.connect(pooled("n0"))
+	d.exec(open, `BEGIN`)
+	d.exec(d.connect(pooled("pgbouncer")), `RECONNECT`) // which marks its connection, as each RELOAD does with TLS
+	if out, err := exec.CommandContext(ctx, "../../contrib/pgbouncer/tidemark-pgbouncer", dir, "follow", "2", "east").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	d.exec(open, `COMMIT`)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark-db/tidemark/lab/labtest"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/trial"
 )
 
 func TestRemovalRefusesNoWriteAndLeavesOneWritableSide(t *testing.T) {
@@ -241,11 +242,19 @@ func TestRemovalAsksBeforeItLeavesAStandbyUntold(t *testing.T) {
 	t.Parallel()
 	d := &deployment{Lab: labtest.Start(t, rig.Options{Nodes: 1, Shards: 1}), t: t}
 	ctx := t.Context()
+	d.exec(d.connect(d.Leaders("east")[0].Conninfo), `CREATE TABLE public.payments AS SELECT 1 AS id`)
+	d.awaitPoint()
 	must(t, d.Kill(ctx, "server:west"))
 	if _, err := d.Output(ctx, "remove", "--yes", "--accept-unarchived"); err == nil || !strings.Contains(err.Error(), "--without-standby") {
 		t.Fatalf("with the standby down, remove gave %v", err)
 	}
 	d.tidemark("remove", "--yes", "--accept-unarchived", "--without-standby")
+
+	must(t, d.Start(ctx, "server:west"))
+	pgtest.Eventually(t, "the former standby can be read, and keeps no WAL", func() bool {
+		done, _ := trial.Ask[bool](ctx, d.Leaders("west")[0].Conninfo, `SELECT NOT EXISTS (SELECT FROM pg_replication_slots) FROM public.payments`)
+		return done
+	})
 }
 
 // The ledger has the sync points from before the removal, but the primary has no fence until its first lease.

@@ -43,6 +43,11 @@ func readCosts(path string) (costs, error) {
 // so it counts as long as the longest of them.
 func (all costs) of(name string) cost {
 	c, ok := all[name]
+	for _, v := range versions {
+		if first, repeated := strings.CutPrefix(name, v.name+":"); repeated && !ok {
+			return all.of(first)
+		}
+	}
 	if !ok {
 		return unmeasured
 	}

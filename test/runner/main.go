@@ -97,12 +97,26 @@ func run(only string, cores float64, update bool) error {
 	return cmp.Or(summarize(results, time.Since(began)), ctx.Err())
 }
 
+// hiddenBugs lists the cases of open bugs that did not show them. No such verdict fails the run, so a case could otherwise rot unseen.
+func hiddenBugs(results []result) (list string) {
+	for _, r := range results {
+		if r.bugHidden {
+			list += r.output
+		}
+	}
+	if list == "" {
+		return ""
+	}
+	return "These cases did not show their bugs. Mend each case, or remove it if its bug is gone:\n" + list
+}
+
 func summarize(results []result, took time.Duration) error {
 	slices.SortFunc(results, func(a, b result) int { return cmp.Compare(b.seconds, a.seconds) })
 	fmt.Println("\nThe slowest:")
 	for _, r := range results[:min(slowest, len(results))] {
 		fmt.Printf("  %4.0f s  %4.1f cores  %s\n", r.seconds, r.cores, r.name)
 	}
+	fmt.Print(hiddenBugs(results))
 	count, cpu := map[verdict]int{}, 0.0
 	for _, r := range results {
 		count[r.verdict]++
@@ -111,6 +125,7 @@ func summarize(results []result, took time.Duration) error {
 			fmt.Println("FAILED:", r.name)
 		}
 	}
+	fmt.Println(describeVersions())
 	fmt.Printf("The run took %v, and %.0f minutes of CPU.\n", took.Round(time.Second), cpu/60)
 	fmt.Printf("%d passed, %d failed, %d skipped\n", count[passed], count[failed], count[skipped])
 	if count[failed] > 0 {

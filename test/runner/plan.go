@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/tidemark-db/tidemark/lab/labtest"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
 // step begins the name of each job that is no test.
@@ -25,6 +26,9 @@ type plan struct {
 	memory string // and one for their files
 	costs  costs
 	chosen *regexp.Regexp
+	// version and the folder of its build are set in a plan that repeats tests on another PostgreSQL.
+	version version
+	build   string
 }
 
 func (p plan) firstJobs() ([]job, error) {
@@ -60,19 +64,26 @@ func (p plan) compile(ctx context.Context) result {
 	for line := range strings.Lines(output) {
 		if dir, ok := strings.CutPrefix(strings.TrimSpace(line), "tested "); ok {
 			folder, _ := filepath.Rel(root, dir)
-			r.next = append(r.next, job{step + "link " + folder, cost{math.Inf(1), 1.5}, func(ctx context.Context) result { return p.link(ctx, folder) }})
+			r.next = append(r.next, p.linking(folder))
+			for _, again := range p.onOtherVersions(root, folder) {
+				r.next = append(r.next, again.linking(folder))
+			}
 		}
 	}
 	return r
 }
 
 func (p plan) program(folder string) string {
-	return filepath.Join(p.work, strings.ReplaceAll(folder, "/", "-")+".test")
+	return filepath.Join(p.work, strings.ReplaceAll(p.label(folder), "/", "-")+".test")
+}
+
+func (p plan) linking(folder string) job {
+	return job{step + "link " + p.label(folder), cost{math.Inf(1), 1.5}, func(ctx context.Context) result { return p.link(ctx, folder) }}
 }
 
 // link makes a package's program, and asks it for its tests.
 func (p plan) link(ctx context.Context, folder string) result {
-	r, _ := execute(ctx, folder, nil, "go", "test", "-race", "-vet=off", "-c", "-o", p.program(folder))
+	r, _ := execute(ctx, folder, nil, "go", "test", fmt.Sprint("-race=", p.build == ""), "-vet=off", "-c", "-o", p.program(folder))
 	if r.verdict == failed {
 		return r
 	}
@@ -82,16 +93,16 @@ func (p plan) link(ctx context.Context, folder string) result {
 	}
 	r.verdict = noted
 	for test := range strings.FieldsSeq(names) {
-		if p.chosen.MatchString(folder+" "+test) || p.hasChosenPart(folder+" "+test) {
+		if name := p.label(folder) + " " + test; p.includes(folder, test) && (p.chosen.MatchString(name) || p.hasChosenPart(folder, test)) {
 			r.next = append(r.next, p.test(folder, test))
 		}
 	}
 	return r
 }
 
-func (p plan) hasChosenPart(name string) bool {
+func (p plan) hasChosenPart(folder, test string) bool {
 	for other := range p.costs {
-		if strings.HasPrefix(other, name+"/") && p.chosen.MatchString(other) {
+		if strings.HasPrefix(other, folder+" "+test+"/") && p.chosen.MatchString(p.label(other)) {
 			return true
 		}
 	}
@@ -100,17 +111,17 @@ func (p plan) hasChosenPart(name string) bool {
 
 // test gives the job for one test or subtest. A subtest of it that needs a lab does not run, but says so, and becomes a job itself.
 func (p plan) test(folder, test string) job {
-	name := folder + " " + test
+	name := p.label(folder) + " " + test
 	var levels []string
 	for level := range strings.SplitSeq(test, "/") {
 		levels = append(levels, "^"+regexp.QuoteMeta(level)+"$")
 	}
 	return job{name, p.costs.of(name), func(ctx context.Context) result {
-		env := append(p.scratch(name), labtest.TurnVariable+"="+test, "GORACE=atexit_sleep_ms=0")
+		env := append(p.scratch(name), labtest.TurnVariable+"="+test, "GORACE=atexit_sleep_ms=0", pgtest.BinVariable+"="+p.build)
 		r, output := execute(ctx, folder, env, p.program(folder), "-test.v", "-test.parallel=4", "-test.timeout=30m",
 			"-test.paniconexit0", "-test.run", strings.Join(levels, "/"))
 		for _, part := range labtest.Postponed(output) {
-			if p.chosen.MatchString(folder + " " + part) {
+			if p.includes(folder, part) && p.chosen.MatchString(p.label(folder)+" "+part) {
 				r.next = append(r.next, p.test(folder, part))
 			}
 		}
@@ -131,6 +142,7 @@ func (p plan) knownBug(ctx context.Context, id, script string) result {
 	if r.verdict != failed {
 		first, _, _ := strings.Cut(output, "\n")
 		r.verdict, r.output = noted, "     "+first+"\n"
+		r.bugHidden = !strings.Contains(first, " BROKEN ")
 	}
 	return r
 }

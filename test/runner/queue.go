@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 )
@@ -28,13 +29,27 @@ type job struct {
 type result struct {
 	name string
 	cost
-	verdict verdict
-	output  string // what is worth showing
-	next    []job  // the jobs that this one has found
+	verdict   verdict
+	output    string // what is worth showing
+	next      []job  // the jobs that this one has found
+	bugHidden bool   // the case of an open bug did not show it
 }
 
 func (r result) print() {
 	fmt.Printf("%-4s %5.1f s %4.1f cores  %s\n%s", r.verdict, r.seconds, r.cores, r.name, r.output)
+}
+
+// longestStart is about how long a lab takes to come under its load.
+const longestStart = 6 * time.Second
+
+// headStart is how long no other job starts after this one. Jobs of one length would otherwise all start before the machine shows
+// that it is crowded, and all come to their busiest moments together. It is half of the job's share of the run's time, so the
+// queue still fills twice as fast as it empties.
+func (c cost) headStart(cores float64) time.Duration {
+	if math.IsInf(c.seconds, 1) {
+		return 0
+	}
+	return min(time.Duration(c.seconds*c.cores/cores/2*float64(time.Second)), longestStart)
 }
 
 // drain runs the jobs and all that they find, the longest first, on so many cores. No job passes one that waits for
@@ -47,11 +62,13 @@ func drain(ctx context.Context, cores float64, crowded func() bool, waiting []jo
 	}
 	done := make(chan ended)
 	running, busy := 0, 0.0
+	var nextStart time.Time
 	for {
 		slices.SortStableFunc(waiting, func(a, b job) int { return cmp.Compare(b.seconds, a.seconds) })
-		for len(waiting) > 0 && ctx.Err() == nil && (running == 0 || busy+waiting[0].cores <= cores && !crowded()) {
+		for len(waiting) > 0 && ctx.Err() == nil && (running == 0 || busy+waiting[0].cores <= cores && !crowded() && !time.Now().Before(nextStart)) {
 			j := waiting[0]
 			waiting, running, busy = waiting[1:], running+1, busy+j.cores
+			nextStart = time.Now().Add(j.headStart(cores))
 			go func() {
 				r := j.run(ctx)
 				r.name = j.name
@@ -61,11 +78,15 @@ func drain(ctx context.Context, cores float64, crowded func() bool, waiting []jo
 		if running == 0 {
 			return
 		}
+		pause := lookEvery
+		if left := time.Until(nextStart); left > 0 {
+			pause = left
+		}
 		select {
 		case e := <-done:
 			waiting, running, busy = append(waiting, e.next...), running-1, busy-e.held
 			report(e.result)
-		case <-time.After(lookEvery):
+		case <-time.After(pause):
 		}
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func calm() bool { return false }
@@ -45,4 +47,30 @@ func TestEveryJobRunsAndOnlyOneAloneExceedsTheCores(t *testing.T) {
 	if ran != len(jobs) {
 		t.Fatalf("%d of %d jobs ran", ran, len(jobs))
 	}
+}
+
+// A lab's load shows only seconds after its start. Here two are all that the machine can carry, whatever their costs say.
+func TestLabsDoNotAllStartBeforeTheMachineShowsThatItIsCrowded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var mu sync.Mutex
+		var loading, most int
+		add := func(labs int) int {
+			mu.Lock()
+			defer mu.Unlock()
+			loading += labs
+			most = max(most, loading)
+			return loading
+		}
+		lab := job{"", cost{140, 2.5}, func(context.Context) result {
+			time.Sleep(5 * time.Second)
+			add(1)
+			time.Sleep(135 * time.Second)
+			add(-1)
+			return result{}
+		}}
+		drain(t.Context(), 25, func() bool { return add(0) >= 2 }, slices.Repeat([]job{lab}, 10), func(result) {})
+		if most != 2 {
+			t.Fatalf("%d labs were under load at once, and not 2", most)
+		}
+	})
 }

@@ -52,9 +52,8 @@ func startSite(t *testing.T, tools []tool) *site {
 	s.lab = labtest.Start(t, rig.Options{Nodes: 1, RTT: 2 * time.Millisecond, Settings: settings,
 		Tune: func(c *config.Config) { c.Archive.Every = 300 * time.Millisecond }})
 	s.scratch = labtest.Dir(t)
+	s.postgres = pgtest.Programs(t)
 	var err error
-	s.postgres, err = pgserver.Find()
-	pgtest.Must(t, err)
 	s.spare, err = s.lab.Spare(t.Context(), "spare", settings...)
 	pgtest.Must(t, err)
 	pgtest.Must(t, trial.Exec(t.Context(), s.server(s.primary).Conninfo, `CREATE TABLE heartbeats (at timestamptz)`))

@@ -7,6 +7,8 @@ package tools_test
 import (
 	"flag"
 	"testing"
+
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
 var all = flag.Bool("all", false, `try every tool in a lab of its own ("make test-tools" installs them)`)
@@ -16,6 +18,7 @@ type tool struct {
 	// light tools need only what "make test" installs, and are tried by it. They share a lab, unless they must be alone.
 	light, alone bool
 	preload      string   // a library for shared_preload_libraries
+	needs        []string // extensions of a light tool that not every installation has
 	settings     []string // lines for every postgresql.conf
 }
 
@@ -50,8 +53,8 @@ var tools = []tool{
 	{name: "plpython"},
 	{name: "pglogical", preload: "pglogical"},
 	{name: "pg_cron", preload: "pg_cron", settings: []string{"cron.use_background_workers = on", "cron.log_run = off"}},
-	{name: "postgis", light: true, alone: true},
-	{name: "pgaudit", light: true, alone: true, preload: "pgaudit", settings: []string{"pgaudit.log = 'all'"}},
+	{name: "postgis", light: true, alone: true, needs: []string{"postgis"}},
+	{name: "pgaudit", light: true, alone: true, needs: []string{"pgaudit"}, preload: "pgaudit", settings: []string{"pgaudit.log = 'all'"}},
 	// Load, pooling and maintenance.
 	{name: "pgbench", light: true},
 	{name: "sysbench"},
@@ -88,6 +91,9 @@ func TestTools(t *testing.T) {
 
 // try takes a database that the tools have used through all that Tidemark can do with it.
 func try(t *testing.T, tools ...tool) {
+	for _, one := range tools {
+		pgtest.Needs(t, one.needs...)
+	}
 	s := startSite(t, tools)
 	for _, one := range tools {
 		s.use(one, "first")

@@ -68,7 +68,7 @@ func TestTheDatabasesOfARemovedDeploymentAreUpdated(t *testing.T) {
 	pgtest.Must(t, trial.Exec(t.Context(), east, `ROLLBACK PREPARED 'tidemark:n1:half'`))
 	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), `etcd member "witness" has not been restarted`)
 	for _, server := range s.lab.Servers() {
-		if version, err := trial.Ask[string](t.Context(), server.AdminConninfo, `SELECT extversion FROM pg_extension WHERE extname = 'tidemark'`); version != "2.0" {
+		if version, err := trial.Ask[string](t.Context(), server.AdminConninfo, `SELECT extversion FROM pg_extension WHERE extname = 'tidemark'`); version != "3.0" {
 			t.Errorf("%s has version %q (%v)", server.Name, version, err)
 		}
 	}

@@ -22,14 +22,15 @@ import (
 	"github.com/tidemark-db/tidemark/lab/trial"
 )
 
-// formerCommit is the last of format 1.
-const formerCommit = "d7e65c0c"
+// The last commits of the earlier formats.
+const format1Commit, format2Commit = "d7e65c0c", "4978ca28"
 
-// formerPrograms builds that commit from the repository's history, once for each machine and PostgreSQL, and gives its bin/.
-func formerPrograms(t *testing.T) string {
+// formerPrograms builds a commit from the repository's history, once for each machine and PostgreSQL, and gives its bin/.
+func formerPrograms(t *testing.T, commit string) string {
+	pgtest.OnlyOnDefault(t) // its lab starts no other
 	cache, err := os.UserCacheDir()
 	pgtest.Must(t, err)
-	dir := filepath.Join(cache, "tidemark", fmt.Sprintf("%s-%.4x", formerCommit, sha256.Sum256([]byte(os.Getenv("PG_CONFIG")))))
+	dir := filepath.Join(cache, "tidemark", fmt.Sprintf("%s-%.4x", commit, sha256.Sum256([]byte(os.Getenv("PG_CONFIG")))))
 	pgtest.Must(t, os.MkdirAll(dir, 0o755))
 	lock, err := os.Open(dir)
 	pgtest.Must(t, err)
@@ -41,11 +42,11 @@ func formerPrograms(t *testing.T) string {
 	}
 	needHistory(t)
 	build := exec.Command("sh", "-ec", `git archive "$1" | tar -xC "$2"; make -C "$2" -j4 build VERSION="$1"; mv "$2/bin" "$3.new"; mv "$3.new" "$3"`,
-		"sh", formerCommit, t.TempDir(), programs)
+		"sh", commit, t.TempDir(), programs)
 	build.Dir = "../.."
 	pgtest.Must(t, os.RemoveAll(programs+".new"))
 	if out, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("could not build %s: %v\n%s", formerCommit, err, out)
+		t.Fatalf("could not build %s: %v\n%s", commit, err, out)
 	}
 	return programs
 }
@@ -58,9 +59,11 @@ type site struct {
 	former, present string
 }
 
-func startFormer(t *testing.T, args ...string) *site {
+func startFormer(t *testing.T, args ...string) *site { return startRelease(t, format1Commit, args...) }
+
+func startRelease(t *testing.T, commit string, args ...string) *site {
 	labtest.TakeTurn(t)
-	s := &site{T: t, former: formerPrograms(t), present: pgtest.BinDir()}
+	s := &site{T: t, former: formerPrograms(t, commit), present: pgtest.BinDir()}
 	dir := labtest.Dir(t)
 	s.must(s.command(s.former, "tidemark-lab", append([]string{"up", "--dir", dir, "--shards", "4", "--accounts", "200", "--rtt", "10ms"}, args...)...))
 	var err error

@@ -72,19 +72,28 @@ func TestTheFilesOfEveryFormatAreRead(t *testing.T) {
 		s.refuses(s.command(s.present, "tidemark", "-c", file("tidemark.yaml"), "archive", "list"), "its format is unknown")
 		pgtest.Must(t, os.WriteFile(holds[0], hold, 0o600))
 
-		for line := range strings.Lines(read("rows.txt")) {
-			point, want, _ := strings.Cut(strings.TrimSpace(line), " ")
+		// A line names a sync point or an instant, and then the rows that the primary had.
+		restores := func(flag, line string) {
+			when, want, _ := strings.Cut(strings.TrimSpace(line), " ")
 			target := pgtest.Start(t).Conninfo(pgserver.Superuser)
 			pgtest.Must(t, os.WriteFile(file("target.yaml"), fmt.Appendf(nil, `clusters: [{nodes: [{name: n0, servers: [{conninfo: %q}]}]}]`, target), 0o600))
 			if filepath.Base(golden) == "format-1" { // it has no commits, so an instant is refused with the way out
 				s.refuses(s.command(s.present, "tidemark", "-c", file("tidemark.yaml"), "restore", "--at", fmt.Sprint(int64(last.U-1)), "--into", file("target.yaml")),
 					fmt.Sprint("--point ", last.Number))
 			}
-			tidemark("restore", "--point", point, "--into", file("target.yaml"))
+			tidemark("restore", flag, when, "--into", file("target.yaml"))
 			got, err := trial.Ask[string](t.Context(), target, `SELECT string_agg(p::text, ' ' ORDER BY id) FROM shard_a.payments p`)
 			if err != nil || got != want {
-				t.Errorf("%s: sync point %s has %s (%v), not %s", golden, point, got, err, want)
+				t.Errorf("%s: restore %s %s gave %s (%v), not %s", golden, flag, when, got, err, want)
 			}
+		}
+		for line := range strings.Lines(read("rows.txt")) {
+			restores("--point", line)
+		}
+		if filepath.Base(golden) >= "format-2" {
+			restores("--at", read("instant.txt"))
+			tidemark("proof", "check", file("instant-proof.json"), "--public-key", file("proof.key.pub"))
+			s.must(s.command(s.present, "tidemark", "drill", "check", file("drill.json"), "--public-key", file("proof.key.pub")))
 		}
 	}
 }

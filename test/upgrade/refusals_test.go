@@ -50,7 +50,7 @@ func (s *site) interfere(cmd *exec.Cmd, at string, act func()) string {
 func TestAnUpgradeThatCannotDrainLeavesTheFormerReleaseAtWork(t *testing.T) {
 	t.Parallel()
 	s := startFormer(t)
-	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), "lacks version 2.0 of the extension")
+	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), "lacks version 3.0 of the extension")
 	s.installOnly()
 	admin := s.lab.Leaders("east")[0].AdminConninfo
 	pgtest.Must(t, trial.Exec(t.Context(), admin, `ALTER SYSTEM SET fsync = off`, `SELECT pg_reload_conf()`))
@@ -137,21 +137,21 @@ func TestAnAgentStopsAtWhatALaterReleaseHasStored(t *testing.T) {
 	if text, _ := os.ReadFile(stamp); string(text) != "tidemark state 2\n" {
 		t.Fatalf("the state folder's stamp is %q", text)
 	}
-	pgtest.Must(t, os.WriteFile(stamp, []byte("tidemark state 3\n"), 0o600))
+	pgtest.Must(t, os.WriteFile(stamp, []byte("tidemark state 4\n"), 0o600))
 	before := s.fingerprint(folder)
-	s.refuses(agent(), "It has format 3")
+	s.refuses(agent(), "It has format 4")
 	if after := s.fingerprint(folder); after != before {
 		t.Errorf("the state folder was\n%s\nand is\n%s", before, after)
 	}
 	pgtest.Must(t, os.Remove(stamp))
 
 	pgtest.Must(t, trial.Exec(t.Context(), s.lab.Leaders("west")[0].AdminConninfo, `SET tidemark.internal = on`,
-		`UPDATE pg_extension SET extversion = '3.0' WHERE extname = 'tidemark'`))
-	s.refuses(agent(), "Its extension has version 3.0")
-	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), "Its extension has version 3.0")
+		`UPDATE pg_extension SET extversion = '4.0' WHERE extname = 'tidemark'`))
+	s.refuses(agent(), "Its extension has version 4.0")
+	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), "Its extension has version 4.0")
 	pgtest.Eventually(t, "the replica has that version", func() bool {
 		version, _ := trial.Ask[string](t.Context(), s.lab.ConninfoFrom("", "west-n0-b"), `SELECT extversion FROM pg_extension WHERE extname = 'tidemark'`)
-		return version == "3.0"
+		return version == "4.0"
 	})
-	s.refuses(s.tidemark(s.present, "agent", "--server", "west-n0-b"), "Its extension has version 3.0")
+	s.refuses(s.tidemark(s.present, "agent", "--server", "west-n0-b"), "Its extension has version 4.0")
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -19,6 +20,9 @@ type legacy struct {
 	primary, standby string
 	point            uint64
 	proof, transfers string
+	// notesOID is that of a table on the standby, and switched says that the upgrade has had switchovers.
+	notesOID uint32
+	switched bool
 	// awaitLoad returns once the former release's load has ended.
 	awaitLoad func()
 }
@@ -28,7 +32,7 @@ func (s *site) use(primary, standby string) legacy {
 	l := legacy{primary: primary, standby: standby, proof: filepath.Join(s.TempDir(), "proof.json"), transfers: filepath.Join(s.TempDir(), "transfers")}
 	load := s.labTool(s.former, "load", "--rate", "100", "--for", "20s", "--record", l.transfers)
 	pgtest.Must(s, load.Start())
-	l.awaitLoad = func() { pgtest.Must(s, load.Wait()) }
+	l.awaitLoad = sync.OnceFunc(func() { pgtest.Must(s, load.Wait()) })
 	pgtest.Eventually(s, "transfers have been made", func() bool {
 		made, _ := trial.Ask[int](s.Context(), s.lab.Leaders(primary)[0].Conninfo, `SELECT count(*) FROM shard_0000.ledger`)
 		return made > 20
@@ -37,11 +41,18 @@ func (s *site) use(primary, standby string) legacy {
 		`CREATE TABLE shard_0000.notes (id serial PRIMARY KEY, note text)`, `INSERT INTO shard_0000.notes (note) VALUES ('before')`))
 	pgtest.Must(s, trial.Exec(s.Context(), s.lab.Leaders(primary)[0].AdminConninfo, `CREATE ROLE clerk LOGIN PASSWORD 'hush'`))
 	s.awaitNote(standby, "before")
+	l.notesOID = s.notesOID(standby)
 	migrated := s.head(s.former).Number + 2
 	pgtest.Eventually(s, "a sync point holds the migration", func() bool { return s.head(s.former).Number > migrated })
 	l.point = s.head(s.former).Number
 	s.must(s.tidemark(s.former, "proof", "--point", fmt.Sprint(l.point), "--out", l.proof))
 	return l
+}
+
+func (s *site) notesOID(cluster string) uint32 {
+	oid, err := trial.Ask[uint32](s.Context(), s.lab.Leaders(cluster)[0].AdminConninfo, `SELECT 'shard_0000.notes'::regclass::oid`)
+	pgtest.Must(s, err)
+	return oid
 }
 
 func (s *site) awaitNote(cluster, note string) {
@@ -61,7 +72,14 @@ func (s *site) checkUpgraded(l legacy) {
 	pgtest.Must(s, s.as(l.primary, `ALTER TABLE shard_0000.notes ADD later int`, `INSERT INTO shard_0000.notes (note) VALUES ('after')`))
 	s.awaitNote(l.standby, "after")
 	s.must(s.tidemark(s.present, "verify", "--deep"))
-	s.must(s.tidemark(s.present, "verify", "--point", fmt.Sprint(l.point))) // by the history of format 1, so nothing was copied again
+	if l.switched { // a handoff ends the history
+		s.must(s.tidemark(s.present, "verify", "--archive", "--point", fmt.Sprint(l.point)))
+	} else {
+		s.must(s.tidemark(s.present, "verify", "--point", fmt.Sprint(l.point)))
+	}
+	if s.notesOID(l.standby) != l.notesOID {
+		s.Error("the standby was copied again")
+	}
 	s.must(s.tidemark(s.present, "archive", "check", "--from", fmt.Sprint(l.point)))
 	s.must(s.tidemark(s.present, "proof", "check", l.proof))
 	s.checkLedger(l.point)
@@ -102,7 +120,7 @@ func TestADeploymentIsUpgradedUnderLoad(t *testing.T) {
 	s := startFormer(t, "--replicas", "1")
 	l := s.use("east", "west")
 	s.must(s.labTool(s.present, "upgrade"))
-	if out := s.must(s.tidemark(s.present, "upgrade", "--yes", "--json")); strings.TrimSpace(out) != `{"format":2}` {
+	if out := s.must(s.tidemark(s.present, "upgrade", "--yes", "--json")); strings.TrimSpace(out) != `{"format":3}` {
 		t.Errorf("a repeat says %s", out)
 	}
 	s.checkUpgraded(l)

@@ -16,8 +16,8 @@ func output(t *testing.T, program string, args ...string) string {
 }
 
 func needHistory(t *testing.T) {
-	if exec.Command("git", "cat-file", "-e", formerCommit).Run() != nil {
-		t.Skipf("this needs the repository's history, back to %s", formerCommit)
+	if exec.Command("git", "cat-file", "-e", format1Commit).Run() != nil {
+		t.Skipf("this needs the repository's history, back to %s", format1Commit)
 	}
 }
 

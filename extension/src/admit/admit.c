@@ -164,10 +164,10 @@ tm_stores_names(Oid relid)
 
 	for (int i = 0; layout != NULL && i < layout->ncolumns; i++)
 	{
-		List	   *types = tm_types_within(layout->columns[i].type);
+		ListCell   *cell;
 
-		for (int j = 0; j < lengthof(naming_types); j++)
-			stores |= list_member_oid(types, naming_types[j][0]);
+		foreach(cell, tm_types_within(layout->columns[i].type))
+			stores |= tm_is_name_type(lfirst_oid(cell));
 	}
 	relation_close(rel, AccessShareLock);
 	return stores;
@@ -264,6 +264,26 @@ check_name_for_copy(TmAdmission *admission, Oid class, Oid object)
 				 errmsg("a row names an object that has been renamed since the snapshot")));
 }
 
+/* From 15.20 on, PostgreSQL stores a composite value that is older than its type, but will not read it. */
+static Datum
+field_of(Datum composite, AttrNumber number, bool *isnull)
+{
+	MemoryContext memory = CurrentMemoryContext;
+	volatile Datum field = 0;
+
+	PG_TRY();
+	{
+		field = GetAttributeByNum(DatumGetHeapTupleHeader(composite), number, isnull);
+	}
+	PG_CATCH();
+	{
+		tm_refuse("a composite value that cannot be read", psprintf("PostgreSQL says: %s.", tm_take_error(memory)),
+				  "Form the value again after its type has been altered.");
+	}
+	PG_END_TRY();
+	return field;
+}
+
 /* Does the value name anything that the standby lacks, or has under another name?  For a role that is on its way there, this waits. */
 static bool
 names_local_object(TmAdmission *admission, Oid type, Datum value)
@@ -306,7 +326,7 @@ names_local_object(TmAdmission *admission, Oid type, Datum value)
 		for (int i = 0; !found && i < fields->natts; i++)
 		{
 			bool		isnull;
-			Datum		field = GetAttributeByNum(DatumGetHeapTupleHeader(value), i + 1, &isnull);
+			Datum		field = field_of(value, i + 1, &isnull);
 
 			found = !isnull && !TupleDescAttr(fields, i)->attisdropped && names_local_object(admission, TupleDescAttr(fields, i)->atttypid, field);
 		}
@@ -325,6 +345,7 @@ try_round_trip(Relation rel, TmColumn *column, Datum value)
 	MemoryContext memory = CurrentMemoryContext;
 	const char *volatile failure = NULL;
 	bool		runs_code = OidIsValid(column->checked_in);
+	const char *volatile path = runs_code ? tm_path_for_trial(rel) : NULL;
 
 	PG_TRY();
 	{
@@ -333,13 +354,16 @@ try_round_trip(Relation rel, TmColumn *column, Datum value)
 		(void) tm_fix_settings();
 		if (runs_code)
 			tm_begin_lacking();
+		tm_lend_path(path);
 		if (!tm_value_reads_back(column, value))
 			failure = "it reads back as another value";
+		tm_lend_path(NULL);
 		tm_end_lacking();
 		tm_gate_leave(gate);
 	}
 	PG_CATCH();
 	{
+		tm_lend_path(NULL);
 		tm_end_lacking();
 		failure = tm_take_error(memory);
 	}

@@ -78,7 +78,7 @@ extern void tm_admit_logged_since(List *relids, XLogRecPtr earliest, XLogRecPtr 
 extern void tm_copied_init(void);
 
 /* entries.c */
-extern void tm_admit_maintained_indexes(void);
+extern List *tm_admit_maintained_indexes(CommandId since);
 
 /* lacking.c */
 extern bool tm_standby_lacks(Oid class, Oid object);
@@ -108,6 +108,9 @@ extern void tm_check_numbered_objects(TmStatement *statement, const ObjectAddres
 /* partitions.c */
 extern bool tm_is_name_type(Oid type);
 extern void tm_check_partition_keys(Oid relid);
+
+/* paths.c */
+extern const char *tm_path_for_trial(Relation rel);
 
 /* strays.c */
 extern void tm_note_new_relation(Oid relid, bool in_statement);

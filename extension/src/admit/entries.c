@@ -5,8 +5,8 @@
  * If a function in an index depends on a setting, the entries depend on who made
  * them.  The standby makes its own under the defaults of the table's owner, and a
  * query would find other rows there.  trial.c compares them as a row is written.
- * This does it when maintenance builds an index again, which the standby does not
- * repeat, and for the entries that are older than Tidemark.
+ * This does it when maintenance builds an index again, and for the entries that are
+ * older than Tidemark.
  */
 #include "postgres.h"
 
@@ -42,11 +42,12 @@ static const struct
 #define HINT "A function in the index depends on a setting, such as TimeZone. Give the function a SET clause for that setting, and rebuild the index."
 
 static bool
-is_written_now(int cache, Oid object)
+is_written_since(Oid relid, CommandId command)
 {
-	HeapTuple	tuple = SearchSysCacheCopy1(cache, ObjectIdGetDatum(object));
+	HeapTuple	tuple = SearchSysCacheCopy1(RELOID, ObjectIdGetDatum(relid));
 
-	return tuple != NULL && TransactionIdIsCurrentTransactionId(HeapTupleHeaderGetRawXmin(tuple->t_data));
+	return tuple != NULL && TransactionIdIsCurrentTransactionId(HeapTupleHeaderGetRawXmin(tuple->t_data)) &&
+		HeapTupleHeaderGetCmin(tuple->t_data) >= command;
 }
 
 /* The owner of a database may maintain other roles' tables, but must not run their code.  So it needs their settings. */
@@ -67,33 +68,39 @@ require_owners_settings(Relation rel, Oid index)
 	}
 }
 
-/* Call this before each commit of REINDEX, CLUSTER or VACUUM FULL.  A concurrent build is met where it takes the old index's name. */
-void
-tm_admit_maintained_indexes(void)
+/*
+ * Call this before each commit of REINDEX, CLUSTER or VACUUM FULL.  A concurrent build is met where it takes
+ * the old index's name.  Gives the indexes of replicated tables that the transaction has built from that command on.
+ */
+List *
+tm_admit_maintained_indexes(CommandId since)
 {
+	List	   *built = NIL;
 	ListCell   *cell;
 
 	if (!TransactionIdIsValid(GetTopTransactionIdIfAny()))
-		return;
+		return NIL;
 	CommandCounterIncrement();
 	PushActiveSnapshot(GetTransactionSnapshot());
 	foreach(cell, tm_query_oids("SELECT ARRAY(SELECT DISTINCT indexrelid FROM pg_locks JOIN pg_index ON indexrelid = relation"
-								" WHERE pid = pg_backend_pid() AND relation >= $1 AND indisvalid AND (indexprs IS NOT NULL OR indpred IS NOT NULL))",
-								FirstNormalObjectId))
+								" WHERE pid = pg_backend_pid() AND relation >= $1 AND indisvalid)", FirstNormalObjectId))
 	{
 		Oid			index = lfirst_oid(cell);
 		Relation	rel;
 
-		if (!is_written_now(RELOID, index))
+		if (get_rel_relkind(index) != RELKIND_INDEX || !is_written_since(index, since))
 			continue;
 		rel = table_open(IndexGetRelation(index, false), AccessShareLock);
 		if (tm_owns_relation(RelationGetRelid(rel)))
 			tm_admit_built_index(index);
 		else if (tm_layout(rel) != NULL && list_member_oid(tm_indexes_with_code(rel, tm_layout(rel)), index))
 			require_owners_settings(rel, index);
+		if (tm_layout(rel) != NULL)
+			built = lappend_oid(built, index);
 		table_close(rel, NoLock);
 	}
 	PopActiveSnapshot();
+	return built;
 }
 
 typedef struct Search

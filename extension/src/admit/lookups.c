@@ -173,7 +173,7 @@ tm_lookups_init(void)
 {
 	/*
 	 * This lets an application store such a type; there is no gain to measure.  It is empty because a deleted row then makes sync
-	 * points unrestorable.  Name a type only if its rows stay for good.  See journal/D33b-a-type-that-looks-up-a-row.md.
+	 * points unrestorable.  Name a type only if its rows stay for good.  See journal/bugs/D33b-a-type-that-looks-up-a-row.md.
 	 */
 	DefineCustomStringVariable("tidemark.lookup_types", "Types that may be stored although they look up a row as they read a value.",
 							   "Their names, without schemas.", &lookup_types_setting, "", PGC_SUSET, GUC_LIST_INPUT, NULL, NULL, NULL);

@@ -52,19 +52,17 @@ has_number(const char *text, Oid number)
 	return false;
 }
 
-/* The OID that an expression stands for, if it is a constant or a cast of one. */
-static Oid
-constant_oid(Node *node)
+/* The constant that an expression is, or is a cast of, if that could be an OID. */
+static Const *
+constant_within(Node *node)
 {
 	Const	   *constant = (Const *) node;
 
 	if (IsA(node, RelabelType))
-		return constant_oid((Node *) ((RelabelType *) node)->arg);
+		return constant_within((Node *) ((RelabelType *) node)->arg);
 	if (IsA(node, FuncExpr) && ((FuncExpr *) node)->funcformat != COERCE_EXPLICIT_CALL && list_length(((FuncExpr *) node)->args) == 1)
-		return constant_oid(linitial(((FuncExpr *) node)->args));
-	if (!IsA(node, Const) || constant->constisnull || !constant->constbyval)
-		return InvalidOid;
-	return DatumGetObjectId(constant->constvalue);
+		return constant_within(linitial(((FuncExpr *) node)->args));
+	return IsA(node, Const) && !constant->constisnull && constant->constbyval ? constant : NULL;
 }
 
 static void
@@ -74,16 +72,38 @@ refuse_number(const char *what, Oid number)
 			  "The standby has other OIDs, so there it would mean another object or none.", "Write the object's name.");
 }
 
+/* sql is the text that the standby will run.  It is NULL if that is a dump, which prints a constant of a type such as regclass by name. */
 static bool
 check_constants(Node *node, void *sql)
 {
+	Const	   *constant;
+	Oid			number;
+
 	if (node == NULL)
 		return false;
 	if (IsA(node, Query))
 		return query_tree_walker((Query *) node, check_constants, sql, 0);
-	if (constant_oid(node) >= FirstNormalObjectId && tm_is_name_type(exprType(node)) && has_number(sql, constant_oid(node)))
-		refuse_number("a statement", constant_oid(node));
+	constant = constant_within(node);
+	number = constant != NULL ? DatumGetObjectId(constant->constvalue) : InvalidOid;
+	if (number >= FirstNormalObjectId && tm_is_name_type(exprType(node)) &&
+		(sql != NULL ? has_number(sql, number) : !tm_is_name_type(constant->consttype)))
+		refuse_number(sql != NULL ? "a statement" : "a definition", number);
 	return expression_tree_walker(node, check_constants, sql);
+}
+
+static void
+check_expressions(Relation catalog, HeapTuple tuple, char *sql)
+{
+	for (int i = 0; i < RelationGetNumberOfAttributes(catalog); i++)
+	{
+		bool		isnull = true;
+		Datum		stored = 0;
+
+		if (TupleDescAttr(RelationGetDescr(catalog), i)->atttypid == PG_NODE_TREEOID)
+			stored = heap_getattr(tuple, i + 1, RelationGetDescr(catalog), &isnull);
+		if (!isnull)
+			(void) check_constants(stringToNode(TextDatumGetCString(stored)), sql);
+	}
 }
 
 /*
@@ -122,16 +142,37 @@ tm_check_numbered_objects(TmStatement *statement, const ObjectAddress *address)
 	catalog = table_open(class, AccessShareLock);
 	ScanKeyInit(&key, 1, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(object));
 	scan = systable_beginscan(catalog, index, true, NULL, 1, &key);
-	tuple = systable_getnext(scan);
-	for (int i = 0; tuple != NULL && i < RelationGetNumberOfAttributes(catalog); i++)
-	{
-		bool		isnull = true;
-		Datum		stored = 0;
+	if ((tuple = systable_getnext(scan)) != NULL)
+		check_expressions(catalog, tuple, statement->sql);
+	systable_endscan(scan);
+	table_close(catalog, AccessShareLock);
+}
 
-		if (TupleDescAttr(RelationGetDescr(catalog), i)->atttypid == PG_NODE_TREEOID)
-			stored = heap_getattr(tuple, i + 1, RelationGetDescr(catalog), &isnull);
-		if (!isnull)
-			(void) check_constants(stringToNode(TextDatumGetCString(stored)), statement->sql);
+static void
+name_checked_object(void *address)
+{
+	errcontext("checking %s", getObjectDescription(address, false));
+}
+
+/* Looks through all that one catalog has kept since before the extension was there to refuse it. */
+static void
+check_catalog(Oid class)
+{
+	Relation	catalog = table_open(class, AccessShareLock);
+	SysScanDesc scan = systable_beginscan(catalog, InvalidOid, false, NULL, 0, NULL);
+	ObjectAddress address = {class == IndexRelationId ? RelationRelationId : class};
+	ErrorContextCallback context = {error_context_stack, name_checked_object, &address};
+	HeapTuple	tuple;
+	bool		isnull;
+
+	while ((tuple = systable_getnext(scan)) != NULL)
+	{
+		address.objectId = DatumGetObjectId(heap_getattr(tuple, 1, RelationGetDescr(catalog), &isnull));
+		if (address.objectId < FirstNormalObjectId || tm_object_scope(address.classId, address.objectId) != TM_REPLICATED)
+			continue;
+		error_context_stack = &context;
+		check_expressions(catalog, tuple, NULL);
+		error_context_stack = context.previous;
 	}
 	systable_endscan(scan);
 	table_close(catalog, AccessShareLock);
@@ -147,6 +188,8 @@ tidemark_admit_bodies(PG_FUNCTION_ARGS)
 	foreach(cell, tm_query_oids("SELECT ARRAY(SELECT oid FROM pg_proc WHERE oid >= $1 AND prosrc ~ '[0-9]{5}')", FirstNormalObjectId))
 		if (tm_object_scope(ProcedureRelationId, lfirst_oid(cell)) == TM_REPLICATED)
 			check_body(lfirst_oid(cell));
+	for (int i = 0; i < lengthof(holders); i++)
+		check_catalog(holders[i][0]);
 	PG_RETURN_VOID();
 }
 

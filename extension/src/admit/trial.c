@@ -149,26 +149,32 @@ void
 tm_try_indexes(TmTrial *trial, Relation rel, TupleTableSlot *row)
 {
 	MemoryContext memory = CurrentMemoryContext;
-	int			gate = tm_enter_code_of(rel);
+	const char *path = tm_path_for_trial(rel);
 
 	PG_TRY();
 	{
+		int			gate;
+
+		tm_lend_path(path);
+		gate = tm_enter_code_of(rel);
+		tm_lend_path(NULL);
 		tm_begin_lacking();
 		if (trial->context == NULL)
 			prepare_indexes(trial, rel);
 		if (row != NULL)
 			evaluate(trial, row);
+		tm_end_lacking();
+		tm_gate_leave(gate);
 	}
 	PG_CATCH();
 	{
+		tm_lend_path(NULL);
 		tm_end_lacking();
 		tm_refuse_row(rel, psprintf("A function in one of its indexes would fail on the standby: %s.", tm_take_error(memory)),
 					  "There it runs as the table's owner, with that role's default settings, cannot write, and finds no rows in unlogged tables or materialized views. "
 					  "Give the function a SET search_path, and define its custom settings with ALTER DATABASE ... SET.");
 	}
 	PG_END_TRY();
-	tm_end_lacking();
-	tm_gate_leave(gate);
 }
 
 static bool

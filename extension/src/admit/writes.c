@@ -165,6 +165,9 @@ plan(Query *query, const char *text, int options, ParamListInfo parameters)
 {
 	ListCell   *cell;
 
+	/* We must hear of all that a schema change's expressions read and do, and no hook tells us what a parallel worker does. */
+	if (tm_is_evaluating())
+		options &= ~CURSOR_OPT_PARALLEL_OK;
 	add_check(query);
 	foreach(cell, query->cteList)
 		add_check(castNode(Query, lfirst_node(CommonTableExpr, cell)->ctequery));

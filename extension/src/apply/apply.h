@@ -74,7 +74,7 @@ extern void tm_show_dropped_columns(TmScan *scan, int64 u);
  * none is hidden any more, and a reader that would return them is then refused.
  */
 extern void tm_doubt_saved_values(Relation rel);
-extern void tm_require_dropped_values(TmScan *scan, int64 u);
+extern void tm_require_dropped_values(int64 table_id, Relation rel, int64 u, Snapshot snapshot);
 
 /* For whoever deletes or replaces rows, under the fixed settings.  The first gives NULL if the table hides no values. */
 typedef struct TmSaver TmSaver;
@@ -92,6 +92,7 @@ extern void tm_save_all_dropped_values(Relation rel, TmForm *form);
 
 /* Empties the table and its indexes if it holds exactly the delta's old rows.  If false, nothing has changed. */
 extern bool tm_discard_old_rows(Relation rel, TmBytes delta);
+extern void tm_log_truncation(Relation rel);
 
 /* Builds each index anew from the table. */
 extern void tm_build_indexes(Relation rel);

@@ -56,6 +56,8 @@ typedef struct Dropped
 	char		state;
 	TmColumn	column;
 	HeapTuple	tuple;
+	Datum		values[DROPPED_NATTS];
+	bool		nulls[DROPPED_NATTS];
 	StringInfoData delta;		/* not yet in history; only the last column of each statement has one */
 } Dropped;
 
@@ -106,22 +108,14 @@ tm_note_dropped_column(Relation rel, int32 column_id, int64 u, int32 step)
 	CommandCounterIncrement();
 }
 
-static Dropped *
-read_note(Relation rel, HeapTuple tuple, TupleDesc desc)
+/* Fills in how to read the values that are still in the table's rows. */
+static void
+describe_hidden_column(Dropped *dropped, Relation rel)
 {
-	Dropped    *dropped = palloc0(sizeof(Dropped));
 	TmColumn   *column = &dropped->column;
-	Datum		values[DROPPED_NATTS];
-	bool		nulls[DROPPED_NATTS];
+	Datum	   *values = dropped->values;
+	bool	   *nulls = dropped->nulls;
 	FormData_pg_attribute attribute;
-
-	dropped->tuple = heap_copytuple(tuple);
-	heap_deform_tuple(dropped->tuple, desc, values, nulls);
-	dropped->u = DatumGetInt64(values[DROPPED_U]);
-	dropped->step = DatumGetInt32(values[DROPPED_STEP]);
-	dropped->state = DatumGetChar(values[DROPPED_STATE]);
-	if (dropped->state != STATE_HIDDEN)
-		return dropped;
 
 	attribute = *TupleDescAttr(RelationGetDescr(rel), DatumGetInt32(values[DROPPED_ATTNUM]) - 1);
 	attribute.atttypid = DatumGetObjectId(values[DROPPED_TYPE]);
@@ -138,12 +132,11 @@ read_note(Relation rel, HeapTuple tuple, TupleDesc desc)
 		column->has_missing = true;
 		tm_restore_settings(level);
 	}
-	return dropped;
 }
 
-/* The columns that a table has lost after batch u, oldest first: those whose values are hidden, or are in the other state. */
+/* The columns that a table has lost after batch u, oldest first. */
 static List *
-read_notes(Relation rel, int64 u, Snapshot snapshot, char other)
+find_notes(int64 table_id, int64 u, Snapshot snapshot)
 {
 	Relation	notes = table_open(tm_own_relid("dropped_columns"), AccessShareLock);
 	Relation	index = index_open(tm_own_relid("dropped_columns_pkey"), AccessShareLock);
@@ -152,19 +145,42 @@ read_notes(Relation rel, int64 u, Snapshot snapshot, char other)
 	SysScanDesc scan;
 	HeapTuple	tuple;
 
-	ScanKeyInit(&keys[0], DROPPED_TABLE_ID + 1, BTEqualStrategyNumber, F_INT8EQ, Int64GetDatum(tm_require_layout(rel)->id));
+	ScanKeyInit(&keys[0], DROPPED_TABLE_ID + 1, BTEqualStrategyNumber, F_INT8EQ, Int64GetDatum(table_id));
 	ScanKeyInit(&keys[1], DROPPED_U + 1, BTGreaterStrategyNumber, F_INT8GT, Int64GetDatum(u));
 	scan = systable_beginscan_ordered(notes, index, snapshot, lengthof(keys), keys);
 	while ((tuple = systable_getnext_ordered(scan, ForwardScanDirection)) != NULL)
 	{
-		Dropped    *dropped = read_note(rel, tuple, RelationGetDescr(notes));
+		Dropped    *dropped = palloc0(sizeof(Dropped));
 
-		if (dropped->state == STATE_HIDDEN || dropped->state == other)
-			found = lappend(found, dropped);
+		dropped->tuple = heap_copytuple(tuple);
+		heap_deform_tuple(dropped->tuple, RelationGetDescr(notes), dropped->values, dropped->nulls);
+		dropped->u = DatumGetInt64(dropped->values[DROPPED_U]);
+		dropped->step = DatumGetInt32(dropped->values[DROPPED_STEP]);
+		dropped->state = DatumGetChar(dropped->values[DROPPED_STATE]);
+		found = lappend(found, dropped);
 	}
 	systable_endscan_ordered(scan);
 	index_close(index, AccessShareLock);
 	table_close(notes, AccessShareLock);
+	return found;
+}
+
+/* Those of them whose values are hidden, or are in the other state. */
+static List *
+read_notes(Relation rel, int64 u, Snapshot snapshot, char other)
+{
+	List	   *found = find_notes(tm_require_layout(rel)->id, u, snapshot);
+	ListCell   *cell;
+
+	foreach(cell, found)
+	{
+		Dropped    *dropped = lfirst(cell);
+
+		if (dropped->state == STATE_HIDDEN)
+			describe_hidden_column(dropped, rel);
+		else if (dropped->state != other)
+			found = foreach_delete_current(found, cell);
+	}
 	return found;
 }
 
@@ -212,34 +228,38 @@ with_columns(TmLayout *layout, List *dropped)
 	return wider;
 }
 
-/* Gives the columns that a scan needs to show batch u, and refuses if one is in that state. */
-static List *
-hidden_unless(TmScan *scan, int64 u, char refused)
+pg_noreturn static void
+cannot_show(Relation rel, int64 u)
 {
-	Relation	rel = scan->desc->rs_rd;
-	List	   *dropped = read_notes(rel, u, scan->desc->rs_snapshot, refused);
-	ListCell   *cell;
-
-	foreach(cell, dropped)
-		if (((Dropped *) lfirst(cell))->state == refused)
-			ereport(ERROR,
-					(errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
-					 errmsg("cannot show \"%s\" as it was at U = " INT64_FORMAT, RelationGetRelationName(rel), u),
-					 errdetail("It has lost a column since, and has then been repaired or has been on the primary."),
-					 errhint("Read at a later sync point, or use \"tidemark restore\".")));
-	return dropped;
+	ereport(ERROR,
+			(errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
+			 rel != NULL ? errmsg("cannot show \"%s\" as it was at U = " INT64_FORMAT, RelationGetRelationName(rel), u) :
+			 errmsg("cannot show a dropped table as it was at U = " INT64_FORMAT, u),
+			 errdetail("It has lost a column since, and has then been repaired or has been on the primary."),
+			 errhint("Read at a later sync point, or use \"tidemark restore\".")));
 }
 
 void
 tm_show_dropped_columns(TmScan *scan, int64 u)
 {
-	scan->layout = with_columns(scan->layout, hidden_unless(scan, u, STATE_LOST));
+	List	   *dropped = read_notes(scan->desc->rs_rd, u, scan->desc->rs_snapshot, STATE_LOST);
+	ListCell   *cell;
+
+	foreach(cell, dropped)
+		if (((Dropped *) lfirst(cell))->state == STATE_LOST)
+			cannot_show(scan->desc->rs_rd, u);
+	scan->layout = with_columns(scan->layout, dropped);
 }
 
+/* The notes outlive the table, whose relation is then NULL. */
 void
-tm_require_dropped_values(TmScan *scan, int64 u)
+tm_require_dropped_values(int64 table_id, Relation rel, int64 u, Snapshot snapshot)
 {
-	(void) hidden_unless(scan, u, STATE_DOUBTED);
+	ListCell   *cell;
+
+	foreach(cell, find_notes(table_id, u, snapshot))
+		if (((Dropped *) lfirst(cell))->state != STATE_HIDDEN && ((Dropped *) lfirst(cell))->state != STATE_SAVED)
+			cannot_show(rel, u);
 }
 
 TmSaver *

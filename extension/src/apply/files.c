@@ -11,9 +11,13 @@
 #include "postgres.h"
 
 #include "access/genam.h"
+#include "access/heapam_xlog.h"
 #include "access/table.h"
 #include "access/xact.h"
+#include "access/xloginsert.h"
+#include "catalog/catalog.h"
 #include "catalog/index.h"
+#include "miscadmin.h"
 #include "pgstat.h"
 #include "storage/bufmgr.h"
 #include "storage/lmgr.h"
@@ -38,6 +42,13 @@ has_invalid_index(Relation rel)
 
 		any |= !index->rd_index->indisvalid;
 		index_close(index, AccessShareLock);
+	}
+	if (OidIsValid(rel->rd_rel->reltoastrelid))
+	{
+		Relation	toast = table_open(rel->rd_rel->reltoastrelid, AccessShareLock);
+
+		any |= has_invalid_index(toast);
+		table_close(toast, AccessShareLock);
 	}
 	return any;
 }
@@ -115,6 +126,21 @@ renew_files(Relation rel)
 	tm_build_indexes(rel);
 }
 
+/* New files leave no trace that logical decoding shows.  So this tells the log's other consumers, as TRUNCATE does. */
+void
+tm_log_truncation(Relation rel)
+{
+	xl_heap_truncate record = {.dbId = MyDatabaseId,.nrelids = 1};
+
+	if (!RelationIsLogicallyLogged(rel))
+		return;
+	XLogBeginInsert();
+	XLogRegisterData((char *) &record, SizeOfHeapTruncate);
+	XLogRegisterData((char *) &rel->rd_id, sizeof(Oid));
+	XLogSetRecordFlags(XLOG_INCLUDE_ORIGIN);
+	(void) XLogInsert(RM_HEAP_ID, XLOG_HEAP_TRUNCATE);
+}
+
 bool
 tm_discard_old_rows(Relation rel, TmBytes delta)
 {
@@ -124,6 +150,7 @@ tm_discard_old_rows(Relation rel, TmBytes delta)
 	{
 		tm_save_all_dropped_values(rel, NULL);
 		renew_files(rel);
+		tm_log_truncation(rel);
 		pgstat_count_truncate(rel);
 	}
 	return true;

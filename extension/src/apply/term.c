@@ -146,7 +146,6 @@ tidemark_take_term(PG_FUNCTION_ARGS)
 	bool		isnull;
 	int64		term;
 
-	tm_require_own_format();
 	for (int polls = 1; LockAcquire(&gate, ExclusiveLock, false, true) == LOCKACQUIRE_NOT_AVAIL; polls++)
 	{
 		if (polls % GATE_PATIENCE_POLLS == 0)

@@ -17,6 +17,7 @@
  */
 #include "postgres.h"
 
+#include "access/heapam.h"
 #include "access/table.h"
 #include "access/tupdesc_details.h"
 #include "access/xact.h"
@@ -38,10 +39,12 @@
 #include "image/image.h"
 #include "tables/tables.h"
 
-/* A table's identity must fit into one page, since the decoder cannot read values out of line. */
-#define MAX_IDENTITY_BYTES	6000
-#define BYTES_PER_COLUMN	5
-#define BYTES_PER_BIRTH		8
+/*
+ * A table's identity must fit into one page, since the decoder cannot read values out of
+ * line.  A birth value stays for good, so together they leave room for the ids of all the
+ * 1,600 columns that the table may get later, and for its binding and its parents.
+ */
+#define MAX_BIRTH_BYTES 900
 
 /* A table as it was before a statement that adds columns to it. */
 typedef struct Widened
@@ -173,7 +176,7 @@ find_birth(Widened *table, Relation rel, Birth *birth)
 	desc = CreateTupleDescCopyConstr(desc);
 	value = desc->constr->missing[birth->attnum - 1].am_value;
 	tm_describe_column(&column, TupleDescAttr(desc, birth->attnum - 1), CurrentMemoryContext);
-	if (column.doubtful)
+	if (column.doubtful || !tm_has_lasting_text(column.type))
 		return false;
 	birth->text = tm_text_of(&column, value);
 	if (birth->text.length > TM_LARGE_ABOVE || (column.extremes != 0 && tm_mentions_extreme(column.extremes, tm_server_string(birth->text))))
@@ -188,24 +191,24 @@ find_births_of(Widened *table, AlterTableStmt *alter)
 {
 	Relation	rel = table_open(table->relid, NoLock);
 	TmIdentity *identity = tm_identity_of(table->relid);
-	int			bytes = BYTES_PER_COLUMN * (RelationGetNumberOfAttributes(rel) + list_length(identity->parents));
+	int			bytes = 0;
 	bool		found = true;
 	List	   *births = NIL;
 	ListCell   *cell;
 
 	for (int i = 0; i < identity->natts; i++)
-		bytes += identity->births[i] ? VARSIZE(identity->births[i]) + BYTES_PER_BIRTH : 0;
+		bytes += identity->births[i] ? INTALIGN(VARSIZE(identity->births[i])) : 0;
 	foreach(cell, added_columns(alter))
 	{
 		Birth	   *birth = palloc(sizeof(Birth));
 
 		*birth = (Birth) {table->relid, get_attnum(table->relid, lfirst_node(ColumnDef, cell)->colname)};
 		found = found && find_birth(table, rel, birth);
-		bytes += birth->text.length + BYTES_PER_BIRTH;
+		bytes += birth->literal ? INTALIGN(VARHDRSZ + birth->text.length) : 0;
 		births = lappend(births, birth);
 	}
 	table_close(rel, NoLock);
-	return found && bytes <= MAX_IDENTITY_BYTES ? births : NIL;
+	return found && bytes <= MAX_BIRTH_BYTES ? births : NIL;
 }
 
 static char *
@@ -282,6 +285,26 @@ tm_find_births(TmChange *change, TmStatement *statement)
 		tm_end_generation(change, lfirst_oid(cell));
 }
 
+/* Format 2 allowed more birth values than leave that room.  An identity that this transaction has not written is left alone. */
+static void
+require_identity_in_line(Oid relid)
+{
+	Relation	registry = tm_open_registry();
+	HeapTupleData row = {.t_self = tm_identity_of(relid)->tid};
+	Buffer		buffer;
+	bool		outgrown;
+
+	if (!heap_fetch(registry, SnapshotAny, &row, &buffer, false))
+		elog(ERROR, "could not find the identity of relation %u", relid);
+	outgrown = HeapTupleHasExternal(&row) && TransactionIdIsCurrentTransactionId(HeapTupleHeaderGetXmin(row.t_data));
+	ReleaseBuffer(buffer);
+	table_close(registry, AccessShareLock);
+	if (outgrown)
+		tm_refuse(psprintf("so many columns in \"%s\"", get_rel_name(relid)),
+				  "The list of its columns must fit into one page, together with the defaults with which they were added.",
+				  "Copy the rows into a new table.");
+}
+
 /* Stores a table's new birth values in its identity, once its new columns have their ids. */
 void
 tm_settle_births(TmChange *change, Oid relid)
@@ -300,4 +323,5 @@ tm_settle_births(TmChange *change, Oid relid)
 			tm_identity_store(identity);
 		}
 	}
+	require_identity_in_line(relid);
 }

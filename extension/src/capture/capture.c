@@ -30,6 +30,7 @@
 #include "nodes/makefuncs.h"
 #include "storage/ipc.h"
 #include "storage/lmgr.h"
+#include "storage/proc.h"
 #include "tcop/utility.h"
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
@@ -79,9 +80,14 @@ is_filling_table(TmStatement *outer)
 static void
 run(Utility *utility)
 {
+	bool		changes_schema = tm_is_schema_change(utility->plan->utilityStmt);
+
+	tm_renew_own_indexes();
 	(next_utility ? next_utility : standard_ProcessUtility)
 		(utility->plan, utility->source, utility->read_only_tree, utility->context,
 		 utility->params, utility->environment, utility->dest, utility->completion);
+	if (changes_schema)
+		tm_forget_changed_code();
 }
 
 static bool
@@ -189,12 +195,68 @@ refuse_large_object(void)
 			  "Store the data in a column of type bytea.");
 }
 
+/* For a statement that the standby may have to repeat: waits until the earlier ones have ended. */
+static void
+take_turn(void)
+{
+	Node	   *tree = tm_statement->tree;
+
+	tm_statement->may_replicate = true;
+	if (IsA(tree, TruncateStmt))
+		return;
+	tm_statement->has_lock = !(IsA(tree, IndexStmt) && tm_is_concurrent(tree));
+	if (tm_statement->has_lock)
+		tm_lock_schema_changes();
+	tm_log_role_changes();
+}
+
+/* Checks the statement, and notes what it is about to change.  It must not have changed anything yet. */
+static void
+prepare(void)
+{
+	Node	   *tree = tm_statement->tree;
+
+	tm_statement->scope = tm_statement_scope(tree);
+	tm_check_before(tm_statement);
+	if (!tm_statement->may_replicate)
+		return;
+	tm_note_renamed_shard(tree);
+	tm_images_before(tm_change, tree);
+	if (IsA(tree, AlterTableStmt) || IsA(tree, TruncateStmt))
+		tm_note_invalid_indexes(tm_change);
+	if (IsA(tree, AlterTableStmt) || IsA(tree, DropStmt) || IsA(tree, DropOwnedStmt) || IsA(tree, AlterExtensionStmt))
+		tm_statement->half_detached = tm_half_detached_tables();
+	if (IsA(tree, AlterExtensionStmt))
+		tm_statement->former_version = tm_extension_version(tm_scripted_extension(tree));
+}
+
+/*
+ * PostgreSQL has looked up the names of a drop or a TRUNCATE, perhaps after a wait, and
+ * has yet to change anything.  They may mean other relations than when we looked.
+ */
+static void
+reconsider_names(void)
+{
+	MemoryContext caller = MemoryContextSwitchTo(tm_change->memory);
+
+	if (!tm_statement->may_replicate && !tm_names_only_local_relations(tm_statement->tree))
+	{
+		take_turn();
+		prepare();
+	}
+	else if (tm_target_relations(tm_statement->tree) != NIL)
+		tm_statement->scope = tm_statement_scope(tm_statement->tree);
+	MemoryContextSwitchTo(caller);
+}
+
 static void
 object_access(ObjectAccessType access, Oid class, Oid object, int column, void *arg)
 {
 	if (next_access != NULL)
 		next_access(access, class, object, column, arg);
 
+	if (access == OAT_POST_CREATE || access == OAT_POST_ALTER || access == OAT_DROP)
+		tm_note_code_change(class, object, access == OAT_POST_CREATE);
 	if ((access == OAT_POST_CREATE && class == LargeObjectRelationId) ||
 		(access == OAT_FUNCTION_EXECUTE &&
 		 (object == F_LO_PUT || object == F_LOWRITE || object == F_LO_TRUNCATE || object == F_LO_TRUNCATE64)))
@@ -212,8 +274,16 @@ object_access(ObjectAccessType access, Oid class, Oid object, int column, void *
 	if (access == OAT_POST_CREATE && class == RelationRelationId && column == 0 && tm_is_captured())
 		tm_note_new_relation(object, tm_statement != NULL);
 	if (tm_statement == NULL || tm_in_helper || (tm_change != NULL && tm_change->logged))
+	{
+		if (access == OAT_TRUNCATE)
+			tm_log_bare_truncation(object);
 		return;
+	}
 
+	if (tm_change != NULL && !list_member_ptr(tm_change->statements, tm_statement) &&
+		((access == OAT_DROP && IsA(tm_statement->tree, DropStmt)) ||
+		 (access == OAT_TRUNCATE && IsA(tm_statement->tree, TruncateStmt) && tm_object_scope(class, object) == TM_REPLICATED)))
+		reconsider_names();
 	if (access == OAT_POST_CREATE)
 		note(class == RelationRelationId && column != 0 ? &tm_statement->altered : &tm_statement->created,
 			 class, object, column);
@@ -248,7 +318,7 @@ object_access(ObjectAccessType access, Oid class, Oid object, int column, void *
 		note(&tm_statement->altered, class, object, column);
 	if (access == OAT_POST_ALTER || access == OAT_DROP)
 		note_scope(class, object);
-	if ((access == OAT_POST_ALTER || access == OAT_DROP) && tm_statement->half_detached != NIL)
+	if ((access == OAT_POST_ALTER || access == OAT_DROP || (access == OAT_POST_CREATE && column != 0)) && tm_statement->half_detached != NIL)
 	{
 		MemoryContext caller = MemoryContextSwitchTo(tm_change->memory);
 
@@ -310,6 +380,7 @@ check_permissions(List *range_table, bool complain)
 {
 	ListCell   *cell;
 
+	tm_renew_own_indexes();
 	if (tm_statement != NULL && !tm_in_helper)
 		foreach(cell, range_table)
 		{
@@ -319,13 +390,16 @@ check_permissions(List *range_table, bool complain)
 				(tm_required_rights(entry, permissions) & (ACL_INSERT | ACL_UPDATE | ACL_DELETE)) != 0)
 				check_write(entry->relid);
 		}
-	if (tm_has_new_shapes() && tm_is_captured())
+	if ((tm_has_new_shapes() || tm_schemas_have_changed()) && tm_is_captured())
 		foreach(cell, range_table)
 		{
 			RangeTblEntry *entry = lfirst(cell);
 
-			if (entry->rtekind == RTE_RELATION && entry->rellockmode == RowExclusiveLock &&
-				(tm_required_rights(entry, permissions) & (ACL_INSERT | ACL_UPDATE)) != 0)
+			if (entry->rtekind != RTE_RELATION || entry->rellockmode != RowExclusiveLock)
+				continue;
+			if (tm_schemas_have_changed())
+				tm_require_shard_in_place(entry->relid);
+			if (tm_has_new_shapes() && (tm_required_rights(entry, permissions) & (ACL_INSERT | ACL_UPDATE)) != 0)
 				tm_protect_indexes(entry->relid);
 		}
 #if PG_VERSION_NUM >= 160000
@@ -355,6 +429,12 @@ conclude(bool wrote)
 		tm_check_after(tm_statement);
 		if (tm_statement->scope == TM_REPLICATED)
 		{
+			if (!tm_statement->may_replicate)
+				ereport(ERROR,
+						(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
+						 errmsg("a name in this statement came to mean a replicated object while it ran"),
+						 errhint("Run the transaction again.")));
+
 			/* A concurrent build must not wait for one who waits for its table. */
 			if (!tm_is_concurrent(tree))
 				tm_lock_schema_changes();
@@ -379,7 +459,7 @@ log_maintenance_so_far(void)
 {
 	TmChange	part = {.memory = tm_change->memory,.invalid_indexes = tm_change->invalid_indexes};
 
-	tm_admit_maintained_indexes();
+	tm_record_rebuilds(&part, tm_admit_maintained_indexes(FirstCommandId));
 	tm_log_change(&part);
 	tm_change->invalid_indexes = 0;
 	tm_note_invalid_indexes(tm_change);
@@ -487,33 +567,36 @@ follow_elsewhere(Utility *utility)
 		run(utility);
 }
 
+static PlannedStmt *
+with_pinned_schemas(PlannedStmt *plan)
+{
+	if (tm_target_relations(plan->utilityStmt) != NIL)
+	{
+		plan = copyObject(plan);
+		tm_pin_target_schemas(plan->utilityStmt);
+	}
+	return plan;
+}
+
 static void
 follow(Utility *utility)
 {
 	MemoryContext caller = MemoryContextSwitchTo(tm_change->memory);
 	Node	   *tree = utility->plan->utilityStmt;
+	PlannedStmt *pinned = with_pinned_schemas(utility->plan);
 	bool		builds = IsA(tree, IndexStmt) && tm_is_concurrent(tree);
-	bool		may_replicate = !tm_names_only_local_relations(tree);
-	bool		locks = may_replicate && !builds && !IsA(tree, TruncateStmt);
+	bool		may_replicate = !tm_names_only_local_relations(pinned->utilityStmt);
 	CommandId	command;
 
 	tm_statement = describe_statement(utility);
-	if (locks)
-		tm_lock_schema_changes();
-	if (may_replicate && !IsA(tree, TruncateStmt))
-		tm_log_role_changes();
-	tm_statement->scope = tm_statement_scope(tm_statement->tree);
-	tm_check_before(tm_statement);
 	if (may_replicate)
 	{
-		tm_images_before(tm_change, tm_statement->tree);
-		if (IsA(tree, AlterTableStmt) || IsA(tree, TruncateStmt))
-			tm_note_invalid_indexes(tm_change);
-		if (IsA(tree, AlterTableStmt) || IsA(tree, DropStmt) || IsA(tree, DropOwnedStmt) || IsA(tree, AlterExtensionStmt))
-			tm_statement->half_detached = tm_half_detached_tables();
-		if (IsA(tree, AlterExtensionStmt))
-			tm_statement->former_version = tm_extension_version(tm_scripted_extension(tree));
+		take_turn();
+		pinned = with_pinned_schemas(utility->plan);	/* as the migration that we waited for has left them */
 	}
+	utility->plan = pinned;
+	tm_statement->tree = copyObject(pinned->utilityStmt);
+	prepare();
 	MemoryContextSwitchTo(caller);
 
 	/* We hear of a call only when its expression is prepared, which PL/pgSQL does once in a transaction unless its plans go. */
@@ -527,7 +610,7 @@ follow(Utility *utility)
 		run(utility);
 	if (tm_change->logged)
 		return;
-	if (!conclude(GetCurrentCommandId(false) != command) && locks)
+	if (!conclude(GetCurrentCommandId(false) != command) && tm_statement->has_lock)
 		tm_unlock_schema_changes();
 }
 
@@ -548,11 +631,13 @@ static void
 follow_maintenance(Utility *utility)
 {
 	Node	   *tree = utility->plan->utilityStmt;
+	LocalTransactionId transaction = tm_local_xid(MyProc);
+	CommandId	command = GetCurrentCommandId(false);
 
 	tm_statement = NULL;
 	tm_note_invalid_indexes(tm_change);
 	run(utility);
-	tm_admit_maintained_indexes();
+	tm_record_rebuilds(tm_change, tm_admit_maintained_indexes(tm_local_xid(MyProc) == transaction ? command : FirstCommandId));
 	if (IsA(tree, ClusterStmt) && ((ClusterStmt *) tree)->indexname != NULL)
 		tm_record_clustering(tm_change, (ClusterStmt *) tree);
 }
@@ -651,6 +736,8 @@ process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, Proc
 	else
 		run(&utility);
 
+	if (IsA(tree, CopyStmt))
+		tm_require_shards_of_copy((CopyStmt *) tree);
 	if (is_replaying() && IsA(tree, AlterEnumStmt))
 		tm_allow_new_label((AlterEnumStmt *) tree);
 	if (batch != 0)

@@ -37,6 +37,13 @@ extern void tm_check_catalog_writes(List *accesses);
 extern void tm_check_system_relation(Oid relid);
 extern void tm_refuse_collation_import(void);
 
+/* departed.c */
+extern bool tm_schemas_have_changed(void);
+extern void tm_note_renamed_shard(Node *tree);
+extern void tm_require_shard_in_place(Oid relid);
+extern void tm_require_shards_of_copy(const CopyStmt *copy);
+extern void tm_departed_init(void);
+
 /* detaching.c */
 extern List *tm_half_detached_tables(void);
 extern void tm_note_half_detached(TmStatement *statement, Oid class, Oid object, int column, bool drops);
@@ -58,6 +65,7 @@ extern void tm_log_role_changes(void);
 extern void tm_lock_schema_changes_when_logged(void);
 
 /* generation.c */
+extern bool tm_has_lasting_text(Oid type);
 extern bool tm_can_end_generation(Oid relid);
 extern void tm_end_generation(TmChange *change, Oid relid);
 extern char *tm_truncation_sql(TmChange *change);
@@ -72,6 +80,7 @@ extern void tm_images_before_script_write(TmChange *change, Oid relid);
 extern void tm_touch(TmChange *change, Oid relid);
 extern void tm_images_before(TmChange *change, Node *tree);
 extern void tm_images_before_drop(TmChange *change, Oid class, Oid object, int column);
+extern bool tm_may_truncate(Oid relid);
 extern void tm_images_before_truncate(TmChange *change, Oid relid);
 extern void tm_check_names_of_dropped(TmChange *change, List *checked);
 extern void tm_images_after(TmChange *change, TmStatement *statement);
@@ -96,6 +105,7 @@ extern void tm_note_table_from_query(TmStatement *statement);
 extern void tm_note_concurrent_build(TmStatement *statement);
 extern void tm_note_invalid_indexes(TmChange *change);
 extern void tm_record_statement(TmChange *change, TmStatement *statement);
+extern void tm_record_rebuilds(TmChange *change, List *indexes);
 extern void tm_record_clustering(TmChange *change, ClusterStmt *cluster);
 extern char *tm_note_of_role_change(TmStatement *statement);
 extern void tm_log_change(TmChange *change);
@@ -110,7 +120,8 @@ extern bool tm_may_have_secret_values(Node *tree, const char *sql);
 extern char *tm_hide_secret_values(const char *sql, bool standard_strings);
 extern char *tm_with_password(Node *tree, const char *sql, int location, const char *clause);
 
-/* subscription.c */
-extern void tm_subscription_init(void);
+/* truncations.c */
+extern void tm_log_bare_truncation(Oid relid);
+extern void tm_truncations_init(void);
 
 #endif							/* TIDEMARK_CAPTURE_H */

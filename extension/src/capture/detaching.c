@@ -45,7 +45,7 @@ tm_half_detached_tables(void)
 	return tables;
 }
 
-/* Notes what the statement does to such a table, when it is about to drop an object or has altered one. */
+/* Notes what the statement does to such a table, when it is about to drop an object or has added or altered one. */
 void
 tm_note_half_detached(TmStatement *statement, Oid class, Oid object, int column, bool drops)
 {
@@ -54,6 +54,9 @@ tm_note_half_detached(TmStatement *statement, Oid class, Oid object, int column,
 	if (class == RelationRelationId && drops && column == 0 && list_member_oid(statement->half_detached, object))
 		statement->also_dropped = lappend(statement->also_dropped,
 										  quote_qualified_identifier(get_namespace_name(get_rel_namespace(object)), get_rel_name(object)));
+	/* ALTER TABLE of the parent reaches the columns if its snapshot is older than the detach. */
+	else if (class == RelationRelationId && column != 0 && IsA(statement->tree, AlterTableStmt))
+		table = object;
 	else if (class == RelationRelationId && drops)
 		table = IndexGetRelation(object, true);
 	else if (class == TriggerRelationId && drops)
@@ -76,7 +79,7 @@ tm_check_half_detached(TmStatement *statement)
 
 	foreach(cell, statement->half_detached_reached)
 		if (get_rel_name(lfirst_oid(cell)) != NULL)
-			tm_refuse(psprintf("a change to an index, constraint or trigger of \"%s\" while it is being detached", get_rel_name(lfirst_oid(cell))),
+			tm_refuse(psprintf("a change to a column, index, constraint or trigger of \"%s\" while it is being detached", get_rel_name(lfirst_oid(cell))),
 					  "The standby has detached the partition already, so a statement on its parent does not reach it there.",
 					  "Let the detach finish first. If it was interrupted, run ALTER TABLE ... DETACH PARTITION ... FINALIZE.");
 }

@@ -27,16 +27,16 @@ typedef struct UnloggedDrop
 	TmForm	   *form;			/* of the table just before */
 } UnloggedDrop;
 
-/* The standby must be able to print the values later, and to parse the birth value, whatever statements follow. */
+/* The standby must be able to print the values later, and to parse the birth value, which a domain's check could come to refuse. */
 static bool
-has_lasting_text(TmColumn *column)
+can_stay_hidden(TmColumn *column)
 {
 	ListCell   *cell;
 
 	foreach(cell, tm_types_within(column->type))
-		if (get_typtype(lfirst_oid(cell)) == TYPTYPE_COMPOSITE || get_typtype(lfirst_oid(cell)) == TYPTYPE_DOMAIN)
+		if (get_typtype(lfirst_oid(cell)) == TYPTYPE_DOMAIN)
 			return false;
-	return true;
+	return tm_has_lasting_text(column->type);
 }
 
 /* False if the column's values must be logged after all. */
@@ -55,7 +55,7 @@ tm_drop_unlogged(TmChange *change, Oid relid, AttrNumber attnum)
 	/* A restore takes the column out of all older images.  Those that omit values must keep the key of their time. */
 	unlogged = column != NULL && layout->has_binding && !list_member_int(tm_identity_of(relid)->ever_bound, column->id) &&
 		!creating_extension && rel->rd_rel->relam == HEAP_TABLE_AM_OID && !tm_is_small_table(relid) &&
-		has_lasting_text(column) && !(column->doubtful && tm_stores_names(relid));
+		can_stay_hidden(column);
 	if (unlogged)
 	{
 		MemoryContext caller = MemoryContextSwitchTo(change->memory);

@@ -10,6 +10,7 @@
 #include "postgres.h"
 
 #include "access/table.h"
+#include "access/transam.h"
 #include "catalog/pg_am.h"
 #include "catalog/pg_type.h"
 #include "utils/builtins.h"
@@ -30,21 +31,48 @@ typedef struct Generation
 } Generation;
 
 /*
- * The standby reads the former files for as long as it keeps history.  The text
- * of a composite value, or of one that names an object, can change with almost any
- * later statement.
+ * The standby prints the values in former files, and in dropped columns, for as long as
+ * it keeps history, and with the catalog of that later time.  So their text may depend
+ * only on what past/aside.c watches: the type itself, its functions, and an enum's labels.
+ * The text of a composite value, or of one that names an object or a row, can change
+ * with almost any statement.
  */
+bool
+tm_has_lasting_text(Oid type)
+{
+	ListCell   *cell;
+
+	foreach(cell, tm_types_within(type))
+	{
+		Oid			part = lfirst_oid(cell);
+
+		switch (get_typtype(part))
+		{
+			case TYPTYPE_BASE:
+				if (tm_is_name_type(part) || (part >= FirstNormalObjectId && tm_input_may_query(part) && !tm_is_of_postgis(part)))
+					return false;
+				break;
+			case TYPTYPE_DOMAIN:
+			case TYPTYPE_ENUM:
+			case TYPTYPE_MULTIRANGE:
+			case TYPTYPE_RANGE:
+				break;
+			default:
+				return false;
+		}
+	}
+	return true;
+}
+
 static bool
 can_be_set_aside(Relation rel)
 {
 	TmLayout   *layout = tm_require_layout(rel);
-	ListCell   *cell;
 
 	for (int i = 0; i < layout->ncolumns; i++)
-		foreach(cell, tm_types_within(layout->columns[i].type))
-			if (get_typtype(lfirst_oid(cell)) == TYPTYPE_COMPOSITE)
-				return false;
-	return rel->rd_rel->relam == HEAP_TABLE_AM_OID && !tm_stores_names(RelationGetRelid(rel));
+		if (!tm_has_lasting_text(layout->columns[i].type))
+			return false;
+	return rel->rd_rel->relam == HEAP_TABLE_AM_OID;
 }
 
 /* For a tracked table that the caller has locked. */

@@ -560,11 +560,16 @@ tm_images_before(TmChange *change, Node *tree)
  * For a table that TRUNCATE names, the hook runs before the table is locked
  * and before the privilege is checked.  For its children, it runs after.
  */
+bool
+tm_may_truncate(Oid relid)
+{
+	return CheckRelationOidLockedByMe(relid, AccessExclusiveLock, true) || pg_class_aclcheck(relid, GetUserId(), ACL_TRUNCATE) == ACLCHECK_OK;
+}
+
 void
 tm_images_before_truncate(TmChange *change, Oid relid)
 {
-	if (CheckRelationOidLockedByMe(relid, AccessExclusiveLock, true) ||
-		pg_class_aclcheck(relid, GetUserId(), ACL_TRUNCATE) == ACLCHECK_OK)
+	if (tm_may_truncate(relid))
 		empty_table(change, relid);
 }
 
@@ -606,11 +611,20 @@ has_altered_column(TmChange *change, Oid relid, AttrNumber attnum)
 	return false;
 }
 
+static bool
+has_birth_value(Oid relid, AttrNumber attnum)
+{
+	TmIdentity *identity = tm_identity_of(relid);
+
+	return identity != NULL && attnum <= identity->natts && identity->births[attnum - 1] != NULL;
+}
+
 /*
  * The standby can set a column to NULL ahead of its drop, unless something
  * there forbids or computes that value.  All such things are dropped first.
  * It does so before any part of the change, so it still has what an earlier
- * subcommand has lifted here.
+ * subcommand has lifted here.  And if the column has a birth value, an image
+ * without it stands for that value, which its present type may be unable to hold.
  */
 static void
 before_column_drop(TmChange *change, Oid relid, AttrNumber attnum)
@@ -621,13 +635,22 @@ before_column_drop(TmChange *change, Oid relid, AttrNumber attnum)
 	if (has_logged_rows(change, relid) && tm_drop_unlogged(change, relid, attnum))
 		change->newest_subxact = GetCurrentSubTransactionId();
 	else if (column->attnotnull || column->attgenerated || list_member_oid(change->constrained, relid) ||
-			 has_altered_column(change, relid, attnum) || tm_form_before_drops(change, relid) != NULL)
+			 has_altered_column(change, relid, attnum) || has_birth_value(relid, attnum) || tm_form_before_drops(change, relid) != NULL)
 		empty_table(change, relid);
 	else if (has_logged_rows(change, relid))
 	{
 		change->newest_subxact = GetCurrentSubTransactionId();
 		log_table(relid, NULL, true, attnum);
 	}
+}
+
+static void
+before_function_drop(TmChange *change, Oid function)
+{
+	ListCell   *cell;
+
+	foreach(cell, tm_types_needing(function))
+		empty_users(change, lfirst_oid(cell));
 }
 
 void
@@ -637,6 +660,8 @@ tm_images_before_drop(TmChange *change, Oid class, Oid object, int column)
 
 	tm_reach(change, class, object);
 	before_named_object_goes(change, class, object);
+	if (class == ProcedureRelationId)
+		before_function_drop(change, object);
 	if (class == ConstraintRelationId)
 		relid = ((Form_pg_constraint) GETSTRUCT(SearchSysCacheCopy1(CONSTROID, ObjectIdGetDatum(object))))->conrelid;
 	else if (class != RelationRelationId)

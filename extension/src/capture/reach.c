@@ -145,6 +145,7 @@ reach_statement(TmChange *change, TmStatement *statement)
 		case T_CreateTableAsStmt:
 		case T_CreateTrigStmt:
 		case T_DropStmt:
+		case T_ExplainStmt:
 		case T_IndexStmt:
 		case T_RenameStmt:
 		case T_TruncateStmt:

@@ -41,6 +41,7 @@
 #include "commit/commit.h"
 #include "ddl/ddl.h"
 #include "image/image.h"
+#include "node/node.h"
 #include "replay/replay.h"
 #include "tables/tables.h"
 
@@ -104,6 +105,7 @@ describe_environment(const char *sql, Oid role)
 		put_member(&json, "session_user", GetUserNameFromId(GetSessionUserId(), false));
 	put_member(&json, "time", psprintf(INT64_FORMAT, GetCurrentTransactionStartTimestamp() + TM_EPOCH_OFFSET));
 	put_member(&json, "statement_time", psprintf(INT64_FORMAT, GetCurrentStatementStartTimestamp() + TM_EPOCH_OFFSET));
+	put_member(&json, "postgres", PG_MAJORVERSION);
 	appendStringInfoString(&json, ",\"settings\":{");
 	for (int i = 0; i < lengthof(meaningful_settings); i++)
 		put_member(&json, meaningful_settings[i], GetConfigOption(meaningful_settings[i], false, false));
@@ -126,6 +128,8 @@ tm_describe_environment(TmStatement *statement)
 	ListCell   *cell;
 
 	appendStringInfoString(json, describe_environment(statement->sql, GetUserId()));
+	if (PG_VERSION_NUM >= 160000 && IsA(statement->tree, CreateRoleStmt))
+		put_member(json, "self_grant", GetConfigOption("createrole_self_grant", false, false));
 	statement->standard_strings = tm_has_standard_strings(statement);
 	if (statement->standard_strings != standard_conforming_strings)
 		put_member(json, "standard_strings", standard_conforming_strings ? "off" : "on");
@@ -262,6 +266,9 @@ record_index(Oid index, Oid role)
 	StringInfo	json = record_in_tablespace(sql, role, get_rel_tablespace(index));
 	ListCell   *cell;
 
+	if (((Form_pg_index) GETSTRUCT(SearchSysCacheCopy1(INDEXRELID, ObjectIdGetDatum(index))))->indisprimary && !OidIsValid(get_index_constraint(index)))
+		tm_refuse("a primary key that is copied from a system catalog", "It has no constraint, so no statement could make it on the standby, and pg_dump would lose it.",
+				  "Use EXCLUDING INDEXES, and declare the key yourself.");
 	require_open_schema(index, role, tree->relation->schemaname);
 	foreach(cell, tree->indexParams)
 	{
@@ -541,6 +548,7 @@ static void
 catch_up_with_build(TmStatement *statement, Oid index)
 {
 	char	   *definition;
+	Oid			namesake;
 	ListCell   *cell;
 
 	/* A change to one of these that has not committed yet could still commit before we do. */
@@ -556,7 +564,10 @@ catch_up_with_build(TmStatement *statement, Oid index)
 		tm_refuse("an index whose builder has lost the right to create it", "The standby would build it now, as that role.",
 				  "Drop the invalid index, and build it again as a role that has the right.");
 	definition = index_definition(index);
-	if (strcmp(definition, statement->first_definition) != 0)
+
+	/* The definition always names the table's schema, and so does not show that another table now comes first in the path. */
+	namesake = RelnameGetRelid(((IndexStmt *) statement->tree)->relation->relname);
+	if (strcmp(definition, statement->first_definition) != 0 || (OidIsValid(namesake) && namesake != IndexGetRelation(index, false)))
 	{
 		statement->sql = definition;
 		statement->environment = describe_environment(definition, GetUserId());
@@ -721,6 +732,37 @@ add_revived_indexes(TmChange *change)
 	}
 }
 
+/*
+ * Whoever changes what an index's function computes must build the index again, and so
+ * must the standby.  Nothing says whether the code has changed since the last build, so
+ * every build of such an index is repeated.  One that was invalid is created instead.
+ *
+ * Like TRUNCATE, this takes no lock for schema changes, whose holder may be waiting for
+ * the table.  The locks of the build keep the index and its schema from being renamed.
+ */
+void
+tm_record_rebuilds(TmChange *change, List *indexes)
+{
+	MemoryContext caller = MemoryContextSwitchTo(change->memory);
+	List	   *revived = indexes != NIL && change->invalid_indexes != 0 ? revived_indexes(change) : NIL;
+	ListCell   *cell;
+
+	foreach(cell, list_difference_oid(indexes, revived))
+	{
+		Oid			index = lfirst_oid(cell);
+		StringInfo	record;
+
+		/* A standby of format 2 cannot replay REINDEX. */
+		if (!tm_index_uses_code(index) || !tm_catalog_updated())
+			continue;
+		record = record_derived(psprintf("REINDEX INDEX %s", quote_qualified_identifier(get_namespace_name(get_rel_namespace(index)), get_rel_name(index))),
+								BOOTSTRAP_SUPERUSERID);
+		put_member(record, "builds_index", "true");
+		add_derived(change, record, IndexGetRelation(index, false));
+	}
+	MemoryContextSwitchTo(caller);
+}
+
 /* CLUSTER ... USING marks the index, and for a partitioned table that of each partition. */
 void
 tm_record_clustering(TmChange *change, ClusterStmt *cluster)
@@ -843,7 +885,7 @@ log_records(TmChange *change, List *records, List **filled)
 	for_each_from(cell, records, 1)
 		appendStringInfo(&json, "%s{%s}%s", foreach_current_index(cell) == 1 ? ",\"then\":[" : ",",
 						 ((StringInfo) lfirst(cell))->data, lnext(records, cell) ? "" : "]");
-	appendStringInfo(&json, ",\"format\":%d", TM_FORMAT);
+	appendStringInfo(&json, ",\"format\":%d", TM_CHANGE_FORMAT);
 	if (!only_truncates)
 		put_local_roles(&json, change);
 	put_member(&json, "builds", tm_builds_in_progress());

@@ -60,6 +60,17 @@ check_name_for_headings(Node *tree)
 				  "Choose a name without a semicolon.");
 }
 
+static void
+check_drop_of_ours(Node *tree)
+{
+	DropStmt   *drop = (DropStmt *) tree;
+
+	/* PostgreSQL refuses anybody else. */
+	if (IsA(tree, DropStmt) && (drop->removeType == OBJECT_EXTENSION || drop->removeType == OBJECT_SCHEMA) &&
+		list_member(drop->objects, makeString("tidemark")) && superuser())
+		tm_refuse("a drop of Tidemark's own extension", "This server is enrolled in a deployment.", "Run \"tidemark remove\" first.");
+}
+
 void
 tm_check_before(TmStatement *statement)
 {
@@ -68,6 +79,7 @@ tm_check_before(TmStatement *statement)
 
 	if (statement->scope == (TM_REPLICATED | TM_LOCAL))
 		refuse_mixture();
+	check_drop_of_ours(tree);
 	tm_check_extension_members(tree);
 	if (statement->scope != TM_LOCAL)
 		tm_check_numbered_triggers(tree);

@@ -61,7 +61,10 @@ on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, 
 
 	/* PostgreSQL lets a read-only transaction finish a prepared one. */
 	if (IsA(node, TransactionStmt) && ((TransactionStmt *) node)->kind == TRANS_STMT_COMMIT_PREPARED && !is_exempt())
+	{
+		tm_prepared_refuse_commit((TransactionStmt *) node, "The server has not loaded Tidemark for this database.");
 		ereport(ERROR, (errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION), errmsg("cannot write: this server is fenced")));
+	}
 	if (!IsA(node, VariableSetStmt) && !IsA(node, TransactionStmt))
 		XactReadOnly |= !is_exempt();
 	(next_process_utility ? next_process_utility : standard_ProcessUtility)

@@ -34,6 +34,8 @@ typedef struct TmTicket
 #define TM_TICKET_SIZE 256
 /* tidemark.max_loss is off. */
 #define TM_ANY_LOSS (-1)
+/* In place of a batch, for rows that a rejoin has yet to undo. */
+#define TM_NEVER_PUBLISHED PG_INT64_MAX
 
 /* absent.c */
 extern void tm_absent_init(void);
@@ -47,6 +49,30 @@ extern bool tm_decision_pending(void);
 extern void tm_decision_write(int64 ts);
 extern void tm_decision_forget(void);
 
+/* effects.c */
+extern void tm_effects_init(void);
+extern void tm_effects_note(void);
+extern bool tm_effects_exist(void);
+extern void tm_effects_forget(void);
+extern void tm_effects_after_procedure(void);
+extern void tm_effects_after_transaction(void);
+extern void tm_effects_after_utility(Node *statement);
+
+/* finding.c */
+extern bool tm_serves_application(void);
+extern void tm_finding_note(void);
+extern bool tm_finding_is_possible(void);
+extern void tm_finding_note_batch(int64 u, int64 (*published) (void));
+extern void tm_finding_doubt(XLogRecPtr end);
+extern void tm_finding_before_commit(void);
+extern bool tm_finding_before_conflict(void);
+extern void tm_finding_forget(void);
+
+/* listen.c */
+extern void tm_listen_note(Node *statement);
+extern void tm_listen_note_side(void);
+extern void tm_listen_before_advisory_lock(void);
+
 /* max_loss.c */
 extern int	tm_max_loss_ms;
 extern void tm_max_loss_init(void);
@@ -54,16 +80,22 @@ extern void tm_max_loss_ask(int ms);
 extern int	tm_max_loss_asked(void);
 extern void tm_max_loss_before_write(void);
 extern void tm_max_loss_before_finding(void);
+extern void tm_max_loss_before_conflict(void);
+extern void tm_max_loss_note_commit(int64 ts);
 extern void tm_max_loss_check(int64 ts);
 extern void tm_max_loss_begin(int64 ts, bool tells_decision);
 extern void tm_max_loss_begin_part(int64 ts);
 extern void tm_max_loss_end(bool committed, bool top_level);
+
+/* needed.c */
+extern void tm_require_library_for_worker(void);
 
 /* nextval.c */
 extern void tm_nextval_init(void);
 extern void tm_nextval_begin_statement(void);
 extern void tm_nextval_note(bool sets);
 extern void tm_nextval_check(void);
+extern bool tm_nextval_has_written(void);
 extern bool tm_nextval_was_drawn(int64 *reign);
 extern void tm_nextval_forget(void);
 
@@ -89,7 +121,7 @@ extern void tm_prepared_attach(void *memory, bool found);
 extern int	tm_gid_home_length(const char *gid);
 extern void tm_prepared_load(void);
 extern void tm_prepared_note_statement(const TransactionStmt *statement);
-extern void tm_prepared_check_replica(const TransactionStmt *statement);
+extern void tm_prepared_refuse_commit(const TransactionStmt *statement, const char *why);
 extern void tm_prepared_before_prepare(int64 floor, bool holds_marks);
 extern void tm_prepared_after_transaction(bool prepared);
 extern PlannedStmt *tm_prepared_begin_finish(PlannedStmt *statement);
@@ -110,7 +142,7 @@ extern void tm_receipt_give(bool succeeded, int64 ts, int64 floor);
 
 /* reply.c */
 extern void tm_reply_init(void);
-extern void tm_reply_hold(int64 reign, bool needs_listener, XLogRecPtr record, bool is_own);
+extern void tm_reply_hold(int64 reign, bool needs_listener, XLogRecPtr own_record);
 extern void tm_reply_await(void);
 
 /* secured.c */
@@ -135,7 +167,11 @@ extern void tm_note_write(void);
 
 extern void tm_statement_init(void);
 extern TmWrites tm_writes(void);
-extern void tm_forget_writes(void);
+extern void tm_forget_writes(bool aborted);
+extern bool tm_in_procedure(void);
+extern bool tm_holds_lasting(char relkind);
+extern bool tm_has_written_unseen(void);
+extern bool tm_reign_has_changed(void);
 extern void tm_check_reign(void);
 extern void tm_withhold_report(const char *setting);
 
@@ -145,5 +181,8 @@ extern const char *tm_ticket_last(void);
 extern void tm_ticket_forget(void);
 extern TmTicket *tm_ticket_read(const char *gid, const char *text);
 pg_noreturn extern void tm_ticket_refuse_clock(void);
+
+/* withhold.c */
+extern void tm_withhold_watch(void);
 
 #endif							/* TIDEMARK_COMMIT_H */

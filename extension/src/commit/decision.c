@@ -205,11 +205,15 @@ tm_decision_pending(void)
  * Was a part prepared before the newest decision that has been dropped?  No such
  * part is still prepared, since it would have held that sync point back.  We
  * read this after our insert, which has waited for whoever was dropping our gid.
+ *
+ * An agent may update the one row meanwhile.  A scan that judged each version as of
+ * the moment when it came to it could then see neither, so this takes a snapshot.
  */
 static bool
 has_stale_ticket(Relation forgotten)
 {
-	SysScanDesc scan = systable_beginscan(forgotten, InvalidOid, false, SnapshotSelf, 0, NULL);
+	Snapshot	snapshot = RegisterSnapshot(GetLatestSnapshot());
+	SysScanDesc scan = systable_beginscan(forgotten, InvalidOid, false, snapshot, 0, NULL);
 	HeapTuple	row;
 	bool		stale = false;
 
@@ -223,6 +227,7 @@ has_stale_ticket(Relation forgotten)
 			stale |= ((TmTicket *) lfirst(cell))->floor < through;
 	}
 	systable_endscan(scan);
+	UnregisterSnapshot(snapshot);
 	return stale;
 }
 

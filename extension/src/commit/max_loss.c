@@ -19,7 +19,7 @@
 #include "fmgr.h"
 #include "libpq/libpq-be.h"
 #include "miscadmin.h"
-#include "utils/guc.h"
+#include "utils/guc_tables.h"
 #include "utils/lsyscache.h"
 #include "utils/wait_event.h"
 
@@ -30,52 +30,44 @@
 
 /* How long after the first question a fresh watermark may take to come, as after a start or a switchover. */
 #define FIRST_NEWS_US	(3 * USECS_PER_SEC)
+/* The same while the agent says that there is none yet.  A new standby needs seconds to learn that the archive has its rows. */
+#define FIRST_WATERMARK_US (8 * USECS_PER_SEC)
 #define FIRST_NEWS_POLL_MS 50
 
 int			tm_max_loss_ms = TM_ANY_LOSS;
 static char *max_loss_text;
+static int	timeout_ms = 10000;
+static struct config_generic *timeout_setting;
 static fmgr_hook_type next_fmgr;
 
 /* This transaction's. */
 static int	asked_ms = TM_ANY_LOSS;
+static int	function_timeout_ms;	/* from a function's SET clause, or 0 */
 static struct
 {
 	int64		reign;
 	int64		goal;			/* for the watermark, or 0 */
 	int64		decided_at;
+	int			timeout_ms;
 }			reply;
 
 /*
- * A client whose commit had no answer tries again, and finds the row there.  That
- * acknowledges the first commit, so it must wait as that did.  It does not wait at
- * all while no commit does.  Those of an earlier life of the server are unknown,
- * and so is whether the home of a transaction across nodes is holding its reply.
+ * A finding acknowledges a commit that it has seen (finding.c), whatever value that one was
+ * made with.  Those of the server's earlier lives lie below the ceiling at which it started.
  */
 static int64
 goal_of_finding(void)
 {
-	int64		highest = Max(tm_get(&tm_secured->highest_goal), tm_shared->boot_ceiling);
-	int64		of_part = tm_get(&tm_secured->newest_part) - asked_ms * INT64CONST(1000);
-	int64		own = tm_clock_peek() - asked_ms * INT64CONST(1000);
+	int64		newest = Max(tm_get(&tm_secured->newest_commit), tm_shared->boot_ceiling);
 
-	return Min(Max(highest, of_part), own);
+	return Min(newest, tm_clock_peek()) - asked_ms * INT64CONST(1000);
 }
 
-/*
- * Our logins from other machines get the database's setting too.  They must not wait
- * for the watermark, since they finish the prepared parts that it waits for.
- */
-static bool
-serves_application(void)
+/* The wait comes after the transaction's settings have been undone, so this is asked before it ends. */
+static int
+timeout_in_force(void)
 {
-	return !tm_internal && MyBackendType == B_BACKEND && !tm_is_our_login(MyProcPort->user_name) && tm_is_armed_primary();
-}
-
-static void
-on_conflict(void)
-{
-	if (asked_ms != TM_ANY_LOSS && tm_mode() == TM_ARMED)
-		tm_withhold(tm_get(&tm_shared->reign), goal_of_finding(), 0);
+	return function_timeout_ms != 0 ? function_timeout_ms : timeout_ms;
 }
 
 /*
@@ -89,7 +81,7 @@ tm_max_loss_ask(int ms)
 	if (likely(ms == TM_ANY_LOSS))
 		return;
 	asked_ms = asked_ms == TM_ANY_LOSS ? ms : Min(asked_ms, ms);
-	tm_withhold_watch(on_conflict);
+	tm_withhold_watch();
 	tm_secured_ask();
 }
 
@@ -137,9 +129,10 @@ refuse(int64 ts)
 		remedy = "Run \"tidemark rejoin\". To go on without that protection until then, run \"tidemark max-loss suspend\".";
 	}
 	else if (through == 0)
-		cause = "Nothing of this node is secured yet, because the standby's first copy is not complete.";
+		cause = "Nothing is on two machines of the standby yet. Its first copy is not complete, or a node has neither a replica nor a base snapshot in the archive.";
 	else
-		cause = psprintf("The secured watermark is %.1f s old. The link is cut or slow, or the standby does not receive.", (ts - through) / 1e6);
+		cause = psprintf("What two machines of the standby hold is %.1f s old. The link is cut or slow, the standby does not receive, or a node has no second copy.",
+						 (ts - through) / 1e6);
 	pg_atomic_fetch_add_u64(&tm_secured->refusals, 1);
 	pg_atomic_write_u64(&tm_secured->refused_at, tm_monotonic());
 	ereport(ERROR,
@@ -149,13 +142,19 @@ refuse(int64 ts)
 			 errhint("Nothing was written. %s", remedy)));
 }
 
+static bool
+first_news_may_come(void)
+{
+	bool		has_none = agent_is_telling() && tm_secured_through(tm_get(&tm_shared->reign)) == 0;
+
+	return tm_monotonic() < tm_get(&tm_secured->asked_since) + (has_none ? FIRST_WATERMARK_US : FIRST_NEWS_US);
+}
+
 /* The agent tells only once it is asked, and a primary that has just opened has shipped nothing yet. */
 static void
 await_first_news(bool writes)
 {
-	int64		until = tm_get(&tm_secured->asked_since) + FIRST_NEWS_US;
-
-	while (tm_monotonic() < until && tm_mode() == TM_ARMED && !(agent_is_telling() && tm_secured->awaits_rejoin))
+	while (first_news_may_come() && tm_mode() == TM_ARMED && !(agent_is_telling() && tm_secured->awaits_rejoin))
 	{
 		int64		now = tm_clock_peek();
 
@@ -192,15 +191,21 @@ tm_max_loss_begin(int64 ts, bool tells_decision)
 	reply.reign = tm_get(&tm_shared->reign);
 	reply.goal = ts - asked_ms * INT64CONST(1000);
 	reply.decided_at = tells_decision ? ts : 0;
-	if (reply.goal > tm_secured_through(reply.reign))
-		tm_raise(&tm_secured->highest_goal, reply.goal);
+	reply.timeout_ms = timeout_in_force();
 }
 
-/* The same for a prepared part.  Its home has decided, so it is never refused. */
+/* A commit that changes something is about to be visible, with any value of the setting. */
+void
+tm_max_loss_note_commit(int64 ts)
+{
+	tm_raise(&tm_secured->newest_commit, ts);
+}
+
+/* Both of those for a prepared part.  Its home has decided, so it is never refused. */
 void
 tm_max_loss_begin_part(int64 ts)
 {
-	tm_raise(&tm_secured->newest_part, ts);
+	tm_max_loss_note_commit(ts);
 	if (tm_internal)
 		return;
 	tm_max_loss_ask(tm_max_loss_ms);
@@ -213,23 +218,33 @@ on_function(FmgrHookEventType event, FmgrInfo *function, Datum *private)
 {
 	if (next_fmgr)
 		next_fmgr(event, function, private);
+	if (unlikely(timeout_setting->stack != NULL) && event == FHET_START && timeout_setting->stack->state == GUC_SAVE)
+		function_timeout_ms = timeout_ms;
 	if (unlikely(tm_max_loss_ms != TM_ANY_LOSS) && event == FHET_START && tm_max_loss_ms != asked_ms &&
-		!tm_in_gate() && serves_application() && func_volatile(function->fn_oid) == PROVOLATILE_VOLATILE)
+		!tm_in_gate() && tm_serves_application() && func_volatile(function->fn_oid) == PROVOLATILE_VOLATILE)
 		tm_max_loss_ask(tm_max_loss_ms);
 }
 
-/* A transaction is about to end whose function or procedure could have written, and may have found its work done. */
+/*
+ * A finding that has asked for a bound is about to commit on the primary.  If it is the tail of a
+ * procedure that has committed, it is too late to refuse, and it waits with that commit.
+ */
 void
 tm_max_loss_before_finding(void)
 {
-	if (likely(tm_max_loss_ms == TM_ANY_LOSS && asked_ms == TM_ANY_LOSS) || !serves_application())
-		return;
-	tm_max_loss_ask(tm_max_loss_ms);
 	await_first_news(false);
 	reply.reign = tm_get(&tm_shared->reign);
 	reply.goal = goal_of_finding();
-	if (is_refused(tm_clock_peek(), reply.goal))
+	reply.timeout_ms = timeout_in_force();
+	if (!tm_effects_exist() && is_refused(tm_clock_peek(), reply.goal))
 		refuse(tm_clock_peek());
+}
+
+/* The same for one that is a unique violation. */
+void
+tm_max_loss_before_conflict(void)
+{
+	tm_withhold(tm_get(&tm_shared->reign), goal_of_finding(), 0, timeout_in_force());
 }
 
 /* A transaction or a subtransaction has ended, and has released its locks. */
@@ -238,10 +253,17 @@ tm_max_loss_end(bool committed, bool top_level)
 {
 	if (!committed)
 		tm_withhold_after_abort();
-	if (likely(asked_ms == TM_ANY_LOSS) || !top_level)
+	if (!top_level)
 		return;
+	/* What a procedure has found outlives its ROLLBACK, and so does the bound that it had asked for. */
+	if (!committed && tm_in_procedure())
+	{
+		memset(&reply, 0, sizeof(reply));
+		return;
+	}
 	if (committed && reply.goal > 0)
-		tm_withhold(reply.reign, reply.goal, reply.decided_at);
+		tm_withhold(reply.reign, reply.goal, reply.decided_at, reply.timeout_ms);
+	function_timeout_ms = 0;
 	asked_ms = TM_ANY_LOSS;
 	memset(&reply, 0, sizeof(reply));
 }
@@ -287,8 +309,9 @@ tm_max_loss_init(void)
 							   &max_loss_text, "off", PGC_USERSET, 0, check_max_loss, assign_max_loss, NULL);
 	DefineCustomIntVariable("tidemark.max_loss_timeout",
 							"Closes the connection if a reply has waited this long for tidemark.max_loss.",
-							NULL, &tm_max_loss_timeout_ms, tm_max_loss_timeout_ms, 1, INT_MAX,
+							NULL, &timeout_ms, timeout_ms, 1, INT_MAX,
 							PGC_USERSET, GUC_UNIT_MS, NULL, NULL, NULL);
+	timeout_setting = tm_find_setting("tidemark.max_loss_timeout");
 	next_fmgr = fmgr_hook;
 	fmgr_hook = on_function;
 }

@@ -9,6 +9,9 @@
  * So the fence is checked again after the statement has run.  If it is still
  * open then, each value was drawn before the seal, and the new primary starts
  * above it.  Otherwise the statement fails, and its client has no value to use.
+ *
+ * Both functions lock their sequence until the transaction ends, whatever becomes
+ * of a savepoint.  Those locks tell whether all of them were temporary.
  */
 #include "postgres.h"
 
@@ -16,8 +19,6 @@
 #include "commands/sequence.h"
 #include "executor/executor.h"
 #include "miscadmin.h"
-#include "storage/lock.h"
-#include "utils/lsyscache.h"
 
 #include "commit/commit.h"
 #include "gate/gate.h"
@@ -26,6 +27,7 @@
 static ExecutorRun_hook_type next_executor_run;
 
 static bool used;				/* by this transaction, outside tidemark.internal */
+static bool was_set;			/* likewise, and that was setval() */
 static int64 used_in_reign;
 static bool found_open;			/* by the last check since then */
 static int64 cached_in_reign;	/* of this session's last statement */
@@ -58,6 +60,7 @@ tm_nextval_note(bool sets)
 	{
 		tm_fence_check(TM_NEED_OPEN);
 		tm_check_reign();
+		was_set = true;
 	}
 	if (!used)
 		used_in_reign = tm_get(&tm_shared->reign);
@@ -79,28 +82,21 @@ void
 tm_nextval_forget(void)
 {
 	used = false;
+	was_set = false;
 	found_open = false;
 }
 
-/* Both functions lock their sequence until the transaction ends, whatever becomes of a savepoint. */
-static bool
-holds_lasting_sequence(void)
+/*
+ * Must this transaction commit as a write, whatever else it did?  An xid is no sign of that: a temporary
+ * table takes one too, and an unlogged sequence takes none.  A value that was set is lost in a failover like a
+ * row.  Those that were drawn are covered by the failover's gap, so they count only with tidemark.max_loss.
+ */
+bool
+tm_nextval_has_written(void)
 {
-	LockData   *locks = GetLockStatusData();
-	bool		found = false;
+	bool		bounded = tm_max_loss_ms != TM_ANY_LOSS || tm_max_loss_asked() != TM_ANY_LOSS;
 
-	for (int i = 0; i < locks->nelements && !found; i++)
-	{
-		LockInstanceData *lock = &locks->locks[i];
-
-		found = lock->pid == MyProcPid && lock->locktag.locktag_type == LOCKTAG_RELATION &&
-			(lock->holdMask & LOCKBIT_ON(RowExclusiveLock)) != 0 &&
-			get_rel_relkind(lock->locktag.locktag_field2) == RELKIND_SEQUENCE &&
-			get_rel_persistence(lock->locktag.locktag_field2) != RELPERSISTENCE_TEMP;
-	}
-	pfree(locks->locks);
-	pfree(locks);
-	return found;
+	return (was_set || (used && bounded && TransactionIdIsValid(GetTopTransactionIdIfAny()))) && tm_holds_lasting(RELKIND_SEQUENCE);
 }
 
 /* After each statement, and before the commit. */
@@ -116,7 +112,7 @@ tm_nextval_check(void)
 	/* A transaction that has written cannot commit either, which spares us the look at every lock. */
 	if (tm_writes().fenced)
 		tm_fence_check(TM_NEED_OPEN);
-	if (holds_lasting_sequence())
+	if (tm_holds_lasting(RELKIND_SEQUENCE))
 		ereport(ERROR,
 				(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
 				 errmsg("cannot use a sequence: this server is fenced, or was while the transaction ran"),

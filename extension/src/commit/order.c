@@ -121,7 +121,6 @@ PG_FUNCTION_INFO_V1(tm_hold_replies);
 Datum
 tm_hold_replies(PG_FUNCTION_ARGS)
 {
-	tm_require_own_format();	/* it had fewer arguments in 1.0 */
 	pg_atomic_write_u32(&tm_shared->uneven_delay_ms, Min(Max(PG_GETARG_INT32(1), 0), MAX_DELAY_MS));
 	tm_raise(&tm_shared->uneven_until, PG_GETARG_INT64(0));
 	pg_atomic_write_u64(&tm_shared->steered_at, tm_monotonic());

@@ -26,16 +26,19 @@
 #include "catalog/pg_class.h"
 #include "catalog/pg_depend.h"
 #include "catalog/pg_namespace.h"
+#include "catalog/pg_proc.h"
 #include "catalog/pg_publication.h"
 #include "catalog/pg_type.h"
 #include "commands/extension.h"
 #include "executor/executor.h"
 #include "miscadmin.h"
 #include "nodes/makefuncs.h"
+#include "nodes/nodeFuncs.h"
 #include "optimizer/paths.h"
 #include "optimizer/restrictinfo.h"
 #include "utils/acl.h"
 #include "utils/array.h"
+#include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
@@ -254,10 +257,45 @@ lists_published_tables(const RangeTblEntry *entry)
 	return IsA(call, FuncExpr) && ((FuncExpr *) call)->funcid == F_PG_GET_PUBLICATION_TABLES;
 }
 
+/* Gives what pg_get_publication_tables() gives, but for our tables. */
+PG_FUNCTION_INFO_V1(tidemark_published_tables);
+Datum
+tidemark_published_tables(PG_FUNCTION_ARGS)
+{
+	if (PG_VERSION_NUM < 160000)	/* where that takes one name, and no subscriber needs this */
+		ereport(ERROR, (errcode(ERRCODE_FEATURE_NOT_SUPPORTED), errmsg("tidemark.published_tables() needs PostgreSQL 16 or later")));
+	for (;;)
+	{
+		Datum		row = pg_get_publication_tables(fcinfo);
+		bool		isnull;
+
+		if (((ReturnSetInfo *) fcinfo->resultinfo)->isDone == ExprEndResult ||
+			!is_own_table(DatumGetObjectId(GetAttributeByNum(DatumGetHeapTupleHeader(row), TM_PUBLISHED_RELID_COLUMN, &isnull))))
+			return row;
+	}
+}
+
+static bool
+redirect_listing(Node *node, void *arg)
+{
+	if (node == NULL)
+		return false;
+	if (IsA(node, FuncExpr) && ((FuncExpr *) node)->funcid == F_PG_GET_PUBLICATION_TABLES)
+	{
+		Oid			ours = GetSysCacheOid3(PROCNAMEARGSNSP, Anum_pg_proc_oid, CStringGetDatum("published_tables"),
+										   PointerGetDatum(buildoidvector(&(Oid) {TEXTARRAYOID}, 1)), ObjectIdGetDatum(tm_own_schema()));
+
+		if (OidIsValid(ours))
+			((FuncExpr *) node)->funcid = ours;
+	}
+	return expression_tree_walker(node, redirect_listing, arg);
+}
+
 /*
  * Subscribers and change-capture tools learn what to copy from the view
  * pg_publication_tables, which scans pg_get_publication_tables().  That scan
- * gets one more condition.
+ * gets one more condition.  From 16 on a subscriber calls that function in a
+ * select list, where there is no scan, so there the call becomes one of ours.
  */
 static void
 on_set_pathlist(PlannerInfo *root, RelOptInfo *rel, Index index, RangeTblEntry *entry)
@@ -268,6 +306,8 @@ on_set_pathlist(PlannerInfo *root, RelOptInfo *rel, Index index, RangeTblEntry *
 
 		rel->baserestrictinfo = lappend(rel->baserestrictinfo, make_simple_restrictinfo(root, is_none_of_ours(relid)));
 	}
+	if (PG_VERSION_NUM >= 160000 && root->parse->hasTargetSRFs)
+		(void) redirect_listing((Node *) root->processed_tlist, NULL);
 	if (next_set_pathlist)
 		next_set_pathlist(root, rel, index, entry);
 }

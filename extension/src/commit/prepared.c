@@ -396,15 +396,14 @@ leave_to_agent(const char *gid, const char *why)
 			 errhint("Do not run it again. Its home's commit has decided it, and an agent finishes this part, or already has.")));
 }
 
-/* PostgreSQL refuses COMMIT PREPARED on a replica with the fence's SQLSTATE. */
+/* Raises that error if the statement commits a part. */
 void
-tm_prepared_check_replica(const TransactionStmt *statement)
+tm_prepared_refuse_commit(const TransactionStmt *statement, const char *why)
 {
 	int64		ts;
 
-	if (statement->kind == TRANS_STMT_COMMIT_PREPARED && RecoveryInProgress() &&
-		tm_gid_home_length(split_timestamp(statement->gid, &ts)) > 0)
-		leave_to_agent(statement->gid, "This server is a replica.");
+	if (statement->kind == TRANS_STMT_COMMIT_PREPARED && tm_gid_home_length(split_timestamp(statement->gid, &ts)) > 0)
+		leave_to_agent(statement->gid, why);
 }
 
 static void
@@ -531,7 +530,6 @@ tm_prepared_part(PG_FUNCTION_ARGS)
 	Datum		values[3];
 	bool		nulls[lengthof(values)] = {0};
 
-	tm_require_own_format();	/* it had more columns in 1.0 */
 	LWLockAcquire(tm_shared->prepared_lock, LW_SHARED);
 	for (int i = 0; i < participants->used; i++)
 	{

@@ -2,8 +2,7 @@
  * reply.c
  *		Holds a commit's reply until a second machine has heard of it.
  *
- * node/hearing.c says why, and who may hear.  A synchronous replica has done so
- * by the time that the commit is confirmed.  Otherwise the reply waits for the
+ * node/hearing.c says why, and who may hear.  The reply waits for the
  * partner's answer.  If that is late, or there is no partner, it waits for a lease
  * whose token was given out after the commit was durable, as well.  etcd has then
  * recorded the commit's position, and no failover had begun before it.  Tokens are
@@ -63,26 +62,26 @@ ask_by_connection(void)
 }
 
 /*
- * Our commit is durable, and passed the fence in "reign".  A replica has heard of
- * it if it has the log up to "record", which need not be its own if it logged nothing.
+ * Our commit is durable, and passed the fence in "reign".  "own_record" is a
+ * position in its record, or 0 if it logged nothing.
  *
  * This comes before its flight ends, so that
  * a drain goes on waiting, and the epoch is not closed to renewals while the reply
  * needs one.
  */
 void
-tm_reply_hold(int64 reign, bool needs_listener, XLogRecPtr record, bool is_own)
+tm_reply_hold(int64 reign, bool needs_listener, XLogRecPtr own_record)
 {
 	if (tm_mode() != TM_ARMED)
 		return;
-	if (likely(!tm_commit_awaits_renewal) && (!needs_listener || !tm_hearing_is_required() || tm_replica_has_heard(record)))
+	if (likely(!tm_commit_awaits_renewal) && (!needs_listener || !tm_hearing_is_required()))
 		return;
 	pg_memory_barrier();
 	held.serial = tm_get(&tm_shared->last_token) + 1;
 	held.reign = reign;
 	held.since = tm_monotonic();
 	held.by_setting = tm_commit_awaits_renewal;
-	held.own_record = is_own ? record : InvalidXLogRecPtr;
+	held.own_record = own_record;
 	held.question = 0;
 	tm_flights[MyProcNumber].holds_reply = true;
 }
@@ -204,7 +203,7 @@ tm_reply_init(void)
 	 * pair.  It is off by default, because the primary cannot carry its load: with a link
 	 * of 80 ms a commit took 230 ms instead of 2.  Turn it on where a whole region may be
 	 * resumed from a pause or a memory snapshot before its wall clocks are set right, if
-	 * the applications can bear that.  See journal/N58-a-machine-whose-clocks-were-frozen.md.
+	 * the applications can bear that.  See journal/bugs/N58-a-machine-whose-clocks-were-frozen.md.
 	 */
 	DefineCustomBoolVariable("tidemark.commit_awaits_renewal",
 							 "Holds a commit's reply until etcd has allowed a lease that was asked for after the commit.",

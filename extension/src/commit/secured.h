@@ -1,6 +1,6 @@
 /*
  * secured.h
- *		What the three files of tidemark.max_loss share.  Begin with max_loss.c.
+ *		What the files of tidemark.max_loss share.  Begin with max_loss.c.
  */
 #ifndef TIDEMARK_SECURED_H
 #define TIDEMARK_SECURED_H
@@ -30,8 +30,10 @@ typedef struct TmSecured
 	pg_atomic_uint64 asked_in_epoch;
 	ConditionVariable asked;
 
-	pg_atomic_uint64 highest_goal;	/* for the watermark, of any commit that has had to wait */
-	pg_atomic_uint64 newest_part;	/* the timestamp of a prepared transaction that was committed */
+	/* What a retry can find: see finding.c. */
+	pg_atomic_uint64 newest_commit; /* the highest timestamp of one that changed something */
+	pg_atomic_uint64 in_doubt_through;	/* the end of the last that was not confirmed */
+
 	pg_atomic_uint64 refused_at;
 
 	/* Counts since the server started. */
@@ -49,9 +51,7 @@ extern bool tm_max_loss_is_suspended(int64 reign);
 extern void tm_secured_ask(void);
 
 /* withhold.c */
-extern int	tm_max_loss_timeout_ms;
-extern void tm_withhold_watch(void (*on_conflict) (void));
-extern void tm_withhold(int64 reign, int64 goal, int64 decided_at);
+extern void tm_withhold(int64 reign, int64 goal, int64 decided_at, int timeout_ms);
 extern void tm_withhold_after_abort(void);
 
 #endif							/* TIDEMARK_SECURED_H */

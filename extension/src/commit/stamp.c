@@ -33,6 +33,7 @@
 #include "replication/origin.h"
 #include "replication/syncrep.h"
 #include "storage/ipc.h"
+#include "storage/lmgr.h"
 #include "storage/proc.h"
 
 #include "commit/commit.h"
@@ -50,7 +51,7 @@ static struct
 
 	bool		synchronous;	/* step 5 covers the replica */
 	bool		had_replica;
-	int64		began;			/* on the raw clock, if it had */
+	bool		changed_rows;	/* perhaps only those of unlogged tables */
 	bool		unlogged;		/* it tried to write, but has no commit record */
 	XLogRecPtr	record;			/* a position within its record or at its end, or 0 */
 	int			saved_synchronous_commit;
@@ -94,6 +95,7 @@ take_off(TransactionId xid, TmNeed need, bool bounded)
 
 	Assert(MyProcNumber < MaxBackends);
 	Assert(commit.flight == NULL && pg_atomic_read_u64(&flight->floor) == 0);
+	tm_withhold_watch();
 	commit.flight = flight;
 	commit.need = need;
 	flight->xid = xid;
@@ -146,8 +148,6 @@ make_synchronous(void)
 	Assert(commit.flight != NULL && !commit.synchronous);
 	commit.synchronous = true;
 	commit.had_replica = tm_has_replica();
-	if (commit.had_replica)
-		commit.began = tm_raw_clock();
 	commit.saved_synchronous_commit = synchronous_commit;
 	set_synchronous_commit(Max(synchronous_commit, SYNCHRONOUS_COMMIT_REMOTE_FLUSH));
 }
@@ -211,7 +211,7 @@ confirm(XLogRecPtr end, bool may_wait)
 			SyncRepWaitForLSN(end, false);
 			RESUME_INTERRUPTS();
 		}
-		if (end > tm_replicated_lsn())
+		if (!tm_finish_wait_for_replica(end))
 		{
 			tm_cut_off_client("The wait for the synchronous replica was cancelled.");
 			return false;
@@ -222,12 +222,10 @@ confirm(XLogRecPtr end, bool may_wait)
 		tm_cut_off_client("The lease ran out before the commit was durable.");
 		return false;
 	}
-	if (commit.had_replica && commit.record != InvalidXLogRecPtr && tm_hearing_is_required())
-		tm_hear_replicas_clocks(commit.record, commit.began);
 	if (commit.synchronous && commit.need != TM_NEED_NOTHING)
 		tm_acknowledge(commit.record, commit.reign);
 	if (commit.need != TM_NEED_NOTHING)
-		tm_reply_hold(commit.reign, commit.synchronous, commit.record, !commit.unlogged);
+		tm_reply_hold(commit.reign, commit.synchronous, commit.unlogged ? InvalidXLogRecPtr : commit.record);
 	if (commit.ts != 0)
 		last_commit_ts = commit.ts;
 	return true;
@@ -241,9 +239,12 @@ confirm(XLogRecPtr end, bool may_wait)
 static void
 confirm_prepare(void)
 {
-	XLogRecPtr	replicated = tm_replicated_lsn();
+	XLogRecPtr	replicated;
 
 	commit.record = ProcLastRecPtr + 1;
+	if (commit.synchronous)
+		(void) tm_finish_wait_for_replica(commit.record);
+	replicated = tm_replicated_lsn();
 	if (replicated <= ProcLastRecPtr)
 		confirm(GetFlushRecPtr(NULL), !commit.had_replica);
 	else if (replicated % XLOG_BLCKSZ == 0)
@@ -283,6 +284,21 @@ finish_temporary_tables(void)
 	MyXactFlags &= ~XACT_FLAGS_ACCESSEDTEMPNAMESPACE;
 }
 
+/* Has this transaction written tidemark.clock_ceiling, on a server whose commits wait for that ceiling? */
+static bool
+holds_ceiling(void)
+{
+	Oid			relid = tm_mode_is_primary(tm_mode()) ? tm_own_table("clock_ceiling") : InvalidOid;
+	Relation	table = OidIsValid(relid) ? RelationIdGetRelation(relid) : NULL;
+	bool		holds;
+
+	if (table == NULL)
+		return false;
+	holds = CheckRelationLockedByMe(table, RowExclusiveLock, true);
+	RelationClose(table);
+	return holds;
+}
+
 /*
  * A transaction with an xid is fenced unless we know what it was for, because
  * workers and other extensions write without running a statement.
@@ -304,11 +320,13 @@ before_commit(void)
 	xid = GetTopTransactionIdIfAny();
 	has_xid = TransactionIdIsValid(xid);
 	changes_node = tm_node_before_commit();
-	writes = tm_writes();
 
 	tm_nextval_check();
-	if (writes.possible && !writes.fenced)
-		tm_max_loss_before_finding();
+	if (!tm_writes().fenced && (tm_nextval_has_written() || (had_xid && tm_has_written_unseen())))
+		tm_note_write();
+	writes = tm_writes();
+	if (!writes.fenced)
+		tm_finding_before_commit();
 	if ((!had_xid && !writes.fenced) || !tm_node_here())
 		return;
 
@@ -320,13 +338,15 @@ before_commit(void)
 		need = TM_NEED_OPEN;
 
 	/*
-	 * Whoever mends a stalled keeper must be able to commit.  Our own sessions
+	 * Whoever mends a stalled keeper must be able to commit, and so must whoever
+	 * holds the row in which the keeper would raise the ceiling.  Our own sessions
 	 * write no replicated row on a primary, and this timestamp is not shown.
 	 */
-	if (need == TM_NEED_NOTHING && tm_is_stalled())
+	if (!local && need == TM_NEED_NOTHING && (tm_is_stalled() || holds_ceiling()))
 		local = true;
 	if (need == TM_NEED_OPEN)
 	{
+		tm_require_library_for_worker();
 		tm_order_await_clock();
 		tm_max_loss_before_write();
 	}
@@ -342,6 +362,8 @@ before_commit(void)
 	{
 		tm_max_loss_check(ts);
 		tm_max_loss_begin(ts, tm_decision_pending() && tm_receipt_is_wanted());
+		if (has_xid)
+			tm_max_loss_note_commit(ts);
 	}
 	if (has_xid)
 	{
@@ -357,6 +379,7 @@ before_commit(void)
 	 * the row is there, and a commit whose wait was cancelled is visible without
 	 * being on the replica.  So such a write waits for all that it may have seen.
 	 */
+	commit.changed_rows = has_xid;
 	commit.unlogged = !has_xid || XactLastRecEnd == InvalidXLogRecPtr;
 	if (commit.unlogged ? writes.fenced && must_be_durable() : must_be_durable() || changes_node || durable_required)
 		make_synchronous();
@@ -365,8 +388,8 @@ before_commit(void)
 /*
  * A write that logged nothing stands for all the log that it may have seen.  The
  * flushed part ends with a record, unless it ends with a page.  Then it may end
- * within one, and a crash would leave the log shorter.  A replica shows its clock
- * only when it is sent something.  In both cases we log a record to stand for.
+ * within one, and a crash would leave the log shorter.  And PostgreSQL can wait for
+ * a replica only at a position of our own.  In both cases we log a record to stand for.
  */
 static bool
 confirm_unlogged(void)
@@ -386,17 +409,22 @@ confirm_unlogged(void)
 static bool
 confirm_commit(void)
 {
+	if (commit.need == TM_NEED_OPEN && commit.changed_rows)
+		tm_effects_note();
 	if (commit.unlogged && commit.synchronous)
 		return confirm_unlogged();
 	commit.record = XactLastCommitEnd;
-	return confirm(XactLastCommitEnd, false);
+	if (confirm(XactLastCommitEnd, false))
+		return true;
+	if (commit.need != TM_NEED_NOTHING)
+		tm_finding_doubt(XactLastCommitEnd);
+	return false;
 }
 
 /* A transaction that only drew from a sequence has no commit to confirm, but its client will use the values. */
 static void
 confirm_drawn_values(void)
 {
-	XLogRecPtr	record = InvalidXLogRecPtr;
 	int			level = synchronous_commit;
 	int64		reign;
 
@@ -404,11 +432,18 @@ confirm_drawn_values(void)
 		return;
 	if (tm_hearing_is_required() && tm_has_replica())
 	{
+		bool		replicated;
+
 		set_synchronous_commit(Max(level, SYNCHRONOUS_COMMIT_REMOTE_FLUSH));
-		record = await_replica();
+		replicated = tm_finish_wait_for_replica(await_replica());
 		set_synchronous_commit(level);
+		if (!replicated)
+		{
+			tm_cut_off_client("The wait for the synchronous replica was cancelled.");
+			return;
+		}
 	}
-	tm_reply_hold(reign, true, record, false);
+	tm_reply_hold(reign, true, InvalidXLogRecPtr);
 }
 
 static void
@@ -469,13 +504,14 @@ on_transaction_event(XactEvent event, void *arg)
 	 * COMMIT follows it.  Nor does one follow a write that fails.  Neither may
 	 * seem to have the timestamp of the connection's previous commit.
 	 */
-	if (commit.ts == 0 && (tm_writes().possible || tm_writes().fenced))
+	if ((commit.ts == 0 || event == XACT_EVENT_ABORT) && (tm_writes().possible || tm_writes().fenced))
 		tm_forget_last_commit();
 	tm_prepared_after_transaction(event == XACT_EVENT_PREPARE);
 	tm_receipt_give(event != XACT_EVENT_ABORT, commit.ts, commit.floor);
 	land();
 	tm_decision_forget();
-	tm_forget_writes();
+	tm_forget_writes(event == XACT_EVENT_ABORT);
+	tm_effects_after_transaction();
 	holds_marks = false;
 	durable_required = false;
 	need_required = TM_NEED_NOTHING;

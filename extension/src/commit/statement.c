@@ -12,6 +12,7 @@
 #include "postgres.h"
 
 #include "access/parallel.h"
+#include "access/xlog.h"
 #include "catalog/namespace.h"
 #include "catalog/objectaccess.h"
 #include "catalog/pg_class.h"
@@ -24,6 +25,7 @@
 #include "libpq/pqformat.h"
 #include "miscadmin.h"
 #include "replication/walsender.h"
+#include "storage/lock.h"
 #include "tcop/pquery.h"
 #include "tcop/tcopprot.h"
 #include "tcop/utility.h"
@@ -57,8 +59,10 @@ static object_access_hook_type next_object_access;
 
 static TmWrites writes;			/* of this transaction */
 static int64 began_in_reign;	/* likewise, or 0 if it has seen none */
+static bool ran_volatile_c;		/* likewise: a function that is not built in */
 static bool forced_read_only;	/* by us, and not by the client */
 static Kind running = READS;	/* the innermost utility statement */
+static bool in_procedure;		/* or in a DO block, either of which can begin new transactions */
 static bool reported_fenced;
 static bool announce_fence = true;
 
@@ -70,13 +74,24 @@ tm_writes(void)
 	return writes;
 }
 
+bool
+tm_in_procedure(void)
+{
+	return in_procedure;
+}
+
 void
-tm_forget_writes(void)
+tm_forget_writes(bool aborted)
 {
 	memset(&writes, 0, sizeof(writes));
-	began_in_reign = 0;
+	ran_volatile_c = false;
 	forced_read_only = false;
 	tm_nextval_forget();
+	/* A procedure that rolls back still knows what it has seen, and may tell its client. */
+	if (aborted && in_procedure && tm_finding_is_possible())
+		return;
+	began_in_reign = 0;
+	tm_finding_forget();
 }
 
 static void
@@ -92,14 +107,20 @@ note_reign(void)
  * changed on the other side since, and its prepared parts have been rolled back.
  * The caller has passed the fence, so the reign that we read is that of its lease.
  */
-void
-tm_check_reign(void)
+bool
+tm_reign_has_changed(void)
 {
 	int64		reign;
 
 	pg_read_barrier();
 	reign = tm_get(&tm_shared->reign);
-	if (began_in_reign != 0 && reign != 0 && reign != began_in_reign)
+	return began_in_reign != 0 && reign != 0 && reign != began_in_reign;
+}
+
+void
+tm_check_reign(void)
+{
+	if (tm_reign_has_changed())
 		ereport(ERROR,
 				(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
 				 errmsg("cannot write: this server was fenced while the transaction ran"),
@@ -117,7 +138,9 @@ applies(void)
 static bool
 is_fenced(void)
 {
-	return !tm_internal && tm_fence_verdict(TM_NEED_OPEN, tm_stated_epoch) != TM_ALLOWED;
+	TmVerdict	verdict = tm_internal ? TM_ALLOWED : tm_fence_verdict(TM_NEED_OPEN, tm_stated_epoch);
+
+	return verdict != TM_ALLOWED && !(verdict == TM_SEALED && tm_fence_is_paused());
 }
 
 void
@@ -130,8 +153,60 @@ tm_note_write(void)
 		tm_fence_check(TM_NEED_OPEN);
 		tm_check_reign();
 		writes.fenced = true;
+		tm_withhold_watch();
 		tm_max_loss_ask(tm_max_loss_ms);
 	}
+}
+
+/* Does this transaction hold a writer's lock on a relation of this kind that is not temporary?  This reads every lock of the server. */
+bool
+tm_holds_lasting(char relkind)
+{
+	LockData   *locks = GetLockStatusData();
+	bool		found = false;
+
+	for (int i = 0; i < locks->nelements && !found; i++)
+	{
+		LockInstanceData *lock = &locks->locks[i];
+
+		found = lock->pid == MyProcPid && lock->locktag.locktag_type == LOCKTAG_RELATION &&
+			(lock->holdMask & LOCKBIT_ON(RowExclusiveLock)) != 0 &&
+			get_rel_relkind(lock->locktag.locktag_field2) == relkind &&
+			get_rel_persistence(lock->locktag.locktag_field2) != RELPERSISTENCE_TEMP;
+	}
+	pfree(locks->locks);
+	pfree(locks);
+	return found;
+}
+
+/*
+ * A subscription, another worker or a function in C can store rows without running a statement.
+ * Its xid alone has it fenced.  But if it has also written a temporary table, as in a trigger,
+ * that explains the xid, and only its locks still show the other rows.
+ */
+bool
+tm_has_written_unseen(void)
+{
+	bool		runs_own_code = MyBackendType == B_BG_WORKER || ran_volatile_c;
+
+	return runs_own_code && writes.local && !tm_internal && applies() && tm_holds_lasting(RELKIND_RELATION);
+}
+
+/* On a replica every transaction is read-only, and only the setting's stack shows that the client has said so too. */
+static bool
+is_declared_read_only(void)
+{
+	return XactReadOnly && !forced_read_only &&
+		(!RecoveryInProgress() || DefaultXactReadOnly || tm_find_setting(XACT_READ_ONLY_SETTING)->stack != NULL);
+}
+
+/* The transaction runs code that could choose to write. */
+static void
+note_possible_write(bool is_ours)
+{
+	writes.possible = true;
+	if (!is_ours && !is_declared_read_only())
+		tm_finding_note();
 }
 
 static void
@@ -236,6 +311,8 @@ report_at_login(XactEvent event, void *arg)
 		tm_withhold_report(READ_ONLY_SETTING);
 		report_fence(true);
 	}
+	else
+		tm_listen_note_side();
 }
 
 /* The transaction stays read-only to its end: a serializable one may have relied on it. */
@@ -245,6 +322,7 @@ begin_statement(void)
 	bool		fenced = is_fenced();
 
 	note_reign();
+	tm_listen_note_side();
 	tm_nextval_begin_statement();
 	if (fenced && !XactReadOnly)
 		XactReadOnly = forced_read_only = true;
@@ -274,6 +352,8 @@ note_relation(Oid relid, AclMode wanted)
 static void
 on_executor_start(QueryDesc *query, int flags)
 {
+	if (in_procedure && !tm_in_gate())
+		note_possible_write(false);
 	if (applies())
 	{
 		ListCell   *cell;
@@ -364,6 +444,8 @@ kind_of(Node *node)
 		case T_CopyStmt:
 			return ((CopyStmt *) node)->is_from ? changing(((CopyStmt *) node)->relation, false) : READS;
 		case T_ClusterStmt:
+			/* USING marks the index, as ALTER TABLE ... CLUSTER ON does. */
+			return ((ClusterStmt *) node)->indexname != NULL && changing(((ClusterStmt *) node)->relation, false) == WRITES ? WRITES : MAINTAINS;
 		case T_DiscardStmt:
 		case T_ReindexStmt:
 		case T_VacuumStmt:
@@ -389,12 +471,27 @@ kind_of(Node *node)
 	}
 }
 
+/*
+ * On the standby, REINDEX and CLUSTER hold up the applier, and so every node's sync points,
+ * until their transaction ends.  So they may not be part of one that goes on afterwards.
+ */
+static void
+require_brief_maintenance(Node *node, bool is_top_level)
+{
+	RangeVar   *name = IsA(node, ReindexStmt) ? ((ReindexStmt *) node)->relation :
+		IsA(node, ClusterStmt) ? ((ClusterStmt *) node)->relation : NULL;
+
+	if (name != NULL && !tm_internal && tm_mode() == TM_STANDBY && changing(name, true) == WRITES)
+		PreventInTransactionBlock(is_top_level, psprintf("%s on the standby", CreateCommandName(node)));
+}
+
 static void
 on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, ProcessUtilityContext context,
 				   ParamListInfo params, QueryEnvironment *environment, DestReceiver *dest, QueryCompletion *completion)
 {
 	Node	   *node = planned->utilityStmt;
 	Kind		outer = running;
+	bool		was_in_procedure = in_procedure;
 	Kind		kind = READS;
 	bool		finishing = false;
 
@@ -410,7 +507,9 @@ on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, 
 		if (statement->kind == TRANS_STMT_COMMIT && IsTransactionBlock())
 			tm_forget_last_commit();
 		tm_prepared_note_statement(statement);
-		tm_prepared_check_replica(statement);
+		/* PostgreSQL would refuse that with the fence's SQLSTATE. */
+		if (RecoveryInProgress())
+			tm_prepared_refuse_commit(statement, "This server is a replica.");
 		finishing = (statement->kind == TRANS_STMT_COMMIT_PREPARED ||
 					 statement->kind == TRANS_STMT_ROLLBACK_PREPARED) && applies();
 		if (finishing && (planned = tm_prepared_begin_finish(planned)) == NULL)
@@ -421,7 +520,6 @@ on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, 
 		if (IsA(node, VariableShowStmt))
 			before_show((VariableShowStmt *) node);
 		begin_statement();
-		writes.possible |= IsA(node, CallStmt) || IsA(node, DoStmt);
 		if (IsA(node, LockStmt))
 			tm_own_tables_check_lock((LockStmt *) node, false);
 		else if (IsA(node, CreateTrigStmt))
@@ -431,8 +529,15 @@ on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, 
 			tm_note_write();
 		else if (kind == WRITES_TEMPORARY)
 			lift_read_only();
+		else if (kind == MAINTAINS && context != PROCESS_UTILITY_SUBCOMMAND)
+			require_brief_maintenance(node, context == PROCESS_UTILITY_TOPLEVEL);
 	}
 
+	if ((IsA(node, CallStmt) || IsA(node, DoStmt)) && !tm_in_gate())
+	{
+		in_procedure = true;
+		note_possible_write(false);
+	}
 	running = kind;
 	PG_TRY();
 	{
@@ -442,12 +547,18 @@ on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, 
 	PG_FINALLY();
 	{
 		running = outer;
+		in_procedure = was_in_procedure;
 	}
 	PG_END_TRY();
 
 	writes.local |= kind == MAINTAINS || kind == WRITES_TEMPORARY;
+	if (kind == WRITES)
+		tm_effects_after_utility(node);
+	if (IsA(node, CallStmt) || IsA(node, DoStmt))
+		tm_effects_after_procedure();
 	if (finishing)
 		tm_prepared_end_finish();
+	tm_listen_note(node);
 	if (IsA(node, AlterSystemStmt))
 		tm_waiver_follow(((AlterSystemStmt *) node)->setstmt);
 	if (IsA(node, LockStmt))
@@ -456,27 +567,33 @@ on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, 
 		tm_nextval_check();		/* PL/pgSQL evaluates a simple expression without the executor */
 }
 
-/* Could this function run statements that write?  Those in C, such as tidemark.clock(), are taken not to. */
-static bool
-may_write(Oid function)
+/* A volatile function could write.  One in C, such as tidemark.clock(), is taken not to look for its work first. */
+static void
+note_function(Oid function)
 {
 	HeapTuple	row = function >= FirstNormalObjectId ? SearchSysCache1(PROCOID, ObjectIdGetDatum(function)) : NULL;
 	Form_pg_proc definition;
-	bool		may;
 
 	if (row == NULL)
-		return false;
+		return;
 	definition = (Form_pg_proc) GETSTRUCT(row);
-	may = definition->provolatile == PROVOLATILE_VOLATILE && definition->prolang != ClanguageId;
+	if (definition->provolatile == PROVOLATILE_VOLATILE)
+	{
+		bool		is_ours = definition->pronamespace == get_namespace_oid("tidemark", true);
+
+		if (definition->prolang == ClanguageId)
+			ran_volatile_c |= !is_ours;
+		else
+			note_possible_write(is_ours);
+	}
 	ReleaseSysCache(row);
-	return may;
 }
 
 static void
 before_function(Oid function)
 {
-	if (!writes.possible && !writes.fenced && !tm_internal)
-		writes.possible = may_write(function);
+	if (!writes.fenced && !tm_internal)
+		note_function(function);
 	switch (function)
 	{
 		case F_NEXTVAL:
@@ -503,6 +620,25 @@ before_function(Oid function)
 			/* PostgreSQL allows these in a read-only transaction. */
 			if (applies())
 				tm_note_write();
+			break;
+		case F_PG_ADVISORY_LOCK_INT8:
+		case F_PG_ADVISORY_LOCK_INT4_INT4:
+		case F_PG_ADVISORY_LOCK_SHARED_INT8:
+		case F_PG_ADVISORY_LOCK_SHARED_INT4_INT4:
+		case F_PG_ADVISORY_XACT_LOCK_INT8:
+		case F_PG_ADVISORY_XACT_LOCK_INT4_INT4:
+		case F_PG_ADVISORY_XACT_LOCK_SHARED_INT8:
+		case F_PG_ADVISORY_XACT_LOCK_SHARED_INT4_INT4:
+		case F_PG_TRY_ADVISORY_LOCK_INT8:
+		case F_PG_TRY_ADVISORY_LOCK_INT4_INT4:
+		case F_PG_TRY_ADVISORY_LOCK_SHARED_INT8:
+		case F_PG_TRY_ADVISORY_LOCK_SHARED_INT4_INT4:
+		case F_PG_TRY_ADVISORY_XACT_LOCK_INT8:
+		case F_PG_TRY_ADVISORY_XACT_LOCK_INT4_INT4:
+		case F_PG_TRY_ADVISORY_XACT_LOCK_SHARED_INT8:
+		case F_PG_TRY_ADVISORY_XACT_LOCK_SHARED_INT4_INT4:
+			if (applies())
+				tm_listen_before_advisory_lock();
 			break;
 	}
 }

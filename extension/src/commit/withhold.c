@@ -11,6 +11,11 @@
  *
  * A wait that fails closes the socket.  The commit has happened, so that is the
  * only true answer: the outcome is unknown.
+ *
+ * We stand there in every session that writes, with or without tidemark.max_loss, for
+ * two more reasons.  Some errors must not reach the client as they are (finding.c and
+ * effects.c).  And a commit in flight holds back every sync point, so its backend must
+ * never wait for a client that does not read.
  */
 #include "postgres.h"
 
@@ -37,21 +42,45 @@ typedef struct Header
 	size_t		length;
 } Header;
 
-int			tm_max_loss_timeout_ms = 10000;
-
 static const PQcommMethods *socket_methods; /* NULL until ours are installed */
-static void (*conflict_callback) (void);
+static bool passing;			/* PostgreSQL's putmessage_noblock calls putmessage, which is ours */
 
 static struct
 {
 	int64		goal;			/* 0 if nothing is withheld */
 	int64		reign;
+	int			timeout_ms;
 	char	   *buffer;			/* each message is a Header and a body */
 	size_t		used;
 	bool		aborting;		/* the last message is an error, and its transaction is still open */
 	bool		exiting;		/* it is a fatal one */
 	bool		untimely;		/* it is a notice from a place where we must not wait */
 }			held;
+
+static bool
+is_in_flight(void)
+{
+	return MyProc != NULL && tm_get(&tm_flights[MyProcNumber].floor) != 0;
+}
+
+/* Gives a message to PostgreSQL.  Unless that may block, it enlarges its buffer in place of sending it. */
+static int
+pass_on(char type, const char *body, size_t length, bool may_block)
+{
+	if (may_block && !is_in_flight())
+		return socket_methods->putmessage(type, body, length);
+	passing = true;
+	PG_TRY();
+	{
+		socket_methods->putmessage_noblock(type, body, length);
+	}
+	PG_FINALLY();
+	{
+		passing = false;
+	}
+	PG_END_TRY();
+	return 0;
+}
 
 /* Bypasses ereport(), which would write to the server's log at every commit, and obeys client_min_messages. */
 static void
@@ -60,7 +89,8 @@ put_notice(const char *severity, const char *code, const char *text)
 	char		notice[256];
 	int			length = snprintf(notice, sizeof(notice), "S%s%cV%s%cC%s%cM%s%c", severity, 0, severity, 0, code, 0, text, 0);
 
-	(void) socket_methods->putmessage('N', notice, length + 1);
+	if (socket_methods != NULL)
+		(void) pass_on('N', notice, length + 1, false);
 }
 
 /* Passes the messages on if they may go, and says whether nothing is withheld any more. */
@@ -84,7 +114,7 @@ try_release(void)
 	for (size_t at = 0; at < held.used; at += sizeof(header) + header.length)
 	{
 		memcpy(&header, held.buffer + at, sizeof(header));
-		(void) socket_methods->putmessage(header.type, held.buffer + at + sizeof(header), header.length);
+		(void) pass_on(header.type, held.buffer + at + sizeof(header), header.length, true);
 	}
 	return true;
 }
@@ -94,9 +124,11 @@ why_give_up(int64 waited)
 {
 	if (held.exiting || ProcDiePending || QueryCancelPending)
 		return "The wait for tidemark.max_loss was interrupted.";
+	if (is_in_flight())
+		return "A later commit, which holds the watermark back, had more to say than can be withheld.";
 	if (held.reign != tm_get(&tm_shared->reign))
 		return "The server ceased to be the primary before the commit was known to be secured.";
-	if (waited >= tm_max_loss_timeout_ms * INT64CONST(1000))
+	if (waited >= held.timeout_ms * INT64CONST(1000))
 		return "The commit was not secured within tidemark.max_loss_timeout.";
 	return NULL;
 }
@@ -133,29 +165,73 @@ await_release(void)
 	RESUME_INTERRUPTS();
 }
 
-/* Does an error message have this field?  Each is a letter, a text and a zero. */
+/* Does an error message have a field that begins with these bytes?  Each is a letter, a text and a zero. */
 static bool
-has_field(const char *body, size_t length, const char *field)
+has_field_start(const char *body, size_t length, const char *start, size_t size)
 {
 	for (const char *at = body; at < body + length; at += strlen(at) + 1)
-		if (strcmp(at, field) == 0)
+		if (strncmp(at, start, size) == 0)
 			return true;
 	return false;
 }
 
-/* Says whether the message has gone into our buffer. */
+static bool
+has_field(const char *body, size_t length, const char *field)
+{
+	return has_field_start(body, length, field, strlen(field) + 1);
+}
+
+/* Does this error say that a row is already there, other than in a temporary table? */
+static bool
+is_conflict(const char *body, size_t length)
+{
+	return (has_field(body, length, "C23505") || has_field(body, length, "C23P01")) &&
+		!has_field_start(body, length, "spg_temp_", strlen("spg_temp_"));
+}
+
+/* Does this error promise that nothing was written, so that clients try again by themselves?  The last is a refused decision. */
+static bool
+is_refusal(const char *body, size_t length)
+{
+	return has_field(body, length, "C25006") || has_field(body, length, "CTM001") ||
+		(has_field(body, length, "C40001") && has_field(body, length, "stidemark"));
+}
+
+/* Why an error would mislead the client, or NULL. */
+static const char *
+why_misleading(const char *body, size_t length)
+{
+	if (tm_effects_exist() && is_refusal(body, length))
+		return "A transaction was refused after its statement had committed another, or had committed on a foreign server.";
+	if (is_conflict(body, length) && !tm_finding_before_conflict())
+		return "A write has met a row that this server cannot vouch for.";
+	return NULL;
+}
+
+/* Says whether the message has gone into our buffer, or is not to be sent at all. */
 static bool
 keep(char type, const char *body, size_t length)
 {
 	Header		header = {type, length};
+	const char *why = type == 'E' ? why_misleading(body, length) : NULL;
 
-	if (type == 'E' && (has_field(body, length, "C23505") || has_field(body, length, "C23P01")))
-		conflict_callback();
-	if (try_release())
-		return false;
+	/* A completion, an error or ReadyForQuery ends the client's statement. */
+	if (type == 'C' || type == 'E' || type == 'Z')
+		tm_effects_forget();
+	if (why != NULL)
+	{
+		(void) socket_methods->flush_if_writable();
+		HOLD_INTERRUPTS();
+		tm_cut_off_client(why);
+		RESUME_INTERRUPTS();
+		held.goal = 0;
+		return true;
+	}
 	held.exiting = type == 'E' && !has_field(body, length, "VERROR");
 	held.aborting = type == 'E' && !held.exiting && IsTransactionState();
-	held.untimely = type == 'N' && (InterruptHoldoffCount > 0 || CritSectionCount > 0 || tm_get(&tm_flights[MyProcNumber].floor) != 0);
+	if (try_release())
+		return false;
+	held.untimely = type == 'N' && (InterruptHoldoffCount > 0 || CritSectionCount > 0 || is_in_flight());
 	if (held.used + sizeof(header) + length > (held.aborting || held.untimely ? BUFFER_SIZE : BUFFER_SIZE / 2))
 	{
 		await_release();
@@ -171,14 +247,16 @@ keep(char type, const char *body, size_t length)
 static int
 on_put(char type, const char *body, size_t length)
 {
-	return keep(type, body, length) ? 0 : socket_methods->putmessage(type, body, length);
+	if (passing)
+		return socket_methods->putmessage(type, body, length);
+	return keep(type, body, length) ? 0 : pass_on(type, body, length, true);
 }
 
 static void
 on_put_noblock(char type, const char *body, size_t length)
 {
 	if (!keep(type, body, length))
-		socket_methods->putmessage_noblock(type, body, length);
+		(void) pass_on(type, body, length, false);
 }
 
 /*
@@ -192,6 +270,9 @@ on_flush(void)
 	if (held.goal != 0 && (held.aborting || held.untimely))
 		return 0;
 	await_release();
+	if (is_in_flight())
+		return socket_methods->flush_if_writable();
+	held.aborting = false;
 	return socket_methods->flush();
 }
 
@@ -207,18 +288,16 @@ tm_withhold_after_abort(void)
 
 /*
  * Steps in front of the socket, for the rest of the session.  This must come before
- * the commit, since it can fail.  "on_conflict" is called before the client is told
- * that a row is already there.
+ * the commit, since it can fail.
  */
 void
-tm_withhold_watch(void (*on_conflict) (void))
+tm_withhold_watch(void)
 {
 	static PQcommMethods methods;
 
 	if (socket_methods != NULL || whereToSendOutput != DestRemote || MyProcPort == NULL)
 		return;
 	held.buffer = MemoryContextAlloc(TopMemoryContext, BUFFER_SIZE);
-	conflict_callback = on_conflict;
 	socket_methods = PqCommMethods;
 	methods = *socket_methods;
 	methods.flush = on_flush;
@@ -233,16 +312,22 @@ tm_withhold_watch(void (*on_conflict) (void))
  * The watermark cannot pass a transaction across nodes while its other parts are
  * prepared.  Agents commit those after an interval.  A client that takes receipts is
  * told "decided_at" first, if that is not 0, so that it can commit them at once.
+ *
+ * A background worker has ways of its own to tell of a commit, as a subscription confirms
+ * it to its publisher.  So the worker itself waits here, and is ended if the wait fails.
  */
 void
-tm_withhold(int64 reign, int64 goal, int64 decided_at)
+tm_withhold(int64 reign, int64 goal, int64 decided_at, int timeout_ms)
 {
-	if (socket_methods == NULL || whereToSendOutput != DestRemote || tm_secured_through(reign) >= goal)
+	bool		is_worker = MyBackendType == B_BG_WORKER;
+
+	if ((!is_worker && (socket_methods == NULL || whereToSendOutput != DestRemote)) || tm_secured_through(reign) >= goal)
 		return;
 	if (!try_release())
 	{
 		/* No later reign can release what an earlier one has left. */
 		held.goal = held.reign == reign ? Max(held.goal, goal) : PG_INT64_MAX;
+		held.timeout_ms = Min(held.timeout_ms, timeout_ms);
 		return;
 	}
 	if (decided_at != 0)
@@ -255,5 +340,8 @@ tm_withhold(int64 reign, int64 goal, int64 decided_at)
 	}
 	held.reign = reign;
 	held.goal = goal;
+	held.timeout_ms = timeout_ms;
 	held.used = 0;
+	if (is_worker)
+		await_release();
 }

@@ -7,6 +7,9 @@
 
 #include "tidemark.h"
 
+/* by_hand.c */
+extern void tm_by_hand_init(void);
+
 /* dumped.c */
 extern void tm_dumped_init(void);
 

@@ -204,7 +204,8 @@ run_permitted(PlannedStmt *statement, const char *sql)
 
 		index = transformIndexStmt(RelationGetRelid(table), index, sql);
 		statement->utilityStmt = (Node *) copyObject(index);
-		gate = tm_gate_enter(GetUserId());
+		gate = tm_gate_enter_logged_in(GetUserId());
+		tm_gate_take_login(table->rd_rel->relowner);	/* PostgreSQL takes that role for the build */
 		tm_gate_take_settings(tm_settings_of_role(table->rd_rel->relowner, RelationGetNamespace(table)));
 		relation_close(table, NoLock);
 		if (!tm_entries_fit(run_utility, &(Dumped) {statement, sql}))
@@ -215,12 +216,35 @@ run_permitted(PlannedStmt *statement, const char *sql)
 		run_utility(&(Dumped) {statement, sql});
 }
 
+static List *
+parse_dumped(const char *sql)
+{
+	List	   *statements = NIL;
+	ListCell   *cell;
+	ListCell   *part;
+
+	foreach(cell, pg_parse_query(sql))
+	{
+		RawStmt    *raw = lfirst_node(RawStmt, cell);
+
+		foreach(part, IsA(raw->stmt, GrantStmt) ? tm_fit_grant((GrantStmt *) raw->stmt) : list_make1(raw->stmt))
+		{
+			RawStmt    *fitted = makeNode(RawStmt);
+
+			*fitted = *raw;
+			fitted->stmt = lfirst(part);
+			statements = lappend(statements, fitted);
+		}
+	}
+	return statements;
+}
+
 static void
 run_statements(const char *sql)
 {
 	ListCell   *cell;
 
-	foreach(cell, pg_parse_query(sql))
+	foreach(cell, parse_dumped(sql))
 	{
 		RawStmt    *raw = lfirst_node(RawStmt, cell);
 		Query	   *query;

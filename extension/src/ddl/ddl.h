@@ -40,6 +40,8 @@ typedef struct TmStatement
 	char	   *sql;
 	int			location;		/* of sql in the string that was parsed */
 	char	   *environment;	/* JSON members: role, settings and time */
+	bool		may_replicate;	/* we have prepared for that */
+	bool		has_lock;		/* it has taken the one for schema changes */
 	int			scope;			/* of the objects that it names */
 	int			touched_scope;	/* of those that it altered or dropped */
 	List	   *created;		/* ObjectAddress */
@@ -125,6 +127,13 @@ extern void tm_share_roles(void);
 extern void tm_unshare_roles(void);
 extern void tm_await_logged_role(Oid role);
 
+/* needed_rights.c */
+extern void tm_needed_rights_init(void);
+
+/* own_rights.c */
+extern bool tm_is_own_grant_target(GrantStmt *grant, Node *object);
+extern List *tm_fit_grant(GrantStmt *grant);
+
 /* query.c */
 extern bool tm_in_helper;
 extern Datum tm_query(const char *sql, bool read_only, int nargs, TmArgument *args);
@@ -139,6 +148,14 @@ extern bool tm_has_standard_strings(TmStatement *statement);
 extern List *tm_set_clauses(Node *tree);
 extern List *tm_clauses_from_current(Node *tree);
 extern void tm_give_value(VariableSetStmt *clause, char *value);
+
+/* recoded.c */
+extern bool tm_index_uses_code(Oid index);
+extern void tm_note_code_change(Oid class, Oid object, bool is_new);
+extern void tm_forget_changed_code(void);
+extern void tm_forget_expressions(Oid relid, LOCKMODE lockmode);
+extern void tm_renew_own_indexes(void);
+extern void tm_recoded_init(void);
 
 /* refusal.c */
 extern void tm_check_foreign_key(Oid referring, Oid referred);
@@ -163,12 +180,14 @@ extern bool tm_has_subcommand(Node *tree, AlterTableType type);
 extern bool tm_has_option(List *options, const char *name);
 extern bool tm_is_concurrent(Node *tree);
 extern bool tm_names_only_local_relations(Node *tree);
+extern void tm_pin_target_schemas(Node *tree);
 extern int	tm_statement_scope(Node *tree);
 extern int	tm_object_scope(Oid class, Oid object);
 extern Oid	tm_owner_of(Oid class, Oid object, Oid *owner_class);
 extern Oid	tm_schema_of(Oid class, Oid object);
 extern int	tm_name_scope(RangeVar *name);
 extern List *tm_dependencies_of(Oid class, Oid object);
+extern List *tm_types_needing(Oid function);
 extern bool tm_is_serial(TypeName *type);
 
 /* scripts.c */

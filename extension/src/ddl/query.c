@@ -20,7 +20,7 @@
 #include "gate/gate.h"
 #include "image/image.h"
 
-#define MAX_ARGUMENTS 4
+#define MAX_ARGUMENTS 5
 
 /* The hooks leave alone what happens while this is set. */
 bool		tm_in_helper = false;
@@ -39,7 +39,8 @@ tm_query(const char *sql, bool read_only, int nargs, TmArgument *args)
 	int			gate = tm_gate_suspend();
 
 	(void) tm_fix_settings();
-	Assert(nargs <= MAX_ARGUMENTS);
+	if (nargs > MAX_ARGUMENTS)
+		elog(ERROR, "too many arguments for \"%s\"", sql);
 	for (int i = 0; i < nargs; i++)
 	{
 		types[i] = args[i].type;

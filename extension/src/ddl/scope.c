@@ -44,11 +44,14 @@
 #include "tcop/utility.h"
 #include "utils/acl.h"
 #include "utils/fmgroids.h"
+#include "utils/inval.h"
 #include "utils/lsyscache.h"
 #include "utils/snapmgr.h"
 #include "utils/syscache.h"
 
 #include "ddl/ddl.h"
+#include "gate/gate.h"
+#include "node/node.h"
 #include "tables/tables.h"
 
 static AlterTableCmd *
@@ -127,6 +130,34 @@ tm_dependencies_of(Oid class, Oid object)
 	return found;
 }
 
+/*
+ * A type and the functions that read and print it depend on each other.  A cascade breaks
+ * that circle anywhere, and may drop such a function long before the type and its columns.
+ * This gives the types whose values cannot be read once the function has gone.
+ */
+List *
+tm_types_needing(Oid function)
+{
+	Oid		   *arguments;
+	int			count;
+	List	   *candidates = list_make1_oid(get_func_signature(function, &arguments, &count));
+	List	   *types = NIL;
+	ListCell   *type;
+	ListCell   *cell;
+
+	if (count > 0)
+		candidates = lappend_oid(candidates, arguments[0]);
+	foreach(type, candidates)
+		foreach(cell, tm_dependencies_of(TypeRelationId, lfirst_oid(type)))
+		{
+			Form_pg_depend link = lfirst(cell);
+
+			if (link->refclassid == ProcedureRelationId && link->refobjid == function)
+				types = list_append_unique_oid(types, lfirst_oid(type));
+		}
+	return types;
+}
+
 /* The object that this one is a part of, such as a trigger's table. */
 Oid
 tm_owner_of(Oid class, Oid object, Oid *owner_class)
@@ -186,7 +217,7 @@ relation_scope(Oid relid)
 {
 	int			scope = namespace_scope(get_rel_namespace(relid));
 
-	if (scope != 0 && get_rel_relkind(relid) == RELKIND_INDEX && !get_index_isvalid(relid))
+	if (get_rel_relkind(relid) == RELKIND_INDEX && !get_index_isvalid(relid))
 		return TM_LOCAL;
 	return scope;
 }
@@ -363,13 +394,51 @@ relations_scope(Node *tree)
 	return scope;
 }
 
-/* Can we tell without a lock that it leaves replicated objects alone? */
+/*
+ * Can we tell without a lock that it leaves replicated objects alone?  A name that
+ * means nothing now may mean a replicated table by the time PostgreSQL looks.  Only
+ * a drop gets the benefit of that doubt, so that DROP TABLE IF EXISTS of a temporary
+ * table waits for no migration.  It is asked about again once its names are locked.
+ */
 bool
 tm_names_only_local_relations(Node *tree)
 {
-	int			scope = relations_scope(tree);
+	int			scope = 0;
+	ListCell   *cell;
 
-	return scope == TM_LOCAL || (scope == 0 && tm_target_relations(tree) != NIL);
+	if (tm_target_relations(tree) == NIL)
+		return relations_scope(tree) == TM_LOCAL;
+	foreach(cell, tm_target_relations(tree))
+	{
+		int			of_name = tm_name_scope(lfirst(cell));
+
+		scope |= of_name == 0 && !IsA(tree, DropStmt) ? TM_REPLICATED : of_name;
+	}
+	return (scope & TM_REPLICATED) == 0;
+}
+
+/*
+ * PostgreSQL looks a statement's names up after we have.  Local relations come and go
+ * under no lock of ours, so a name without a schema could have passed from a local
+ * relation to a replicated one by then, or the reverse.  This writes into the tree the
+ * schema that each name is in now, which decides its scope.  The names of a drop and
+ * of a TRUNCATE are left alone, because the object hook tells of those in time.
+ */
+void
+tm_pin_target_schemas(Node *tree)
+{
+	ListCell   *cell;
+
+	AcceptInvalidationMessages();
+	if (IsA(tree, DropStmt) || IsA(tree, TruncateStmt))
+		return;
+	foreach(cell, tm_target_relations(tree))
+	{
+		RangeVar   *name = lfirst(cell);
+
+		if (name->schemaname == NULL)
+			name->schemaname = get_namespace_name_or_temp(get_rel_namespace(RangeVarGetRelid(name, NoLock, true)));
+	}
 }
 
 static int
@@ -390,6 +459,22 @@ move_scope(AlterObjectSchemaStmt *move)
 		address_scope(move->objectType, move->relation ? (Node *) move->relation : move->object);
 }
 
+/*
+ * Our own objects are local, but every server has them, and a copy carries their
+ * privileges.  So the stream does too, once the twin is sure to have own_rights.c.
+ */
+static int
+grant_scope(GrantStmt *grant)
+{
+	ObjectType	type = grant->targtype == ACL_TARGET_ALL_IN_SCHEMA ? OBJECT_SCHEMA : grant->objtype;
+	int			scope = 0;
+	ListCell   *cell;
+
+	foreach(cell, grant->objects)
+		scope |= tm_is_own_grant_target(grant, lfirst(cell)) && tm_catalog_updated() ? TM_REPLICATED : address_scope(type, lfirst(cell));
+	return scope;
+}
+
 /* The scope of what a statement names.  If 0, what it touches decides. */
 int
 tm_statement_scope(Node *tree)
@@ -405,9 +490,7 @@ tm_statement_scope(Node *tree)
 				return TM_LOCAL;
 			return relations_scope(tree);
 		case T_GrantStmt:
-			return addresses_scope(((GrantStmt *) tree)->targtype == ACL_TARGET_ALL_IN_SCHEMA ?
-								   OBJECT_SCHEMA : ((GrantStmt *) tree)->objtype,
-								   ((GrantStmt *) tree)->objects);
+			return grant_scope((GrantStmt *) tree);
 		case T_AlterDefaultPrivilegesStmt:
 			foreach(cell, ((AlterDefaultPrivilegesStmt *) tree)->options)
 				if (strcmp(lfirst_node(DefElem, cell)->defname, "schemas") == 0)

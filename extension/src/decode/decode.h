@@ -28,14 +28,19 @@ extern void tm_decoders_init(void);
 /* farewell.c */
 extern void tm_farewell_init(void);
 
+/* pieces.c */
+extern void tm_note_rollback(ReorderBuffer *buffer, TransactionId subxid);
+
 /* plugin.c */
 extern bool tm_is_our_decoder(LogicalDecodingContext *ctx);
 
 /* read_ahead.c */
 extern void tm_read_ahead_init(void);
 
+/* retired.c */
+extern void tm_watch_for_retirement(LogicalDecodingContext *ctx);
+
 /* savepoints.c */
-extern bool tm_forget_earlier_catalog_rows(ReorderBufferTXN *txn);
 extern void tm_forget_replaced_catalog_rows(ReorderBuffer *buffer, TransactionId xid);
 
 /* shutdown.c */

@@ -24,6 +24,7 @@ typedef struct Pieces
 	XLogRecPtr	change_at;		/* within a block, where the present change lies */
 	TransactionId subxid;		/* that made the changes since the last B, if known */
 	int			whole_length;	/* of the records, up to the last finished change */
+	List	   *untracked;		/* OIDs of the tables that this block leaves out, in the block's memory */
 } Pieces;
 
 typedef struct Decoder

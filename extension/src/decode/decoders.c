@@ -83,6 +83,19 @@ prepare_commit(LogicalDecodingContext *ctx, XLogReaderState *record)
 	tm_forget_replaced_catalog_rows(ctx->reorder, xid);
 }
 
+static void
+prepare_abort(LogicalDecodingContext *ctx, XLogReaderState *record)
+{
+	xl_xact_parsed_abort aborted;
+
+	if ((XLogRecGetInfo(record) & XLOG_XACT_OPMASK) != XLOG_XACT_ABORT)
+		return;
+	ParseAbortRecord(XLogRecGetInfo(record), (xl_xact_abort *) XLogRecGetData(record), &aborted);
+	tm_note_rollback(ctx->reorder, XLogRecGetXid(record));
+	for (int i = 0; i < aborted.nsubxacts; i++)
+		tm_note_rollback(ctx->reorder, aborted.subxacts[i]);
+}
+
 /*
  * A commit carries its timestamp as if it had come from another server, with
  * the origin DoNotReplicateId.  pgoutput asserts that it never sees that one,
@@ -92,9 +105,16 @@ static void
 decode_transaction(LogicalDecodingContext *ctx, XLogRecordBuffer *record)
 {
 	if (tm_is_our_decoder(ctx))
+	{
 		prepare_commit(ctx, record->record);
-	else if (XLogRecGetOrigin(record->record) == DoNotReplicateId)
-		record->record->record->record_origin = InvalidRepOriginId;
+		prepare_abort(ctx, record->record);
+	}
+	else
+	{
+		tm_watch_for_retirement(ctx);
+		if (XLogRecGetOrigin(record->record) == DoNotReplicateId)
+			record->record->record->record_origin = InvalidRepOriginId;
+	}
 	next_decode_transaction(ctx, record);
 }
 

@@ -14,15 +14,19 @@
 
 #include "replication/origin.h"
 #include "utils/inval.h"
+#include "utils/rel.h"
 #include "utils/snapmgr.h"
 
 #include "commit/commit.h"
 #include "decode/decoder.h"
+#include "image/image.h"
 #include "node/node.h"
+#include "tables/tables.h"
 
 /* A transaction's output_plugin_private, once it is not NULL. */
 static const char has_sent_rows;
 static const char has_lost_changes;
+static const char has_undone_catalog_changes;
 
 pg_noreturn static void
 give_up(ReorderBufferTXN *txn, const char *why)
@@ -84,14 +88,52 @@ give_last_position(ReorderBufferTXN *txn)
 		txn->final_lsn = txn->first_lsn;
 }
 
+/*
+ * A block is read while the catalogs already hold what the transaction did later.  The
+ * decoder takes a row's deletion to lie in the future if it has no record of that yet.
+ * But before 15.20, 16.16, 17.12 and 18.7 it keeps the records of a savepoint that was
+ * rolled back.  A row that the savepoint deleted, and that a later statement deletes
+ * again, then seems to be gone in between.  So no block may follow such a rollback.
+ * The rule is the same on every version.
+ *
+ * Call this for each subtransaction of an abort record, just before that is decoded.
+ */
+void
+tm_note_rollback(ReorderBuffer *buffer, TransactionId subxid)
+{
+	dlist_iter	top;
+	dlist_iter	sub;
+
+	if (!ReorderBufferXidHasCatalogChanges(buffer, subxid))
+		return;
+	dlist_foreach(top, &buffer->toplevel_by_lsn)
+	{
+		ReorderBufferTXN *txn = dlist_container(ReorderBufferTXN, node, top.cur);
+
+		dlist_reverse_foreach(sub, &txn->subtxns)
+			if (dlist_container(ReorderBufferTXN, node, sub.cur)->xid == subxid)
+			{
+				txn->output_plugin_private = unconstify(char *, &has_undone_catalog_changes);
+				return;
+			}
+	}
+}
+
+static void
+require_sound_catalogs(ReorderBufferTXN *txn)
+{
+	if (txn->output_plugin_private == &has_undone_catalog_changes)
+		give_up(txn, "it has rolled back a change of the schema");
+}
+
 static void
 on_block_start(LogicalDecodingContext *ctx, ReorderBufferTXN *txn)
 {
 	dlist_iter	each;
 
 	tm_send_records(ctx);
-	if (tm_forget_earlier_catalog_rows(txn))
-		give_up(txn, "this server would misread its catalogs after a savepoint");
+	require_sound_catalogs(txn);
+	((Decoder *) ctx->output_plugin_private)->pieces.untracked = NIL;
 	give_last_position(txn);
 
 	/*
@@ -156,9 +198,25 @@ leave_change(LogicalDecodingContext *ctx, ReorderBufferTXN *txn)
 		txn->output_plugin_private = unconstify(char *, &has_sent_rows);
 }
 
+/*
+ * The rows of a table without an identity are left out, and no checksum would miss them.
+ * If the table had one when the transaction began, only the commit can say for certain
+ * that it has none at this point.
+ */
+static void
+require_known_identity(Pieces *pieces, ReorderBufferTXN *txn, Relation rel)
+{
+	if (txn->ntuplecids == 0 || tm_layout(rel) != NULL || list_member_oid(pieces->untracked, RelationGetRelid(rel)))
+		return;
+	if (tm_has_registry() && tm_historic_identity_is_replaced(RelationGetRelid(rel)))
+		give_up(txn, "it writes to a table whose identity it has taken away");
+	pieces->untracked = lappend_oid(pieces->untracked, RelationGetRelid(rel));
+}
+
 static void
 on_open_change(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, Relation rel, ReorderBufferChange *change)
 {
+	require_known_identity(&((Decoder *) ctx->output_plugin_private)->pieces, txn, rel);
 	enter_change(ctx, change->txn->xid, change->lsn);
 	ctx->callbacks.change_cb(ctx, txn, rel, change);
 	leave_change(ctx, txn);
@@ -181,6 +239,7 @@ on_open_commit(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, XLogRecPtr ls
 	Decoder    *decoder = ctx->output_plugin_private;
 
 	Assert(ctx->reader->ReadRecPtr == lsn);
+	require_sound_catalogs(txn);
 	if (txn->output_plugin_private == &has_lost_changes)
 		give_up(txn, "a savepoint was rolled back while it was read");
 	if (XLogRecGetOrigin(ctx->reader) == InvalidRepOriginId)

@@ -400,6 +400,12 @@ put_pair(StringInfo out, TmLayout *layout, const TmRow *old, const TmRow *new, b
 	PG_END_TRY();
 }
 
+/*
+ * A table without an identity is not replicated at this point of the log.  At a commit
+ * that is certain, since the decoder has every record of the catalogs; pieces.c sees to
+ * an open transaction.  If such a table lies in a replicated schema, a schema change logs
+ * its rows when it ends, or the first copy takes them.  admit/strays.c refuses other writes.
+ */
 static void
 on_change(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, Relation rel, ReorderBufferChange *change)
 {

@@ -12,6 +12,9 @@
  * The last record for a place is about the row that is there now.  So before the
  * decoder reads a transaction's records, we take out those about a place's
  * earlier rows.  That changes nothing on a server that is mended.
+ *
+ * That needs all the records, so such a transaction is read only at its commit: see
+ * tm_note_rollback.
  */
 #include "postgres.h"
 
@@ -42,13 +45,11 @@ place_of(HTAB *places, ReorderBufferChange *record)
 	return hash_search(places, &place, HASH_ENTER, NULL);
 }
 
-/* Gives false if there were none. */
-bool
-tm_forget_earlier_catalog_rows(ReorderBufferTXN *txn)
+static void
+forget_earlier_catalog_rows(ReorderBufferTXN *txn)
 {
 	HASHCTL		by_place = {.keysize = sizeof(Place),.entrysize = sizeof(DatedPlace),.hcxt = CurrentMemoryContext};
 	HTAB	   *places = hash_create("tidemark catalog places", txn->ntuplecids + 1, &by_place, HASH_ELEM | HASH_BLOBS | HASH_CONTEXT);
-	uint64		before = txn->ntuplecids;
 	dlist_mutable_iter each;
 
 	dlist_foreach_modify(each, &txn->tuplecids)
@@ -69,7 +70,6 @@ tm_forget_earlier_catalog_rows(ReorderBufferTXN *txn)
 		}
 	}
 	hash_destroy(places);
-	return txn->ntuplecids < before;
 }
 
 /* Call this just before a transaction's commit record is decoded.  One that commits is mostly among the oldest. */
@@ -86,7 +86,7 @@ tm_forget_replaced_catalog_rows(ReorderBuffer *buffer, TransactionId xid)
 		{
 			Assert(txn->tuplecid_hash == NULL);
 			if (txn->ntuplecids > 1)
-				tm_forget_earlier_catalog_rows(txn);
+				forget_earlier_catalog_rows(txn);
 			return;
 		}
 	}

@@ -122,6 +122,24 @@ end_call(bool failed)
 			 errhint("Replace the function on this server, with tidemark.internal on, or raise tidemark.code_timeout.")));
 }
 
+/* An expression of built-in functions alone passes no hook, and can take as long as any other. */
+void
+tm_gate_call(void (*work) (void *), void *arg)
+{
+	begin_call();
+	PG_TRY();
+	{
+		work(arg);
+	}
+	PG_CATCH();
+	{
+		end_call(true);
+		PG_RE_THROW();
+	}
+	PG_END_TRY();
+	end_call(false);
+}
+
 /* The role to run a function as if it is called with Tidemark's rights, or InvalidOid to let it have them. */
 static Oid
 role_in_net(Form_pg_proc function)
@@ -195,6 +213,8 @@ needs_hook(Oid oid)
 		return true;
 	if (!(tm_in_gate() || tm_has_our_rights()) || !IsTransactionState() || (function = find_function(oid)) == NULL)
 		return false;
+	if (tm_in_gate() && !tm_in_gated_call() && oid >= FirstNormalObjectId)
+		tm_gate_restore_path();
 	if (may_be_validator(function) && function->prorettype == VOIDOID)
 		return true;
 	if (function->prolang == INTERNALlanguageId || function->prolang == ClanguageId)
@@ -333,7 +353,7 @@ tm_gate_calls_init(void)
 	/*
 	 * This lets a copy or a restore create an object whose function would fail on empty tables; there is no gain to
 	 * measure. It is off because a row could take the NULL for a true answer. Only pass_over_code() should turn it on.
-	 * See journal/N61-code-that-runs-with-no-row.md.
+	 * See journal/bugs/N61-code-that-runs-with-no-row.md.
 	 */
 	DefineCustomBoolVariable("tidemark.blank_calls",
 							 "Takes NULL for the answer of an application's immutable function when Tidemark calls it.",

@@ -9,10 +9,12 @@
 #include "postgres.h"
 
 #include "access/xact.h"
+#include "catalog/namespace.h"
 #include "commands/extension.h"
 #include "miscadmin.h"
 #include "nodes/parsenodes.h"
 #include "utils/guc.h"
+#include "utils/guc_tables.h"
 
 #include "gate/gate.h"
 
@@ -27,9 +29,11 @@ typedef struct Frame
 	int			transaction_level;
 	Oid			role;
 	Node	   *permitted;
+	const char *path;			/* the search path that tm_gate_take_settings put in force */
 	bool		loosened;		/* see tm_gate_permit */
 
 	/* What to go back to. */
+	TmLogin		login;			/* with no role if it was left alone */
 	Oid			user;
 	int			security;
 	int			settings_level;
@@ -101,8 +105,67 @@ push_frame(bool suspended)
 	return frame;
 }
 
+/*
+ * Changes what session_user and is_superuser say, and gives what they said before.  The current
+ * role stays.  No abort undoes this.  It reads no catalog, so it may be called amid one.
+ */
+TmLogin
+tm_set_login(TmLogin login)
+{
+	TmLogin		before = {GetSessionUserId(), strcmp(GetConfigOption("is_superuser", false, false), "on") == 0};
+	Oid			user;
+	int			security;
+
+	GetUserIdAndSecContext(&user, &security);
+	SetUserIdAndSecContext(user, 0);
+	SetSessionAuthorization(login.role, login.is_superuser);
+	SetUserIdAndSecContext(user, security);
+	return before;
+}
+
+static bool
+may_set_login(void)
+{
+#ifndef GUC_ALLOW_IN_PARALLEL	/* the minor releases before November 2024 */
+	if (IsInParallelMode())
+		return false;
+#endif
+	return internal_setting;
+}
+
+/*
+ * Policies, views and SECURITY DEFINER functions may go by the login, and ours is a superuser's.
+ * So another is taken until the gate is left.  An application's own session keeps the one that it has.
+ */
+void
+tm_gate_take_login(Oid role)
+{
+	Assert(!OidIsValid(innermost()->login.role));
+	if (role != GetSessionUserId() && may_set_login())
+		innermost()->login = tm_set_login((TmLogin) {role, superuser_arg(role)});
+}
+
 int
 tm_gate_enter(Oid role)
+{
+	int			handle = tm_gate_enter_logged_in(role);
+
+	tm_gate_take_login(role);
+	return handle;
+}
+
+static void
+pop_frame(void)
+{
+	TmLogin		login = innermost()->login;
+
+	set_depth(depth - 1);
+	if (OidIsValid(login.role))
+		(void) tm_set_login(login);
+}
+
+int
+tm_gate_enter_logged_in(Oid role)
 {
 	Frame	   *frame = push_frame(false);
 
@@ -134,7 +197,7 @@ tm_gate_leave(int handle)
 	AtEOXact_GUC(false, frame->settings_level);
 	SetUserIdAndSecContext(frame->user, frame->security);
 	XactReadOnly = frame->read_only;
-	set_depth(handle - 1);
+	pop_frame();
 }
 
 /* These can store "SET role" for later, which PostgreSQL validates as if it were run now. */
@@ -197,6 +260,33 @@ tm_gate_tighten(void)
 		XactReadOnly = true;
 }
 
+void
+tm_gate_note_path(const char *path)
+{
+	innermost()->path = path;
+}
+
+/*
+ * From 17 on, PostgreSQL builds an index under a bare search path.  A function that
+ * needs its owner's still works for INSERT, so a primary can have rows in such an index,
+ * and a copy or a restore must build it.  Call this before a function is loaded, and not
+ * from within one.  A role that is not the table's owner does not get to choose the path.
+ */
+void
+tm_gate_restore_path(void)
+{
+#if PG_VERSION_NUM >= 170000
+	Frame	   *frame = innermost();
+	GucStack   *changed;
+
+	if (frame->path == NULL || strcmp(namespace_search_path, "pg_catalog, pg_temp") != 0 || tm_gate_is_open_to_script())
+		return;
+	changed = find_option("search_path", false, false, ERROR)->stack;
+	if (changed != NULL && changed->nest_level > frame->settings_level && (frame->role == GetUserId() || superuser_arg(frame->role)))
+		(void) set_config_option("search_path", frame->path, PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, DEBUG1, false);
+#endif
+}
+
 Node *
 tm_gate_permitted(void)
 {
@@ -215,7 +305,7 @@ static void
 leave_aborted_frames(int transaction_level)
 {
 	while (depth > 0 && innermost()->transaction_level >= transaction_level)
-		set_depth(depth - 1);
+		pop_frame();
 }
 
 static void

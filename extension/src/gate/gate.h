@@ -36,6 +36,21 @@ struct QueryDesc;
 extern int	tm_gate_enter(Oid role);
 extern void tm_gate_leave(int handle);
 
+/* As tm_gate_enter, for a caller that chooses the login itself: before, or with the second. */
+extern int	tm_gate_enter_logged_in(Oid role);
+extern void tm_gate_take_login(Oid role);
+
+typedef struct TmLogin
+{
+	Oid			role;
+	bool		is_superuser;
+} TmLogin;
+
+extern TmLogin tm_set_login(TmLogin login);
+
+/* Inside the gate: gives some work the time limit of one call. */
+extern void tm_gate_call(void (*work) (void *), void *arg);
+
 /* Steps outside again, to run SQL of Tidemark's own.  It changes no role. */
 extern int	tm_gate_suspend(void);
 
@@ -90,6 +105,8 @@ extern bool tm_gate_runs_for_statement(struct QueryDesc *query);
 extern bool tm_has_our_rights(void);
 extern bool tm_in_gated_call(void);
 extern struct TypeCacheEntry *tm_load_domain_blank(Oid domain, bool *spoiled);
+extern void tm_gate_note_path(const char *path);
+extern void tm_gate_restore_path(void);
 extern void tm_gate_tighten(void);
 
 #endif							/* TIDEMARK_GATE_H */

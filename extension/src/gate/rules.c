@@ -30,6 +30,7 @@ static const char *const effectful_builtins[] = {
 	"brin_", "gin_", "lo_", "lowrite", "pg_advisory_lock", "pg_advisory_unlock", "pg_backup_", "pg_cancel_", "pg_copy_",
 	"pg_create_", "pg_drop_", "pg_export_", "pg_import_", "pg_logical_", "pg_notify", "pg_promote", "pg_reload_",
 	"pg_replication_", "pg_stat_reset", "pg_switch_", "pg_terminate_", "pg_try_advisory_lock", "setval",
+	"pg_clear_", "pg_log_standby_", "pg_restore_", "pg_sync_",
 };
 
 /* The volatile functions of ours that only tell something.  A column's default may call one. */

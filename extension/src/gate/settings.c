@@ -200,5 +200,7 @@ tm_gate_take_settings(List *settings)
 
 		(void) set_config_option(setting->defname, defGetString(setting), PGC_USERSET, PGC_S_SESSION,
 								 GUC_ACTION_SAVE, true, DEBUG1, false);
+		if (strcmp(setting->defname, "search_path") == 0)
+			tm_gate_note_path(defGetString(setting));
 	}
 }

@@ -21,6 +21,7 @@
 #include "storage/proc.h"
 #include "utils/acl.h"
 #include "utils/builtins.h"
+#include "utils/guc.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/rel.h"
@@ -43,6 +44,9 @@ typedef struct TmCode
 	Oid			role;
 	List	   *settings;
 } TmCode;
+
+/* See tm_lend_path. */
+static const char *lent_path;
 
 /* The type itself, and every type of which its values are made, at any depth. */
 List *
@@ -279,5 +283,14 @@ tm_enter_code_of(Relation rel)
 	}
 	gate = tm_gate_enter(has_privs_of_role(GetUserId(), code->role) ? code->role : GetUserId());
 	tm_gate_take_settings(code->settings);
+	if (lent_path != NULL)
+		(void) set_config_option("search_path", lent_path, PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, 0, false);
 	return gate;
+}
+
+/* Makes tm_enter_code_of use this search path in place of the owner's: see admit/paths.c.  Pass NULL afterwards, also after an error. */
+void
+tm_lend_path(const char *path)
+{
+	lent_path = path;
 }

@@ -230,17 +230,33 @@ parse_by_type(TmColumn *column, TmBytes text)
 	return parts != NULL ? tm_restore_parts(column->type, value, parts) : value;
 }
 
-/* A domain inside an array, a range or a composite value has its checks run by the input function. */
+typedef struct Parsing
+{
+	TmColumn   *column;
+	TmBytes		text;
+	Datum		value;
+} Parsing;
+
+static void
+parse_as_call(void *arg)
+{
+	Parsing    *parsing = arg;
+
+	parsing->value = parse_by_type(parsing->column, parsing->text);
+}
+
+/* A domain inside an array, a range or a composite value has its checks run by the input function.  They count as one call. */
 static Datum
 parse_in_gate(TmColumn *column, TmBytes text)
 {
 	Relation	rel = table_open(column->checked_in, NoLock);
 	int			gate = tm_enter_code_of(rel);
-	Datum		value = parse_by_type(column, text);
+	Parsing		parsing = {column, text};
 
+	tm_gate_call(parse_as_call, &parsing);
 	tm_gate_leave(gate);
 	table_close(rel, NoLock);
-	return value;
+	return parsing.value;
 }
 
 Datum

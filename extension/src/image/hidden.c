@@ -129,15 +129,25 @@ tm_empty_list(Oid element)
 	return PointerGetDatum(array);
 }
 
+/* Has the type's input function this name? */
+bool
+tm_is_read_by(Oid type, const char *function)
+{
+	Oid			input;
+	Oid			ioparam;
+	char	   *name;
+
+	getTypeInputInfo(type, &input, &ioparam);
+	if ((name = get_func_name(input)) == NULL)
+		elog(ERROR, "cache lookup failed for function %u", input);
+	return strcmp(name, function) == 0;
+}
+
 /* A seg keeps more digits than it ever prints, so the primary refuses one that has them. */
 bool
 tm_is_seg(Oid type)
 {
-	Oid			input;
-	Oid			ioparam;
-
 	if (type < FirstNormalObjectId || get_typtype(type) != TYPTYPE_BASE || get_typlen(type) < (int) (2 * sizeof(float4)) || get_typbyval(type))
 		return false;
-	getTypeInputInfo(type, &input, &ioparam);
-	return strcmp(get_func_name(input), "seg_in") == 0;
+	return tm_is_read_by(type, "seg_in");
 }

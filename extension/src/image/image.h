@@ -183,6 +183,7 @@ extern List *tm_types_within(Oid type);
  * table's indexes.  Pass the result to tm_gate_leave.
  */
 extern int	tm_enter_code_of(Relation rel);
+extern void tm_lend_path(const char *path);
 extern int	tm_enter_keys_of(Relation partition);
 extern void tm_check_rights_to_code(Relation rel);
 
@@ -251,6 +252,7 @@ extern char *tm_show_hidden_parts(Oid type, Datum value, char *text);
 extern Datum tm_parse_nan(Oid type, const char *text);
 extern bool tm_spells_out_in_place(Oid type);
 extern Datum tm_empty_list(Oid element);
+extern bool tm_is_read_by(Oid type, const char *function);
 extern bool tm_is_seg(Oid type);
 
 /* layout.c */

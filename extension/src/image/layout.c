@@ -101,6 +101,7 @@ compare_ids(const void *a, const void *b)
 /*
  * Might a value of this type fail to read back from its text?  A domain's check
  * may refuse it, a name may be ambiguous, and some types have no input at all.
+ * A composite value may have been kept in a variable while its type was altered.
  * An extension's types are trusted, as pg_dump trusts them, except for seg
  * and those that could look up a row.
  */
@@ -116,7 +117,7 @@ is_doubtful(Oid type)
 	char		kind = get_typtype(type);
 
 	if (kind != TYPTYPE_BASE || type >= FirstNormalObjectId)
-		return kind == TYPTYPE_DOMAIN || tm_is_seg(type) || (kind == TYPTYPE_BASE && tm_input_may_query(type));
+		return kind == TYPTYPE_DOMAIN || kind == TYPTYPE_COMPOSITE || tm_is_seg(type) || (kind == TYPTYPE_BASE && tm_input_may_query(type));
 	for (int i = 0; i < lengthof(reliable); i++)
 		if (type == reliable[i])
 			return false;
@@ -289,7 +290,7 @@ tm_form_of(Relation rel)
 	return form;
 }
 
-/* The types in a table's values, and their output functions, which a cascade may drop before the type. */
+/* The types in a table's values. */
 Datum
 tm_needs_of(TmLayout *layout)
 {
@@ -298,14 +299,7 @@ tm_needs_of(TmLayout *layout)
 
 	for (int i = 0; i < layout->ncolumns; i++)
 		foreach(cell, tm_types_within(layout->columns[i].type))
-		{
-			Oid			output;
-			bool		is_varlena;
-
-			getTypeOutputInfo(lfirst_oid(cell), &output, &is_varlena);
 			accumArrayResult(needs, ObjectIdGetDatum(lfirst_oid(cell)), false, OIDOID, CurrentMemoryContext);
-			accumArrayResult(needs, ObjectIdGetDatum(output), false, OIDOID, CurrentMemoryContext);
-		}
 	return makeArrayResult(needs, CurrentMemoryContext);
 }
 

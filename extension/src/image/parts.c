@@ -56,9 +56,6 @@ static Datum walk_value(Walk *walk, Oid type, Datum value);
 static int
 coordinates_offset(Oid type)
 {
-	Oid			input;
-	Oid			ioparam;
-
 	if (type == POINTOID || type == LSEGOID || type == BOXOID || type == LINEOID || type == CIRCLEOID)
 		return 0;
 	if (type == PATHOID)
@@ -67,8 +64,7 @@ coordinates_offset(Oid type)
 		return offsetof(POLYGON, p);
 	if (type < FirstNormalObjectId || get_typtype(type) != TYPTYPE_BASE || get_typlen(type) != -1)
 		return -1;
-	getTypeInputInfo(type, &input, &ioparam);
-	return strcmp(get_func_name(input), "cube_in") == 0 ? CUBE_HEADER : -1;
+	return tm_is_read_by(type, "cube_in") ? CUBE_HEADER : -1;
 }
 
 /* The two vectors are stored as arrays, and have another text. */

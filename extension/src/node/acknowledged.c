@@ -23,6 +23,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "access/xlog.h"
 #include "access/xlogrecovery.h"
 #include "common/controldata_utils.h"
 #include "common/hashfn.h"
@@ -126,10 +127,14 @@ tm_acknowledge(XLogRecPtr through, int64 reign)
 		pg_atomic_exchange_u64(&segment->last_lives[key % SLOTS], own_life ^ key);
 }
 
-/* Where the log ended when this life began.  A promoted replica's ends with all that it has replayed. */
+/* Where the log ended with the last life that this disk knows of.  A promoted replica's ends with all that it has replayed. */
 static XLogRecPtr
 log_end_at_start(void)
 {
+	if (!RecoveryInProgress())
+		tm_node_require();
+	if (tm_shared->last_life_end != InvalidXLogRecPtr)
+		return tm_shared->last_life_end;
 	return Max(GetXLogReplayRecPtr(NULL), first_checkpoint);
 }
 
@@ -142,23 +147,26 @@ tm_log_end_at_start(PG_FUNCTION_ARGS)
 
 /*
  * Can this machine tell by itself that the log has all that the last life on this
- * disk acknowledged?  It can after a clean shutdown, and if its memory has outlasted
- * a crash.  Then nobody has to wait for a partner that is away.
+ * disk acknowledged?  It can if that life has logged its own end (workers/hand_back.c),
+ * and if the machine's memory has outlasted it.  Then nobody has to wait for a partner
+ * that is away.  That PostgreSQL needed no recovery proves nothing: pg_rewind and
+ * Patroni run that beforehand, in single-user mode, and shut down cleanly.
  */
 PG_FUNCTION_INFO_V1(tm_started_whole);
 Datum
 tm_started_whole(PG_FUNCTION_ARGS)
 {
 	uint64		life = PG_GETARG_INT64(0);
+	XLogRecPtr	end = log_end_at_start();
 	XLogRecPtr	through;
 
-	if (GetXLogReplayRecPtr(NULL) == InvalidXLogRecPtr)
+	if (tm_shared->handed_back_by == life)
 		PG_RETURN_BOOL(true);
 	if (segment == NULL)
 		PG_RETURN_BOOL(false);
 	through = pg_atomic_read_u64(&segment->lives[life % SLOTS].through);
 	pg_read_barrier();
-	PG_RETURN_BOOL(pg_atomic_read_u64(&segment->lives[life % SLOTS].owner) == life && log_end_at_start() >= through);
+	PG_RETURN_BOOL(pg_atomic_read_u64(&segment->lives[life % SLOTS].owner) == life && end >= through);
 }
 
 /*

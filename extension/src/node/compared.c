@@ -6,7 +6,7 @@
  * commits allow for the worst difference (commit/order.c).
  *
  * A machine that is paused with its clocks wakes behind the others, and cannot tell
- * by itself.  But whoever hears of its commits answers with a reading of its own
+ * by itself.  But its partner answers with a reading of its own
  * clock, which was made between our question and that answer.  So each exchange
  * bounds that clock's lead over ours from both sides.  If the lead is now surely
  * greater than it could be before, we have lost time, and need a new comparison.
@@ -16,6 +16,9 @@
 #include "fmgr.h"
 
 #include "node/node.h"
+
+/* The partner's clock is a raw one too, and no quartz gains one part in so many. */
+#define RAW_CLOCK_GAIN	1000
 
 /* A loss of less is within what every reply allows for. */
 #define LEAST_LOSS_US	500
@@ -41,36 +44,63 @@ tm_clock_doubt(void)
 		;
 }
 
+/* By how much a reading of the partner's clock leads one of ours, less all that it may have gained in the ordinary way. */
+static int64
+lead(int64 reading, int64 ours)
+{
+	return reading - ours - ours / RAW_CLOCK_GAIN;
+}
+
+/* A cluster's only node has no other clock to be behind. */
+static bool
+is_only_node(void)
+{
+	return pg_atomic_read_u32(&tm_shared->unseen_lag) == 0;
+}
+
 /*
- * Takes a reading of the clock that "source" stands for, made since "asked_at" on
- * our raw clock.  In the ordinary way it gains at most one part in "gain" on ours.
+ * A lease brings another partner, or the same one on a new connection, or none.
+ * Its clock cannot be compared with the last one's, and a long pause of this machine
+ * is just what ends a partner's connection.  So we may have lost time meanwhile.
  */
 void
-tm_clock_hear(TmOtherClock *other, int64 source, int gain, int64 reading, int64 asked_at)
+tm_clock_change_partner(const TmListeners *next, bool had_lease)
 {
-	int64		now = tm_raw_clock();
-	int64		least_lead = reading - now - now / gain;
-	int64		greatest_lead = reading - asked_at - asked_at / gain;
+	TmOtherClock *other = &tm_shared->hearing.partner_clock;
+
+	if (had_lease && !is_only_node())
+		tm_clock_doubt();
+	SpinLockAcquire(&other->mutex);
+	other->source = next->partner_secret;
+	other->greatest_lead = lead(next->partner_clock, next->partner_asked_at);
+	SpinLockRelease(&other->mutex);
+}
+
+/* Takes a reading of a partner's clock, made since "asked_at" on our raw clock. */
+void
+tm_hear_partners_clock(int64 secret, int64 reading, int64 asked_at)
+{
+	TmOtherClock *other = &tm_shared->hearing.partner_clock;
+	int64		least_lead = lead(reading, tm_raw_clock());
+	int64		greatest_lead = lead(reading, asked_at);
 	bool		lost_time;
 
-	/* A cluster's only node has no other clock to be behind. */
-	if (pg_atomic_read_u32(&tm_shared->unseen_lag) == 0)
+	if (is_only_node())
 		return;
 	SpinLockAcquire(&other->mutex);
-	lost_time = source == other->source && least_lead - LEAST_LOSS_US > other->greatest_lead;
+	lost_time = secret == other->source && least_lead - LEAST_LOSS_US > other->greatest_lead;
 	if (lost_time)
 	{
 		/* This comes before another backend can find the new bound, and reply. */
 		tm_clock_doubt();
 		tm_raise(&tm_shared->time_lost, Min(tm_get(&tm_shared->time_lost) + least_lead - other->greatest_lead, GREATEST_LOSS_US));
 	}
-	if (lost_time || source != other->source || greatest_lead < other->greatest_lead)
+	if (lost_time || (secret == other->source && greatest_lead < other->greatest_lead))
 		other->greatest_lead = greatest_lead;
-	other->source = source;
 	SpinLockRelease(&other->mutex);
 	if (lost_time)
 		ereport(LOG,
-				(errmsg("the clock of this server's partner or replica has leapt ahead of its own"),
+				(errmsg("the clock of this server's partner has leapt ahead of its own"),
 				 errdetail("This machine may have been paused. Commits wait until its clock has been compared with the other nodes'.")));
 }
 

@@ -3,7 +3,10 @@
  *		What the node can no longer lose, and what to tell a client otherwise.
  *
  * PostgreSQL's own wait for the synchronous replica is not proof.  A client can
- * cancel it, and then gets a success with a warning.
+ * cancel it, and then gets a success with a warning.  And it ends for whoever
+ * matches synchronous_standby_names.  That may be a subscriber or an archiver of
+ * the log, above all under the "*" that Patroni sets when the replica is down.
+ * Neither can be promoted.  So on a node that has replicas, only those count.
  */
 #include "postgres.h"
 
@@ -11,18 +14,24 @@
 
 #include "access/htup_details.h"
 #include "access/xlog.h"
+#include "access/xloginsert.h"
+#include "catalog/pg_control.h"
 #include "funcapi.h"
 #include "libpq/libpq-be.h"
 #include "miscadmin.h"
 #include "replication/syncrep.h"
 #include "replication/walsender.h"
 #include "replication/walsender_private.h"
+#include "storage/pmsignal.h"
+#include "storage/procarray.h"
 #include "tcop/tcopprot.h"
+#include "utils/wait_event.h"
 
 #include "gate/gate.h"
 #include "node/node.h"
 
 #define FIRST_POLL_US 200
+#define LAST_POLL_US 20000
 
 static emit_log_hook_type next_emit_log;
 
@@ -58,9 +67,9 @@ tm_why_not_durable(void)
 	return NULL;
 }
 
-/* How far the synchronous replica has flushed.  With none, there is no limit. */
-XLogRecPtr
-tm_replicated_lsn(void)
+/* How far PostgreSQL's own wait is over.  If it waits for nobody, there is no limit. */
+static XLogRecPtr
+released_lsn(void)
 {
 	XLogRecPtr	lsn;
 
@@ -70,6 +79,91 @@ tm_replicated_lsn(void)
 	lsn = WalSndCtl->lsn[SYNC_REP_WAIT_FLUSH];
 	LWLockRelease(SyncRepLock);
 	return lsn;
+}
+
+/* Only a sender that decodes the log is connected to a database. */
+static bool
+is_physical_sender(pid_t pid)
+{
+	PGPROC	   *proc;
+	bool		physical;
+
+	LWLockAcquire(ProcArrayLock, LW_SHARED);
+	proc = BackendPidGetProcWithLock(pid);
+	physical = proc != NULL && !OidIsValid(proc->databaseId);
+	LWLockRelease(ProcArrayLock);
+	return physical;
+}
+
+/* Notes how far the true replicas have come.  pg_receivewal and pg_basebackup take the log too, but replay none of it. */
+static void
+look_at_replicas(void)
+{
+	for (int i = 0; i < max_wal_senders; i++)
+	{
+		WalSnd	   *sender = &WalSndCtl->walsnds[i];
+		pid_t		pid;
+		XLogRecPtr	flushed;
+
+		if (sender->pid == 0)
+			continue;
+		SpinLockAcquire(&sender->mutex);
+		pid = sender->pid;
+		flushed = sender->sync_standby_priority > 0 && sender->apply != InvalidXLogRecPtr ? sender->flush : InvalidXLogRecPtr;
+		SpinLockRelease(&sender->mutex);
+		if (flushed > tm_get(&tm_shared->on_replica) && is_physical_sender(pid))
+			tm_raise(&tm_shared->on_replica, flushed);
+	}
+}
+
+/* How far the synchronous replica has flushed.  With none, there is no limit. */
+XLogRecPtr
+tm_replicated_lsn(void)
+{
+	XLogRecPtr	released = released_lsn();
+	XLogRecPtr	on_replica;
+
+	if (!tm_require_replica || released == PG_UINT64_MAX)
+		return released;
+	if (tm_get(&tm_shared->on_replica) < released)
+		look_at_replicas();
+	on_replica = tm_get(&tm_shared->on_replica);
+	return Min(released, on_replica);
+}
+
+/*
+ * Follows PostgreSQL's own wait, and says whether the replica has the log up to
+ * "end".  If somebody else has ended that wait, this one takes its place, and can
+ * be cancelled in the same ways.
+ */
+bool
+tm_finish_wait_for_replica(XLogRecPtr end)
+{
+	for (int64 pause = FIRST_POLL_US; end > tm_replicated_lsn(); pause = Min(pause + pause / 8, LAST_POLL_US))
+	{
+		if (end > released_lsn() || ProcDiePending || QueryCancelPending || !PostmasterIsAlive())
+			return false;
+		pgstat_report_wait_start(WAIT_EVENT_SYNC_REP);
+		pg_usleep(pause);
+		pgstat_report_wait_end();
+	}
+	return true;
+}
+
+/* Gives the replica something to acknowledge that is no part of this transaction, and returns its end. */
+XLogRecPtr
+tm_log_for_replica(void)
+{
+	char		nothing = 0;
+	XLogRecPtr	last = XactLastRecEnd;
+	XLogRecPtr	own;
+
+	XLogBeginInsert();
+	XLogRegisterData(&nothing, sizeof(nothing));
+	own = XLogInsert(RM_XLOG_ID, XLOG_NOOP);
+	XactLastRecEnd = last;
+	XLogFlush(own);
+	return own;
 }
 
 /*

@@ -8,14 +8,15 @@
  * crashed then.  So a reply waits until a second machine has heard of the commit,
  * and has said by its own clock that the lease had not ended.  That machine is:
  *
- *	- the synchronous replica, if there is one.  It has the commit, and each of
- *	  its acknowledgements carries its wall clock, so this costs nothing;
- *	- otherwise the node's partner, an agent or coordinator nearby (partner.c);
+ *	- the node's partner, an agent or coordinator nearby (partner.c);
  *	- and if that fails, etcd, through a renewal of the lease (commit/reply.c).
  *
+ * A synchronous replica is no such listener.  A failover tool may promote, rewind
+ * or replace it before anybody has asked what it had.
+ *
  * Another machine's clock means nothing by itself.  So each token of a lease
- * notes how the listeners' clocks stood before etcd was asked, and the lease ends
- * on each of them one duration later.
+ * notes how the partner's clock stood before etcd was asked, and the lease ends
+ * on that clock one duration later.
  *
  * A lease that is granted by hand, with no call of lease_listen(), has no
  * listeners, and its commits wait for none.
@@ -23,14 +24,9 @@
 #include "postgres.h"
 
 #include "access/htup_details.h"
-#include "access/xlog.h"
-#include "access/xloginsert.h"
-#include "catalog/pg_control.h"
 #include "catalog/pg_type.h"
 #include "funcapi.h"
 #include "miscadmin.h"
-#include "replication/walsender.h"
-#include "replication/walsender_private.h"
 #include "utils/array.h"
 #include "utils/builtins.h"
 #include "utils/wait_event.h"
@@ -40,17 +36,7 @@
 /* Once a commit has gone unheard for this long, new writes wait before they commit. */
 #define DEAF_AFTER_US	1000000
 
-/*
- * A token notes a replica's clock from its last message, and the keeper's commits
- * bring four a second.  So by that clock the lease ends up to this much earlier.
- */
-#define REPLICA_LAG_US	400000
-
-/* chrony slews a wall clock by less than one part in so many. */
-#define WALL_CLOCK_GAIN 10
-
-/* A question waits this long for a replica before it wants a renewal too.  Nothing wakes it, so it looks ever less often. */
-#define REPLICA_PATIENCE_US 50000
+/* Nothing wakes a client that asks whether this is the primary, so it looks ever less often. */
 #define FIRST_LOOK_US	100
 #define LAST_LOOK_US	20000
 
@@ -68,81 +54,12 @@ tm_hearing_init(TmHearing *hearing)
 	pg_atomic_init_u64(&hearing->unheard_since, 0);
 	ConditionVariableInit(&hearing->question);
 	SpinLockInit(&hearing->partner_clock.mutex);
-	for (int i = 0; i < TM_MAX_REPLICAS; i++)
-		SpinLockInit(&hearing->replica_clocks[i].mutex);
 }
 
 bool
 tm_hearing_is_required(void)
 {
 	return pg_atomic_read_u32(&tm_shared->hearing.required) != 0;
-}
-
-/* Gives the latest word of the replica behind a WAL sender, if that may be a synchronous one. */
-static bool
-read_replica(int sender, TmReplicaClock *said, XLogRecPtr *flushed)
-{
-	WalSnd	   *replica = &WalSndCtl->walsnds[sender];
-	bool		counts;
-
-	if (replica->pid == 0)
-		return false;
-	SpinLockAcquire(&replica->mutex);
-	counts = replica->pid != 0 && replica->sync_standby_priority > 0 && replica->replyTime != 0;
-	*said = (TmReplicaClock) {sender, replica->pid, replica->replyTime};
-	*flushed = replica->flush;
-	SpinLockRelease(&replica->mutex);
-	return counts;
-}
-
-static void
-note_replicas(TmListeners *listeners)
-{
-	XLogRecPtr	flushed;
-
-	for (int i = 0; i < max_wal_senders && listeners->replica_count < TM_MAX_REPLICAS; i++)
-		if (read_replica(i, &listeners->replicas[listeners->replica_count], &flushed))
-			listeners->replica_count++;
-}
-
-/* Has a replica acknowledged the log up to here, at a time when the lease had not ended by its clock? */
-bool
-tm_replica_has_heard(XLogRecPtr record)
-{
-	const TmListeners *listeners = &tm_shared->hearing.listeners;
-	bool		heard = false;
-
-	if (record == InvalidXLogRecPtr || !tm_has_replica())
-		return false;
-	LWLockAcquire(tm_shared->lock, LW_SHARED);
-	for (int i = 0; i < listeners->replica_count && !heard; i++)
-	{
-		const TmReplicaClock *then = &listeners->replicas[i];
-		TmReplicaClock now;
-		XLogRecPtr	flushed;
-
-		heard = read_replica(then->sender, &now, &flushed) && now.pid == then->pid && flushed >= record &&
-			now.clock - then->clock < listeners->duration;
-	}
-	LWLockRelease(tm_shared->lock);
-	return heard;
-}
-
-/* Compares our clock with those of the replicas that have acknowledged a record, which was logged after a time on the raw clock. */
-void
-tm_hear_replicas_clocks(XLogRecPtr record, int64 logged_after)
-{
-	for (int sender = 0, found = 0; sender < max_wal_senders && found < TM_MAX_REPLICAS; sender++)
-	{
-		TmReplicaClock said;
-		XLogRecPtr	flushed;
-
-		if (!read_replica(sender, &said, &flushed))
-			continue;
-		if (flushed >= record)
-			tm_clock_hear(&tm_shared->hearing.replica_clocks[found], said.pid, WALL_CLOCK_GAIN, said.clock, logged_after);
-		found++;
-	}
 }
 
 /* A lease has started.  The caller holds the lock. */
@@ -154,6 +71,8 @@ tm_hearing_begin(const TmListeners *listeners, int64 serial)
 	/* Grants from two renewers can overtake each other. */
 	if (serial <= tm_get(&tm_shared->redeemed_token))
 		return;
+	if (listeners->partner_secret != hearing->listeners.partner_secret)
+		tm_clock_change_partner(listeners, hearing->listeners.required);
 	hearing->listeners = *listeners;
 	pg_atomic_write_u32(&hearing->required, listeners->required);
 	pg_atomic_write_u64(&hearing->unheard_since, 0);
@@ -175,15 +94,9 @@ tm_note_unheard(int64 since)
 bool
 tm_commits_go_unheard(void)
 {
-	const volatile TmListeners *listeners = &tm_shared->hearing.listeners;
 	int64		since = tm_get(&tm_shared->hearing.unheard_since);
 
-	if (tm_mode() != TM_ARMED)
-		return false;
-	if (unlikely(since != 0) && tm_monotonic() - since >= DEAF_AFTER_US)
-		return true;
-	/* This is read without the lock, since a wrong answer only moves the wait. */
-	return listeners->replica_count > 0 && tm_lease_left() < Min(REPLICA_LAG_US, listeners->duration / 4);
+	return tm_mode() == TM_ARMED && unlikely(since != 0) && tm_monotonic() - since >= DEAF_AFTER_US;
 }
 
 /* A listener's clock shows that the lease has ended. */
@@ -204,22 +117,6 @@ tm_want_renewal(int64 serial)
 	}
 }
 
-/* Gives the replica something to acknowledge that is no part of this transaction, and returns its end. */
-XLogRecPtr
-tm_log_for_replica(void)
-{
-	char		nothing = 0;
-	XLogRecPtr	last = XactLastRecEnd;
-	XLogRecPtr	own;
-
-	XLogBeginInsert();
-	XLogRegisterData(&nothing, sizeof(nothing));
-	own = XLogInsert(RM_XLOG_ID, XLOG_NOOP);
-	XactLastRecEnd = last;
-	XLogFlush(own);
-	return own;
-}
-
 /*
  * A client that asks whether this is the primary commits nothing, but a frozen
  * server must not say yes to it either.  So this waits until a listener has said,
@@ -233,26 +130,18 @@ tm_lease_is_confirmed(int timeout_ms)
 	int64		serial = tm_get(&tm_shared->last_token) + 1;
 	int64		question = 0;
 	int64		patience = 0;
-	XLogRecPtr	record = InvalidXLogRecPtr;
 
 	if (tm_fence_verdict(TM_NEED_OPEN, 0) != TM_ALLOWED)
 		return false;
 	if (tm_mode() != TM_ARMED || !tm_hearing_is_required())
 		return true;
 	if (!tm_commit_awaits_renewal)
-	{
 		question = tm_ask_partner(&patience);
-		if (tm_has_replica())
-		{
-			record = tm_log_for_replica();
-			patience = REPLICA_PATIENCE_US;
-		}
-	}
 	while (tm_fence_verdict(TM_NEED_OPEN, 0) == TM_ALLOWED)
 	{
 		int64		waited = tm_monotonic() - since;
 
-		if ((question != 0 && tm_get(&tm_shared->hearing.answered) >= question) || tm_replica_has_heard(record) ||
+		if ((question != 0 && tm_get(&tm_shared->hearing.answered) >= question) ||
 			tm_get(&tm_shared->redeemed_token) >= serial || tm_mode() == TM_UNENROLLED)
 			return true;
 		if (timeout_ms >= 0 && waited >= (int64) timeout_ms * 1000)
@@ -322,12 +211,12 @@ tm_listen(PG_FUNCTION_ARGS)
 	tm_node_require();
 	text_to_cstring_buffer(PG_GETARG_TEXT_PP(1), listeners.partner, sizeof(listeners.partner));
 	tm_line_set(&listeners.line, text_to_cstring(PG_GETARG_TEXT_PP(5)), PG_GETARG_INT32(6), PG_GETARG_BYTEA_PP(7));
-	note_replicas(&listeners);
 
 	LWLockAcquire(tm_shared->lock, LW_EXCLUSIVE);
 	token = tm_find_token(PG_GETARG_INT64(0));
 	if (token != NULL)
 	{
+		listeners.partner_asked_at = token->raw_noted_at;
 		token->listeners = listeners;
 		token->serial = pg_atomic_add_fetch_u64(&tm_shared->last_token, 1);
 		values[0] = Int64GetDatum(token->serial);

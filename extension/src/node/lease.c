@@ -116,6 +116,17 @@ tm_lease_is_in_doubt(void)
 }
 
 /*
+ * After an aborted switchover, every node ends the old epoch before any opens the next.
+ * That takes a few round trips.  A node that was never told to drain has refused nothing
+ * so far, and no pooler holds its clients.  So its writers wait, for as long as its lease lasts.
+ */
+bool
+tm_fence_is_paused(void)
+{
+	return tm_shared->paused_epoch == tm_get(&tm_shared->sealed_epoch) && tm_lease_left() > 0;
+}
+
+/*
  * The verdict for a write.  It waits while the lease is in doubt, which is at
  * most for the rest of the lease, unless another step puts the next one in doubt
  * too.  A new write also waits while no other machine hears of commits, which ends
@@ -128,10 +139,11 @@ tm_fence_await_verdict(TmNeed need, int stated_epoch)
 	for (;;)
 	{
 		TmVerdict	verdict = tm_fence_verdict(need, stated_epoch);
+		bool		paused = verdict == TM_SEALED && tm_fence_is_paused();
 
-		if (verdict != TM_ALLOWED || need == TM_NEED_NOTHING)
+		if ((verdict != TM_ALLOWED && !paused) || need == TM_NEED_NOTHING)
 			return verdict;
-		if (likely(!tm_lease_is_in_doubt() && (need != TM_NEED_OPEN || !tm_commits_go_unheard())))
+		if (likely(!paused && !tm_lease_is_in_doubt() && (need != TM_NEED_OPEN || !tm_commits_go_unheard())))
 			return verdict;
 		CHECK_FOR_INTERRUPTS();
 		if (ProcDiePending)
@@ -316,7 +328,6 @@ tm_redeem_token(PG_FUNCTION_ARGS)
 	TmToken    *token;
 
 	tm_node_require();
-	tm_require_own_format();
 	if (duration_ms <= 0 || duration_ms > INT_MAX || grid < 1000 || grid > INT_MAX)
 		ereport(ERROR,
 				(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
@@ -352,10 +363,30 @@ tm_void_lease(PG_FUNCTION_ARGS)
 	redeemed.until = 0;
 	LWLockAcquire(tm_shared->lock, LW_EXCLUSIVE);
 	tm_lease_void();
+	if (PG_GETARG_BOOL(0))
+		tm_shared->leaves_reign = true;
 	if (PG_GETARG_BOOL(0) && tm_mode() == TM_UNARMED)
 		pg_atomic_exchange_u32(&tm_shared->mode, TM_ARMED);
 	LWLockRelease(tm_shared->lock);
 	PG_RETURN_VOID();
+}
+
+static void
+seal(int64 epoch, bool pause)
+{
+	tm_node_require();
+	LWLockAcquire(tm_shared->lock, LW_EXCLUSIVE);
+	/* A drain waits for the commits in flight, so they must not wait for it. */
+	if (!pause)
+		tm_shared->paused_epoch = 0;
+	if (epoch > tm_get(&tm_shared->sealed_epoch))
+	{
+		if (pause)
+			tm_shared->paused_epoch = epoch;
+		pg_atomic_exchange_u64(&tm_shared->sealed_epoch, epoch);
+		void_tokens();
+	}
+	LWLockRelease(tm_shared->lock);
 }
 
 /* Refuses new writes in this epoch at once.  The caller makes that durable. */
@@ -363,16 +394,16 @@ PG_FUNCTION_INFO_V1(tm_seal);
 Datum
 tm_seal(PG_FUNCTION_ARGS)
 {
-	int64		epoch = PG_GETARG_INT64(0);
+	seal(PG_GETARG_INT64(0), false);
+	PG_RETURN_VOID();
+}
 
-	tm_node_require();
-	LWLockAcquire(tm_shared->lock, LW_EXCLUSIVE);
-	if (epoch > tm_get(&tm_shared->sealed_epoch))
-	{
-		pg_atomic_exchange_u64(&tm_shared->sealed_epoch, epoch);
-		void_tokens();
-	}
-	LWLockRelease(tm_shared->lock);
+/* The same, but they wait for the next epoch. */
+PG_FUNCTION_INFO_V1(tm_pause_epoch);
+Datum
+tm_pause_epoch(PG_FUNCTION_ARGS)
+{
+	seal(PG_GETARG_INT64(0), true);
 	PG_RETURN_VOID();
 }
 

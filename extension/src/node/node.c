@@ -300,6 +300,8 @@ publish(const TmNode *node, bool with_lease)
 	tm_lease_after_commit(with_lease && node->mode == TM_ARMED);
 	pg_write_barrier();
 	pg_atomic_write_u32(&s->mode, node->mode);
+	pg_write_barrier();
+	s->leaves_reign = false;
 	LWLockRelease(s->lock);
 
 	ConditionVariableBroadcast(&s->progress);

@@ -36,8 +36,6 @@
 #define TM_CEILING_LEAD_US	1000000
 /* Leases that can be in the making at once.  One more voids the oldest token. */
 #define TM_MAX_TOKENS		32
-/* A lease notes the clocks of so many.  A commit that only another has acknowledged waits for a renewal. */
-#define TM_MAX_REPLICAS		8
 #define TM_MAX_OWN_RELATIONS 256
 /* A prime, since the OIDs of like tables lie at even distances. */
 #define TM_TOUCH_STAMPS		16381
@@ -62,14 +60,6 @@ typedef struct TmNode
 	char		name[TM_NAME_SIZE];
 } TmNode;
 
-/* What a replica's wall clock showed in its latest message to a WAL sender. */
-typedef struct TmReplicaClock
-{
-	int			sender;
-	pid_t		pid;
-	TimestampTz clock;
-} TmReplicaClock;
-
 #define TM_MAC_SIZE			PG_SHA256_DIGEST_LENGTH
 #define TM_LINE_ID_SIZE		8
 
@@ -89,18 +79,17 @@ typedef struct TmListeners
 	char		partner[TM_NAME_SIZE];
 	int64		partner_secret; /* 0 if there is no partner */
 	int64		partner_clock;
+	int64		partner_asked_at;	/* on our raw clock, before it read its own */
 	int64		partner_edition;	/* of its notes, which it has synced */
 	int64		patience;		/* for the partner's answer */
 	TmLine		line;
-	int			replica_count;
-	TmReplicaClock replicas[TM_MAX_REPLICAS];
 } TmListeners;
 
-/* What is known of a listener's clock: see compared.c. */
+/* What is known of the partner's clock: see compared.c. */
 typedef struct TmOtherClock
 {
 	slock_t		mutex;
-	int64		source;			/* the partner's secret, or the WAL sender's pid */
+	int64		source;			/* the partner's secret */
 	int64		greatest_lead;
 } TmOtherClock;
 
@@ -119,7 +108,6 @@ typedef struct TmHearing
 	pg_atomic_uint32 sleepers;
 	volatile bool line_is_up;
 	TmOtherClock partner_clock;
-	TmOtherClock replica_clocks[TM_MAX_REPLICAS];
 	ConditionVariable question;
 } TmHearing;
 
@@ -199,8 +187,10 @@ typedef struct TmShared
 	pg_atomic_uint32 enrolment_required;	/* the setting, as the keeper has it */
 	pg_atomic_uint64 reign;
 	pg_atomic_uint64 released_reign;	/* un-enrolled while it held a lease */
+	volatile bool leaves_reign; /* and has yet to commit that; see listen.c */
 	pg_atomic_uint64 epoch;
 	pg_atomic_uint64 sealed_epoch;
+	volatile int64 paused_epoch;	/* sealed, but the next is about to open here */
 	pg_atomic_uint64 lease_wall_until;	/* a TimestampTz; see lease.c */
 	pg_atomic_uint64 lease_raw_until;	/* on the clock that is not slewed */
 	pg_atomic_uint64 lease_until;	/* on the monotonic clock */
@@ -214,11 +204,14 @@ typedef struct TmShared
 	ConditionVariable renewal_wanted;
 	ConditionVariable renewed;	/* or the partner has answered */
 	TmHearing	hearing;
+	pg_atomic_uint64 on_replica;	/* the most that a true replica was seen to have flushed */
+	XLogRecPtr	last_life_end;	/* 0 unless a later start has logged more; see workers/lives.c */
 	volatile bool admitted;		/* etcd has this life as the node's leader */
 	volatile bool started_enrolled; /* see waiver.c */
 	volatile bool waiver_on_disk;
 	pg_atomic_uint64 compared_as;	/* see past/readers.c */
 	pg_atomic_uint64 compared_head;
+	pg_atomic_uint64 readers_until; /* by tm_monotonic, or 0 for no limit */
 	bool		handed_back;	/* see workers/hand_back.c */
 
 	/* These four change only if the database is dropped and made again. */
@@ -309,7 +302,8 @@ extern bool tm_await_ceiling(int64 ts, int timeout_ms);
 /* compared.c */
 extern bool tm_clock_is_compared(void);
 extern void tm_clock_doubt(void);
-extern void tm_clock_hear(TmOtherClock *other, int64 source, int gain, int64 reading, int64 asked_at);
+extern void tm_clock_change_partner(const TmListeners *next, bool had_lease);
+extern void tm_hear_partners_clock(int64 secret, int64 reading, int64 asked_at);
 
 /* durable.c */
 
@@ -320,6 +314,8 @@ extern void tm_durable_init(void);
 extern bool tm_has_replica(void);
 extern const char *tm_why_not_durable(void);
 extern XLogRecPtr tm_replicated_lsn(void);
+extern bool tm_finish_wait_for_replica(XLogRecPtr end);
+extern XLogRecPtr tm_log_for_replica(void);
 extern void tm_cut_off_client(const char *why);
 
 /* flights.c */
@@ -329,19 +325,17 @@ extern PGPROC *tm_flight_below(int64 limit);
 extern bool tm_is_logged(TransactionId xid);
 
 /* format.c */
-extern void tm_require_own_format(void);
+extern void tm_format_init(void);
+extern bool tm_catalog_updated(void);
 
 /* hearing.c */
 extern void tm_hearing_init(TmHearing *hearing);
 extern void tm_hearing_begin(const TmListeners *listeners, int64 serial);
-extern bool tm_replica_has_heard(XLogRecPtr record);
-extern void tm_hear_replicas_clocks(XLogRecPtr record, int64 logged_after);
 extern void tm_note_unheard(int64 since);
 extern void tm_note_lease_overdue(void);
 extern bool tm_commits_go_unheard(void);
 extern bool tm_hearing_is_required(void);
 extern void tm_want_renewal(int64 serial);
-extern XLogRecPtr tm_log_for_replica(void);
 extern bool tm_lease_is_confirmed(int timeout_ms);
 
 /* line.c */
@@ -353,13 +347,13 @@ extern bool tm_line_is_answered(bool wait);
 extern bool tm_is_our_login(const char *name);
 extern bool tm_mac(const void *key, size_t key_size, const void *text, size_t size, uint8 mac[TM_MAC_SIZE]);
 extern bool tm_sign_note(int64 reign, int64 life, int64 through, Oid lives, int64 *signature);
-extern void tm_hear_partners_clock(int64 secret, int64 reading, int64 asked_at);
 extern int64 tm_ask_partner(int64 *patience);
 
 /* lease.c */
 extern TmToken *tm_find_token(int64 value);
 extern TmVerdict tm_fence_verdict(TmNeed need, int stated_epoch);
 extern int64 tm_lease_left(void);
+extern bool tm_fence_is_paused(void);
 extern bool tm_lease_is_in_doubt(void);
 extern TmVerdict tm_fence_await_verdict(TmNeed need, int stated_epoch);
 extern void tm_fence_check(TmNeed need);
@@ -443,6 +437,7 @@ pg_noreturn extern void tm_stall_refuse(void);
 extern struct config_generic *tm_find_setting(const char *name);
 extern void tm_waiver_follow(VariableSetStmt *change);
 extern void tm_waiver_share(void);
+extern const char *tm_show_missing_waiver_note(void);
 extern bool tm_is_waived(TmMode mode);
 
 /* xid_epoch.c */

@@ -35,9 +35,6 @@
 /* The call holds a snapshot, so it returns after this long even if nothing is committed. */
 #define LONGEST_CALL_MS	200
 
-/* The partner's clock is a raw one too, and no quartz gains one part in so many. */
-#define RAW_CLOCK_GAIN	1000
-
 /* HMAC-SHA-256.  It is used after a commit, so its context belongs to no transaction. */
 bool
 tm_mac(const void *key, size_t key_size, const void *text, size_t size, uint8 mac[TM_MAC_SIZE])
@@ -130,12 +127,6 @@ is_partner(int64 secret, int64 clock, bool *in_time)
 	*in_time = clock < listeners->partner_clock + listeners->duration;
 	LWLockRelease(tm_shared->lock);
 	return named;
-}
-
-void
-tm_hear_partners_clock(int64 secret, int64 reading, int64 asked_at)
-{
-	tm_clock_hear(&tm_shared->hearing.partner_clock, secret, RAW_CLOCK_GAIN, reading, asked_at);
 }
 
 static void

@@ -93,6 +93,25 @@ note_end_of_waiver(void)
 	(void) fsync_fname_ext(path, true, false, WARNING);
 }
 
+/*
+ * Gives the file's path if this server has been given a waiver, and the file is not
+ * there though the waiver has ended, or could not be made when it does.  Else "".
+ * It is shown as a setting, because "tidemark init" asks before there is an extension.
+ */
+const char *
+tm_show_missing_waiver_note(void)
+{
+	static char path[MAXPGPATH];
+	char		folder[MAXPGPATH];
+
+	path_of_note(path);
+	if (!is_set_by_alter_system() || access(path, F_OK) == 0)
+		return "";
+	strlcpy(folder, path, sizeof(folder));
+	get_parent_directory(folder);
+	return tm_require_enrolment || access(folder, W_OK) != 0 ? path : "";
+}
+
 /* After ALTER SYSTEM has succeeded. */
 void
 tm_waiver_follow(VariableSetStmt *change)

@@ -98,10 +98,16 @@ identify_raise(uint8 info)
 	return "RAISE_XID_EPOCH";
 }
 
+/* We log no pages.  But only a manager with this may be named in wal_consistency_checking: see internal/database/workers.go. */
+static void
+mask_nothing(char *page, BlockNumber block)
+{
+}
+
 void
 tm_xid_epoch_init(void)
 {
-	static RmgrData manager = {.rm_name = "tidemark",.rm_redo = redo_raise,.rm_desc = describe_raise,.rm_identify = identify_raise};
+	static RmgrData manager = {.rm_name = "tidemark",.rm_redo = redo_raise,.rm_desc = describe_raise,.rm_identify = identify_raise,.rm_mask = mask_nothing};
 
 	RegisterCustomRmgr(TM_RMGR_ID, &manager);
 }

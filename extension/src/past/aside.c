@@ -17,6 +17,7 @@
 #include "access/genam.h"
 #include "access/htup_details.h"
 #include "access/table.h"
+#include "access/toast_internals.h"
 #include "access/xact.h"
 #include "catalog/dependency.h"
 #include "catalog/heap.h"
@@ -73,7 +74,7 @@ create_holder(Relation rel, int64 id)
 		if (OidIsValid(attribute->attcollation))
 			attribute->attcollation = C_COLLATION_OID;
 	}
-	holder.objectId = heap_create_with_catalog(psprintf("set_aside_" INT64_FORMAT, id), tm_own_schema(),
+	holder.objectId = heap_create_with_catalog(psprintf(TM_HOLDER_PREFIX INT64_FORMAT, id), tm_own_schema(),
 											   rel->rd_rel->reltablespace, InvalidOid, InvalidOid, InvalidOid,
 											   BOOTSTRAP_SUPERUSERID, HEAP_TABLE_AM_OID, desc, NIL, RELKIND_RELATION,
 											   RELPERSISTENCE_PERMANENT, false, false, ONCOMMIT_NOOP, (Datum) 0,
@@ -125,14 +126,12 @@ unlock_new_relation(Oid relid)
 			UnlockRelationOid(relid, mode);
 }
 
+/* A REINDEX CONCURRENTLY that was interrupted leaves an invalid one beside it. */
 static Oid
 index_of_toast(Oid toast)
 {
-	Relation	rel = table_open(toast, AccessExclusiveLock);
-	Oid			index = linitial_oid(RelationGetIndexList(rel));
-
-	table_close(rel, NoLock);
-	return index;
+	LockRelationOid(toast, AccessExclusiveLock);
+	return toast_get_valid_index(toast, AccessShareLock);
 }
 
 /* Stored values point to their TOAST table by its OID, so that table itself changes hands, and its former owner gets another. */
@@ -156,6 +155,34 @@ hand_over_toast(Oid toast, Relation rel, Oid holder)
 	}
 }
 
+/*
+ * The value of a column in rows that are older than it is kept in an array, which names
+ * its type.  For a domain the holder has the base type, since the domain may be dropped.
+ */
+static void
+relabel_missing_values(Oid holder, int natts)
+{
+	Relation	catalog = table_open(AttributeRelationId, RowExclusiveLock);
+	int			field = Anum_pg_attribute_attmissingval;
+
+	CommandCounterIncrement();
+	for (AttrNumber attnum = 1; attnum <= natts; attnum++)
+	{
+		HeapTuple	row = SearchSysCacheCopyAttNum(holder, attnum);
+		bool		isnull = true;
+		Datum		value = row != NULL ? heap_getattr(row, field, RelationGetDescr(catalog), &isnull) : 0;
+		ArrayType  *array = isnull ? NULL : DatumGetArrayTypePCopy(value);
+
+		if (array == NULL || ARR_ELEMTYPE(array) == ((Form_pg_attribute) GETSTRUCT(row))->atttypid)
+			continue;
+		ARR_ELEMTYPE(array) = ((Form_pg_attribute) GETSTRUCT(row))->atttypid;
+		value = PointerGetDatum(array);
+		CatalogTupleUpdate(catalog, &row->t_self, heap_modify_tuple_by_cols(row, RelationGetDescr(catalog), 1, &field, &value, &isnull));
+	}
+	table_close(catalog, RowExclusiveLock);
+	CommandCounterIncrement();
+}
+
 void
 tm_set_aside(Relation rel, int64 u)
 {
@@ -173,6 +200,10 @@ tm_set_aside(Relation rel, int64 u)
 			 (TmArgument[]) {id, {INT8OID, Int64GetDatum(u)}, {OIDOID, ObjectIdGetDatum(RelationGetRelid(rel))}});
 	tm_query("SELECT tidemark.note_set_aside($1, $2, $3)", false, 3,
 			 (TmArgument[]) {id, {OIDOID, ObjectIdGetDatum(holder)}, {OIDARRAYOID, tm_needs_of(layout)}});
+	/* The table's row security does not cover the holder, so pg_stats must have no sample of its rows. */
+	tm_query("WITH hidden AS (UPDATE pg_attribute SET attstattarget = 0 WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped) SELECT NULL::text",
+			 false, 1, &(TmArgument) {OIDOID, ObjectIdGetDatum(holder)});
+	relabel_missing_values(holder, RelationGetNumberOfAttributes(rel));
 	unlock_new_relation(holder);
 	tm_build_indexes(rel);
 	pgstat_count_truncate(rel);
@@ -226,9 +257,9 @@ tidemark_removals(PG_FUNCTION_ARGS)
 	return (Datum) 0;
 }
 
-/* Types and functions draw their OIDs from one counter.  If two were equal all the same, a holder would only go early. */
+/* For a type that is about to go, or to print its values otherwise. */
 static void
-release_object(Oid object)
+release_type(Oid object)
 {
 	Oid			index = object >= FirstNormalObjectId ? get_relname_relid("set_aside_needs_pkey", tm_own_schema()) : InvalidOid;
 	Relation	needs;
@@ -252,8 +283,11 @@ release_object(Oid object)
 static void
 on_object_access(ObjectAccessType access, Oid class, Oid object, int column, void *arg)
 {
+	ListCell   *cell;
+
 	if (access == OAT_DROP && (class == TypeRelationId || class == ProcedureRelationId))
-		release_object(object);
+		foreach(cell, class == TypeRelationId ? list_make1_oid(object) : tm_types_needing(object))
+			release_type(lfirst_oid(cell));
 	if (next_object_access)
 		next_object_access(access, class, object, column, arg);
 }
@@ -270,7 +304,7 @@ on_process_utility(PlannedStmt *statement, const char *sql, bool read_only_tree,
 		Oid			type = typenameTypeId(NULL, makeTypeNameFromNameList(alter->typeName));
 
 		check_object_ownership(GetUserId(), OBJECT_TYPE, (ObjectAddress) {TypeRelationId, type, 0}, NULL, NULL);
-		release_object(type);
+		release_type(type);
 	}
 	(next_process_utility ? next_process_utility : standard_ProcessUtility)
 		(statement, sql, read_only_tree, context, params, environment, dest, completion);

@@ -58,9 +58,11 @@ typedef struct Reading
 	bool		snapshot_serves;
 	Datum		condition;		/* 0, or what the query wants of a row: see condition.c */
 	Datum		values;
+	bool		only_leakproof;
 	MemoryContext memory;
 
 	/* Who shares it: one call of at() in one execution of a query. */
+	int			holders;		/* the calls of the two halves that have it in fn_extra */
 	MemoryContext query;
 	int32		site;
 	Oid			user;
@@ -192,9 +194,28 @@ unlink_reading(void *reading)
 	dlist_delete(&((Reading *) reading)->link);
 }
 
+static bool
+is_asked_for(Reading *reading, FunctionCallInfo fcinfo, Oid relid, Datum condition, Datum values)
+{
+	return reading->query == fcinfo->flinfo->fn_mcxt && reading->site == PG_GETARG_INT32(2) &&
+		reading->relid == relid && reading->d == PG_GETARG_INT64(1) && reading->user == GetUserId() &&
+		tm_is_same_value(reading->condition, condition) && tm_is_same_value(reading->values, values);
+}
+
+static Reading *
+hold(Reading *reading, FunctionCallInfo fcinfo)
+{
+	reading->holders++;
+	return fcinfo->flinfo->fn_extra = reading;
+}
+
 /*
  * The reading for the arguments (table, d, site, ..., condition, values, family).
- * A site has one at a time.
+ *
+ * The planner may copy a site, as it does with a WITH query that is used twice, and
+ * the copies may take turns at different sync points.  A scan needs the same reading
+ * to its end, since that knows which of equal rows it has hidden.  So each call holds
+ * its reading until its own arguments change, and the last to let go frees it.
  */
 static Reading *
 shared_reading(FunctionCallInfo fcinfo)
@@ -204,19 +225,19 @@ shared_reading(FunctionCallInfo fcinfo)
 	bool		keyed = !PG_ARGISNULL(key_at) && !PG_ARGISNULL(key_at + 1);
 	Datum		condition = keyed ? PG_GETARG_DATUM(key_at) : 0;
 	Datum		values = keyed ? PG_GETARG_DATUM(key_at + 1) : 0;
-	Reading    *reading;
+	Reading    *reading = fcinfo->flinfo->fn_extra;
 	dlist_iter	each;
 
+	if (reading != NULL && is_asked_for(reading, fcinfo, relid, condition, values))
+		return reading;
+	fcinfo->flinfo->fn_extra = NULL;
+	if (reading != NULL && --reading->holders == 0)
+		MemoryContextDelete(reading->memory);
 	dlist_foreach(each, &shared_readings)
 	{
 		reading = dlist_container(Reading, link, each.cur);
-		if (reading->query != fcinfo->flinfo->fn_mcxt || reading->site != PG_GETARG_INT32(2))
-			continue;
-		if (reading->relid == relid && reading->d == PG_GETARG_INT64(1) && reading->user == GetUserId() &&
-			tm_is_same_value(reading->condition, condition) && tm_is_same_value(reading->values, values))
-			return reading;
-		MemoryContextDelete(reading->memory);
-		break;
+		if (is_asked_for(reading, fcinfo, relid, condition, values))
+			return hold(reading, fcinfo);
 	}
 	reading = open_reading(relid, PG_GETARG_INT64(1), fcinfo->flinfo->fn_mcxt);
 	if (!PG_ARGISNULL(key_at + 2) && PG_GETARG_INT64(key_at + 2) != reading->family)
@@ -230,12 +251,13 @@ shared_reading(FunctionCallInfo fcinfo)
 
 		reading->condition = datumCopy(condition, false, -1);
 		reading->values = datumCopy(values, false, -1);
+		reading->only_leakproof = tm_rights_may_have_lapsed(relid, reading->u);
 		MemoryContextSwitchTo(caller);
 	}
 	reading->unlink = (MemoryContextCallback) {unlink_reading, reading};
 	MemoryContextRegisterResetCallback(reading->memory, &reading->unlink);
 	dlist_push_head(&shared_readings, &reading->link);
-	return reading;
+	return hold(reading, fcinfo);
 }
 
 static tm_multiset_hash *
@@ -249,7 +271,8 @@ shared_net(Reading *reading, Member *member, Relation rel)
 
 		member->hidden = hash_create("tidemark hidden rows", 64, &tids, HASH_ELEM | HASH_BLOBS | HASH_CONTEXT);
 		member->net = tm_filtered_net(tm_require_layout(rel), reading->u, GetActiveSnapshot(), reading->condition == 0 ? NULL :
-									  tm_begin_filter(TextDatumGetCString(reading->condition), DatumGetHeapTupleHeader(reading->values), reading->relid, rel));
+									  tm_begin_filter(TextDatumGetCString(reading->condition), DatumGetHeapTupleHeader(reading->values), reading->relid, rel,
+													  reading->only_leakproof));
 		tm_restore_settings(level);
 		MemoryContextSwitchTo(caller);
 	}

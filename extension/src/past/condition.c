@@ -8,7 +8,9 @@
  * history is tested against them.  An image stays whenever there is any doubt.
  *
  * Those parts must not run an application's code, since they also meet versions of
- * rows that the reader may never have been allowed to see.
+ * rows that the reader may never have been allowed to see.  A built-in function can
+ * quote such a version too, in an error or a notice.  So unless the reader is known to
+ * have had its rights all the time since the sync point, only leakproof parts are used.
  */
 #include "postgres.h"
 
@@ -126,8 +128,13 @@ usable_parts(Node *clause, int number, bool must_be_strict, List **values)
 			lfirst(cell) = take_out(lfirst(cell), &with_own);
 	if (depends_on_settings(clause))
 		return NIL;
+	clause = take_out_parameters(clause, &with_own);
+
+	/* The values travel as one row.  Only the parser checks a row's width, and the executor overwrites memory for a wider one. */
+	if (list_length(with_own) > MaxTupleAttributeNumber)
+		return NIL;
 	*values = with_own;
-	return list_make1(take_out_parameters(clause, values));
+	return list_make1(clause);
 }
 
 /* A row that is missing from an outer join leaves NULLs in its place, and those may pass the clause. */
@@ -190,7 +197,7 @@ fill_in(Node *node, Binding *binding)
 
 /* For one member of the table that the query names. */
 TmFilter *
-tm_begin_filter(const char *condition, HeapTupleHeader values, Oid root, Relation member)
+tm_begin_filter(const char *condition, HeapTupleHeader values, Oid root, Relation member, bool only_leakproof)
 {
 	TmFilter   *filter = palloc0(sizeof(TmFilter));
 	ListCell   *cell;
@@ -202,6 +209,8 @@ tm_begin_filter(const char *condition, HeapTupleHeader values, Oid root, Relatio
 		Binding		binding = {root, RelationGetRelid(member), values};
 		Part	   *part = palloc(sizeof(Part));
 
+		if (only_leakproof && contain_leaked_vars(lfirst(cell)))
+			continue;
 		part->test = ExecInitQual(list_make1(expression_planner((Expr *) fill_in(lfirst(cell), &binding))), NULL);
 		part->attnums = binding.attnums;
 		filter->parts = lappend(filter->parts, part);

@@ -42,11 +42,11 @@ count_image(void *net, TmBytes image, int64 count)
 
 /* As tm_net_since, but each image keeps the columns of its own time. */
 static tm_multiset_hash *
-exact_net(int64 table_id, int64 u, Snapshot snapshot)
+exact_net(int64 table_id, int64 u, Snapshot snapshot, bool takes_cut_values)
 {
 	tm_multiset_hash *net = tm_multiset_create(CurrentMemoryContext, 256, NULL);
 
-	tm_read_whole_history(table_id, u, snapshot, &(TmImageSink) {.count = count_image,.arg = net});
+	tm_read_whole_history(table_id, u, snapshot, &(TmImageSink) {.count = count_image,.arg = net,.takes_cut_values = takes_cut_values});
 	return net;
 }
 
@@ -55,7 +55,7 @@ Datum
 tidemark_net_since(PG_FUNCTION_ARGS)
 {
 	ReturnSetInfo *result = (ReturnSetInfo *) fcinfo->resultinfo;
-	tm_multiset_hash *net = exact_net(PG_GETARG_INT64(0), PG_GETARG_INT64(1), GetActiveSnapshot());
+	tm_multiset_hash *net = exact_net(PG_GETARG_INT64(0), PG_GETARG_INT64(1), GetActiveSnapshot(), true);
 	TmBytes		absent = {NULL, 0};
 	tm_multiset_iterator iterator;
 	TmCounted  *counted;
@@ -150,12 +150,10 @@ tidemark_former_rows(PG_FUNCTION_ARGS)
 	deconstruct_array(PG_GETARG_ARRAYTYPE_P(3), TEXTOID, -1, false, TYPALIGN_INT, &names, NULL, &nnames);
 	births = texts_of(PG_GETARG_ARRAYTYPE_P(4), nids);
 	InitMaterializedSRF(fcinfo, MAT_SRF_USE_EXPECTED_DESC);
+	tm_require_dropped_values(PG_GETARG_INT64(0), rel, PG_GETARG_INT64(1), snapshot);
 	if (live != NULL)
-	{
-		tm_require_dropped_values(live, PG_GETARG_INT64(1));
 		tm_show_dropped_columns(live, PG_GETARG_INT64(1));
-	}
-	past = tm_past_begin(live, exact_net(PG_GETARG_INT64(0), PG_GETARG_INT64(1), snapshot));
+	past = tm_past_begin(live, exact_net(PG_GETARG_INT64(0), PG_GETARG_INT64(1), snapshot, false));
 
 	caller = MemoryContextSwitchTo(per_row);
 	while (tm_past_next(past))

@@ -284,6 +284,22 @@ tm_fresh_snapshot(int64 u)
 }
 
 /*
+ * A copy or a refill begins by truncating batches, history and the tables that go with
+ * them, in one transaction.  An older snapshot then finds them all empty, and would take
+ * the present rows for the past ones.  A read holds no lock on them between its steps.
+ * So it calls this after it has read history: if the batches are still there, that was too.
+ */
+void
+tm_check_history_kept(Snapshot snapshot, int64 u)
+{
+	if (first_batch_from(0, snapshot) == NULL && tm_altered_after(snapshot, tm_own_relid("batches")))
+		ereport(ERROR,
+				(errcode(ERRCODE_SNAPSHOT_TOO_OLD),
+				 errmsg("cannot read at U = " INT64_FORMAT ", because a new copy of this node has begun", u),
+				 errhint("Use \"tidemark restore\" to get it from the archive.")));
+}
+
+/*
  * Waits until this session's catalogs show the schema changes of batch u.  Its
  * marker can arrive before it has committed, and a commit is visible a moment
  * before it tells other sessions to refresh their caches and frees its locks.

@@ -157,11 +157,10 @@ trail_of(Reader *reader, TmBytes image)
 	return hash_search(reader->trails, &outline, HASH_FIND, NULL);
 }
 
-/* Ends the trail that leads to this image, if any.  Gives the images that lack a value even with this one's. */
+/* Ends a trail, if there is one, at this image.  Gives the images that lack a value even with this one's. */
 static List *
-end_trail(Reader *reader, TmBytes image)
+end_trail(Reader *reader, Trail *found, TmBytes image)
 {
-	Trail	   *found = trail_of(reader, image);
 	Trail		trail;
 	List	   *waiting = NIL;
 	ListCell   *cell;
@@ -216,7 +215,7 @@ read_delta(const char *data, int length, void *arg)
 
 	while (tm_next_pair(&delta, &old, &new))
 	{
-		List	   *waiting = end_trail(reader, old);
+		List	   *waiting = end_trail(reader, trail_of(reader, old), old);
 		Trail	   *other;
 
 		waiting = pass_on(reader, waiting, old, -1);
@@ -228,16 +227,20 @@ read_delta(const char *data, int length, void *arg)
 	}
 }
 
-/* Resets the current memory context. */
+/* "sought" is the outline whose key led to the row, if any.  Resets the current memory context. */
 static void
-meet_stored_row(Reader *reader, TmLayout *layout, TupleTableSlot *slot)
+meet_stored_row(Reader *reader, TmLayout *layout, TupleTableSlot *slot, TmBytes sought)
 {
 	StringInfoData image;
+	TmBytes		stored;
 
 	initStringInfo(&image);
 	tm_fill_missing(layout, slot);
 	tm_put_image(&image, layout, tm_row_of(slot));
-	end_trail(reader, contents_of(&image));
+	stored = contents_of(&image);
+	if (sought.data == NULL || !reader->sink->takes_cut_values || !tm_bytes_equal(filled(reader, sought, stored), stored))
+		sought = stored;
+	end_trail(reader, trail_of(reader, sought), stored);
 	MemoryContextReset(CurrentMemoryContext);
 }
 
@@ -280,7 +283,7 @@ look_up_rows(Reader *reader, TmScan *scan, Relation index, MemoryContext per_row
 		if (seek(lookup, scan->layout, tm_bytes_of(lfirst(cell))) && index_getnext_slot(lookup, ForwardScanDirection, scan->slot))
 		{
 			MemoryContextSwitchTo(per_row);
-			meet_stored_row(reader, scan->layout, scan->slot);
+			meet_stored_row(reader, scan->layout, scan->slot, tm_bytes_of(lfirst(cell)));
 			MemoryContextSwitchTo(reader->memory);
 		}
 	}
@@ -307,7 +310,7 @@ end_trails_in(Reader *reader, Relation rel, int64 u, Snapshot snapshot)
 	}
 	MemoryContextSwitchTo(per_row);
 	while (has_trails(reader) && tm_scan_next(scan))
-		meet_stored_row(reader, scan->layout, scan->slot);
+		meet_stored_row(reader, scan->layout, scan->slot, (TmBytes) {NULL, 0});
 	tm_scan_end(scan);
 	tm_restore_settings(level);
 	MemoryContextSwitchTo(caller);
@@ -322,11 +325,13 @@ tm_read_whole_history(int64 table_id, int64 u, Snapshot snapshot, TmImageSink *s
 	initStringInfo(&reader.outline);
 	initStringInfo(&reader.filled);
 	tm_read_history(table_id, u, snapshot, read_delta, &reader);
+	tm_check_history_kept(snapshot, u);
 	if (has_trails(&reader))
 	{
 		Relation	rel = tm_open_table(table_id, AccessShareLock);
 
 		end_trails_in(&reader, rel, u, snapshot);
+		tm_check_history_kept(snapshot, u);
 		if (has_trails(&reader))
 			tm_lacks_added_row(rel);
 		table_close(rel, NoLock);

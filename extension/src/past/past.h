@@ -41,6 +41,10 @@ extern void tm_bound_init(void);
 extern void tm_note_session_start(void);
 extern void tm_check_bound_type(Oid relid);
 
+/* carried.c */
+extern bool tm_is_from_another_reign(Snapshot snapshot);
+extern void tm_note_imported_snapshot(void);
+
 /* collations.c */
 
 /* Whether the database uses a collation whose recorded version is not its library's. */
@@ -50,7 +54,7 @@ extern bool tm_collations_outdated(void);
 typedef struct TmFilter TmFilter;
 
 extern List *tm_condition_arguments(Query *query, int number);
-extern TmFilter *tm_begin_filter(const char *condition, HeapTupleHeader values, Oid root, Relation member);
+extern TmFilter *tm_begin_filter(const char *condition, HeapTupleHeader values, Oid root, Relation member, bool only_leakproof);
 extern bool tm_may_pass_filter(TmFilter *filter, TmBytes image);
 
 /* moment.c */
@@ -66,6 +70,7 @@ extern void tm_check_batch_readable(int64 u);
 extern void tm_check_quarantine(int64 table_id, int64 u);
 extern bool tm_snapshot_serves(Snapshot snapshot, int64 u, List *relids);
 extern Snapshot tm_fresh_snapshot(int64 u);
+extern void tm_check_history_kept(Snapshot snapshot, int64 u);
 extern void tm_await_catalogs(int64 u);
 
 /* naming.c */
@@ -79,6 +84,7 @@ typedef struct TmImageSink
 	void		(*count) (void *arg, TmBytes image, int64 count);
 	bool		(*wants) (void *arg, TmBytes image);	/* may be NULL; is also shown images that omit values */
 	void	   *arg;
+	bool		takes_cut_values;	/* an omitted value that damage has made small is no error, so that a repair can find it */
 } TmImageSink;
 
 /* Counts the images that a table's history above u has added and removed, with the values that it omits. */
@@ -112,6 +118,7 @@ extern bool tm_is_call_of_at(Node *node);
 
 /* May the node have published a sync point above the U that this snapshot reaches? */
 extern bool tm_may_be_behind_ledger(Snapshot snapshot, int64 reached);
+extern bool tm_comparison_has_lapsed(void);
 
 /* rewrites.c */
 extern void tm_rewrites_init(void);
@@ -127,6 +134,9 @@ extern void tm_save_values_needing(Oid object);
 
 /* Raises an error unless the current role, which may read the table now, also could at batch u. */
 extern void tm_check_former_rights(Oid relid, int64 u);
+
+/* For a role that has passed that check: may it have lacked the right at some time in between? */
+extern bool tm_rights_may_have_lapsed(Oid relid, int64 u);
 
 extern void tm_note_rights_before(Node *tree, int64 u);
 extern void tm_note_rights_after(Node *tree, int64 u);

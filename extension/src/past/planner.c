@@ -123,6 +123,27 @@ columns_still_match(Query *query, int number, TupleDesc desc)
 	return true;
 }
 
+/*
+ * A query that writes or locks rows keeps a copy of each row of a subquery, as a
+ * record.  PostgreSQL confuses that with the same row as a value of the table's type.
+ */
+static bool
+needs_whole_row_twice(Query *query, int number)
+{
+	ListCell   *cell;
+
+	if (query->commandType == CMD_SELECT && query->rowMarks == NIL)
+		return false;
+	foreach(cell, pull_vars_of_level((Node *) query, 0))
+	{
+		Var		   *var = lfirst(cell);
+
+		if (IsA(var, Var) && var->varno == number && var->varattno == InvalidAttrNumber)
+			return true;
+	}
+	return false;
+}
+
 /* The replacement, with 0 for D.  Dropped columns keep their places. */
 static Query *
 parse_union(Relation rel, int site)
@@ -229,7 +250,7 @@ replace_calls(Node *node, int *sites)
 	{
 		FuncExpr   *call = call_of_at(lfirst(cell));
 
-		if (call != NULL)
+		if (call != NULL && !needs_whole_row_twice(query, foreach_current_index(cell) + 1))
 			replace_call(query, foreach_current_index(cell) + 1, call, sites);
 	}
 	return query_tree_walker(query, replace_calls, sites, 0);

@@ -8,6 +8,10 @@
  * agent has read the ledger's head and the server has applied that.  The head is
  * kept in shared memory, which no old disk can bring back, and which a replica
  * can write too.  whole.c refuses the reads.
+ *
+ * If its node has another server, sync points can go on without this one at any
+ * time, and it may not hear of that.  So there the comparison holds only for a short
+ * time, which the agent keeps extending.
  */
 #include "postgres.h"
 
@@ -39,10 +43,24 @@ follows_ledger(Snapshot snapshot)
 		tm_only_row_column_in(snapshot, "pins", "follows_ledger", &value) && DatumGetBool(value);
 }
 
+static bool
+is_out_of_date(void)
+{
+	int64		until = tm_get(&tm_shared->readers_until);
+
+	return until != 0 && tm_monotonic() > until;
+}
+
+bool
+tm_comparison_has_lapsed(void)
+{
+	return is_out_of_date() && follows_ledger(NULL);
+}
+
 bool
 tm_may_be_behind_ledger(Snapshot snapshot, int64 reached)
 {
-	bool		compared = tm_get(&tm_shared->compared_as) == present_standing();
+	bool		compared = !is_out_of_date() && tm_get(&tm_shared->compared_as) == present_standing();
 
 	pg_read_barrier();
 	return (!compared || reached < tm_get(&tm_shared->compared_head)) && follows_ledger(snapshot);
@@ -62,6 +80,14 @@ tm_admit_readers(PG_FUNCTION_ARGS)
 		pg_write_barrier();
 		pg_atomic_write_u64(&tm_shared->compared_as, standing);
 	}
+	PG_RETURN_VOID();
+}
+
+PG_FUNCTION_INFO_V1(tm_limit_readers);
+Datum
+tm_limit_readers(PG_FUNCTION_ARGS)
+{
+	pg_atomic_write_u64(&tm_shared->readers_until, PG_GETARG_INT64(0));
 	PG_RETURN_VOID();
 }
 

@@ -92,7 +92,7 @@ has_altered_column(Relation rel)
 }
 
 static void
-save_values(Relation rel)
+save_values(Relation rel, bool for_rewrite)
 {
 	TmSaver    *saver = tm_begin_saving(rel);
 	TmForm	   *form = NULL;
@@ -103,7 +103,7 @@ save_values(Relation rel)
 	foreach(cell, forms)
 		if (((TmForm *) lfirst(cell))->layout->id == tm_require_layout(rel)->id)
 			form = lfirst(cell);
-	if (form == NULL && has_altered_column(rel))
+	if (for_rewrite && form == NULL && has_altered_column(rel))
 		tm_lose_dropped_values(rel, saver); /* an operator is altering the standby's table */
 	else
 		tm_save_all_dropped_values(rel, form);
@@ -121,7 +121,7 @@ tidemark_save_dropped_values(PG_FUNCTION_ARGS)
 		if (RelationGetNamespace(rel) == tm_own_schema())
 			tm_save_all_dropped_values(rel, NULL);
 		else
-			save_values(rel);
+			save_values(rel, false);
 		table_close(rel, NoLock);
 	}
 	PG_RETURN_VOID();
@@ -159,7 +159,7 @@ on_object_access(ObjectAccessType access, Oid class, Oid object, int column, voi
 		return;
 	rel = table_open(rewritten, NoLock);
 	if (tm_layout(rel) != NULL)
-		save_values(rel);
+		save_values(rel, true);
 	table_close(rel, NoLock);
 }
 

@@ -176,3 +176,14 @@ tm_check_former_rights(Oid relid, int64 u)
 				 errdetail_internal("%s", TextDatumGetCString(lacked)),
 				 errhint("Read at a later sync point, or have a superuser grant tidemark.rows_at(), which reads everything.")));
 }
+
+/* A right that was taken away must have been given again since, and each such statement is noted. */
+bool
+tm_rights_may_have_lapsed(Oid relid, int64 u)
+{
+	TmArgument	args[] = {{OIDOID, ObjectIdGetDatum(relid)}, {OIDOID, ObjectIdGetDatum(get_rel_namespace(relid))}, {INT8OID, Int64GetDatum(u)}};
+
+	return !superuser() &&
+		tm_query("SELECT CASE WHEN EXISTS (SELECT FROM tidemark.former_readers WHERE relid IN ($1, $2, 0) AND u > $3)"
+				 " OR EXISTS (SELECT FROM tidemark.new_memberships WHERE u > $3) THEN 'widened' END", true, lengthof(args), args) != 0;
+}

@@ -25,7 +25,10 @@
  * its snapshot, and a plain read within it fails if that is torn.  To make that
  * rare, it too waits briefly if it calls a function that is not ours.
  *
- * journal/Y1-whole-transactions-on-the-standby.md has the other designs.
+ * A transaction can outlive a handoff.  So a snapshot that has been read with is noted
+ * on either side, and one from another reign is looked at on a primary too.
+ *
+ * journal/bugs/Y1-whole-transactions-on-the-standby.md has the other designs.
  */
 #include "postgres.h"
 
@@ -54,6 +57,7 @@
 #include "utils/syscache.h"
 #include "utils/wait_event.h"
 
+#include "commit/commit.h"
 #include "gate/gate.h"
 #include "node/node.h"
 #include "past/past.h"
@@ -110,18 +114,48 @@ is_pinned(Snapshot snapshot)
 	return false;
 }
 
+/*
+ * Notes that a snapshot must never be moved on again.  A statement's own is shared by its
+ * stable functions, whose queries come and go, so the note is kept in the snapshot itself:
+ * in a field that only dirty snapshots use, and that is 0 in each new one.
+ */
+static void
+settle(Snapshot snapshot, bool reads_rows)
+{
+	if (IsolationUsesXactSnapshot() && !IsInParallelMode())
+		settled_in = tm_local_xid(MyProc);
+	if (reads_rows && snapshot->copied)
+		snapshot->speculativeToken = 1;
+}
+
+static bool
+may_move(Snapshot snapshot)
+{
+	return snapshot->speculativeToken == 0 && !is_pinned(snapshot);
+}
+
 /* Tidemark's own sessions know what they read, and a parallel worker has its leader's snapshot. */
 static bool
-is_reader_on_standby(void)
+is_reader(void)
+{
+	return !tm_internal && !tm_in_gate() && !IsParallelWorker() && !am_walsender;
+}
+
+static bool
+shows_standby(Snapshot snapshot)
 {
 	Datum		side;
 
-	if (tm_internal || tm_in_gate() || IsParallelWorker() || am_walsender)
-		return false;
+	return tm_only_row_column_in(snapshot, "node", "side", &side) && strcmp(TextDatumGetCString(side), "standby") == 0;
+}
+
+static bool
+is_standby(void)
+{
 	if (!RecoveryInProgress())
 		return tm_node_here() && tm_mode() == TM_STANDBY;
 	/* A replica has no keeper to load the node. */
-	return OidIsValid(tm_own_schema()) && tm_node_column("side", &side) && strcmp(TextDatumGetCString(side), "standby") == 0;
+	return OidIsValid(tm_own_schema()) && shows_standby(NULL);
 }
 
 /* A column of the last row in the order of an index.  False if there is no row, or it is NULL. */
@@ -275,6 +309,14 @@ children_digest(List *tables)
 	return (int64) digest;
 }
 
+static void
+pause_briefly(void)
+{
+	(void) WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, POLL_MS, PG_WAIT_EXTENSION);
+	ResetLatch(MyLatch);
+	CHECK_FOR_INTERRUPTS();
+}
+
 /*
  * Moves a snapshot on to one without a flaw, if that comes in time.  A parallel
  * query may take no new snapshot.  Our locks do not keep a partition from being
@@ -286,7 +328,7 @@ await_sound(Snapshot snapshot, List *tables, Flaw has_flaw, int patience_ms)
 	int64		deadline = tm_monotonic() + patience_ms * INT64CONST(1000);
 	int64		children = children_digest(tables);
 
-	while (!IsInParallelMode() && !is_pinned(snapshot))
+	while (!IsInParallelMode() && may_move(snapshot))
 	{
 		Snapshot	fresh = RegisterSnapshot(GetLatestSnapshot());
 		bool		sound = !has_flaw(fresh);
@@ -296,9 +338,7 @@ await_sound(Snapshot snapshot, List *tables, Flaw has_flaw, int patience_ms)
 		UnregisterSnapshot(fresh);
 		if (sound || tm_monotonic() > deadline || is_in_the_way(tables))
 			return;
-		(void) WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, POLL_MS, PG_WAIT_EXTENSION);
-		ResetLatch(MyLatch);
-		CHECK_FOR_INTERRUPTS();
+		pause_briefly();
 	}
 }
 
@@ -326,16 +366,44 @@ get_past(Snapshot snapshot, List *tables, Flaw has_flaw, int patience_ms)
 static void
 require_caught_up(Snapshot snapshot, List *tables, Flaw is_behind, Oid relid)
 {
+	int64		deadline;
+
 	if (!is_behind(snapshot))
 		return;
-	get_past(snapshot, tables, is_behind, CATCH_UP_PATIENCE_MS);
+
+	/* A late agent is worth waiting for even with a snapshot that cannot be moved on. */
+	deadline = tm_monotonic() + CATCH_UP_PATIENCE_MS * INT64CONST(1000);
+	while (tm_comparison_has_lapsed() && tm_monotonic() < deadline && !is_in_the_way(tables))
+		pause_briefly();
+	get_past(snapshot, tables, is_behind, (deadline - tm_monotonic()) / 1000);
 	if (is_behind(snapshot))
 		ereport(ERROR,
 				(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
 				 errmsg("could not read \"%s\", because this server has yet to apply any sync points that it had missed", get_rel_name(relid)),
-				 errdetail("After each start and each promotion, a server of the standby waits for its agent to compare it with the ledger."),
+				 errdetail("After each start and each promotion, a server of the standby waits for its agent to compare it with the ledger. "
+						   "If its node has another server, it also does so once that comparison is out of date."),
 				 errhint("Try the transaction again. If this lasts, \"tidemark status\" shows what the server's agent waits for. "
 						 "To read it with no agent or no etcd, see follows_ledger in docs/reference/sql.md.")));
+}
+
+static int64
+newest_published(void)
+{
+	Snapshot	fresh = RegisterSnapshot(GetLatestSnapshot());
+	int64		u = newest_u("markers", "markers_pkey", fresh);
+
+	UnregisterSnapshot(fresh);
+	return u;
+}
+
+/* A function may tell its client of what it reads here: see commit/finding.c.  Until a rejoin is over, the rows may be lost writes. */
+static void
+note_for_finding(Snapshot snapshot)
+{
+	Datum		todo;
+	bool		rejoins = newest_value("reigns", "reigns_pkey", "todo", snapshot, &todo);
+
+	tm_finding_note_batch(rejoins ? TM_NEVER_PUBLISHED : newest_batch(snapshot), newest_published);
 }
 
 /* "tables" are the replicated ones that are about to be read with this snapshot. */
@@ -349,8 +417,7 @@ make_whole(Snapshot snapshot, List *tables)
 	}
 	else if (IsolationUsesXactSnapshot())
 		get_past(snapshot, NIL, is_torn, BRIEF_PATIENCE_MS);
-	if (IsolationUsesXactSnapshot() && !IsInParallelMode())
-		settled_in = tm_local_xid(MyProc);
+	settle(snapshot, tables != NIL);
 	if (tables == NIL)
 		return;
 
@@ -364,6 +431,8 @@ make_whole(Snapshot snapshot, List *tables)
 				(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
 				 errmsg("could not read table \"%s\", because the standby has applied only a part of a batch", get_rel_name(linitial_oid(tables))),
 				 errhint("Try the transaction again, or read at a sync point with tidemark.at().")));
+	if (tm_finding_is_possible())
+		note_for_finding(snapshot);
 }
 
 static bool
@@ -424,37 +493,99 @@ make_whole_for_functions(QueryDesc *query)
 				 errhint("Try the transaction again, or set max_parallel_workers_per_gather to 0.")));
 }
 
+/* What a plan reads. */
+typedef struct Reads
+{
+	List	   *tables;			/* the replicated ones, as they are now */
+	bool		past;
+	Oid			listing;		/* the view of sync points, or InvalidOid */
+} Reads;
+
+static Reads
+reads_of(PlannedStmt *plan)
+{
+	Reads		reads = {NIL};
+	ListCell   *cell;
+
+	foreach(cell, plan->rtable)
+	{
+		RangeTblEntry *entry = lfirst(cell);
+
+		if (entry->relkind == RELKIND_VIEW && entry->relid == tm_own_relid("sync_points"))
+			reads.listing = entry->relid;
+		if (entry->rtekind != RTE_RELATION || !is_replicated_table(entry->relid))
+			continue;
+		/* The scan that serves a read at a sync point is not in FROM; see planner.c. */
+		if (entry->inFromCl)
+			reads.tables = lappend_oid(reads.tables, entry->relid);
+		else
+			reads.past = true;
+	}
+	return reads;
+}
+
+/* On a primary, for a snapshot from another reign.  No later batch will come that could make it whole. */
+static void
+check_carried(Snapshot snapshot)
+{
+	if (is_being_filled(snapshot) || is_torn(snapshot) || (shows_standby(snapshot) && lacks_batches(snapshot)))
+		ereport(ERROR,
+				(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
+				 errmsg("could not read with a snapshot from before this server became the primary"),
+				 errdetail("The server's tables were not complete then, or have been filled anew since."),
+				 errhint("Try the transaction again.")));
+}
+
+/* Gives whether the query's snapshot is to be pinned. */
+static bool
+before_query(QueryDesc *query)
+{
+	PlannedStmt *plan = query->plannedstmt;
+	Reads		reads;
+
+	if (!is_standby())
+	{
+		settle(query->snapshot, true);
+		if (tm_is_from_another_reign(query->snapshot) &&
+			(reads_of(plan).tables != NIL || (plan->parallelModeNeeded && calls_foreign_function(plan))))
+			check_carried(query->snapshot);
+		return false;
+	}
+	reads = reads_of(plan);
+	if (OidIsValid(reads.listing))
+		require_caught_up(query->snapshot, reads.tables, lacks_markers, reads.listing);
+	make_whole(query->snapshot, reads.tables);
+	if (reads.tables == NIL && (reads.past || plan->parallelModeNeeded) && calls_foreign_function(plan))
+		make_whole_for_functions(query);
+	return reads.past;
+}
+
+static void
+before_copy(RangeVar *table, Snapshot snapshot)
+{
+	bool		on_standby = is_standby();
+	Oid			relid;
+
+	if (!on_standby)
+		settle(snapshot, true);
+	if (!on_standby && !tm_is_from_another_reign(snapshot))
+		return;
+	relid = RangeVarGetRelid(table, AccessShareLock, true);
+	if (!is_replicated_table(relid))
+		return;
+	if (on_standby)
+		make_whole(snapshot, list_make1_oid(relid));
+	else
+		check_carried(snapshot);
+}
+
 static void
 on_executor_start(QueryDesc *query, int flags)
 {
 	bool		reads_past = false;
 
-	if (!(flags & EXEC_FLAG_EXPLAIN_ONLY) && query->snapshot != NULL && IsMVCCSnapshot(query->snapshot) && is_reader_on_standby())
-	{
-		List	   *tables = NIL;
-		Oid			listing = InvalidOid;
-		ListCell   *cell;
-
-		foreach(cell, query->plannedstmt->rtable)
-		{
-			RangeTblEntry *entry = lfirst(cell);
-
-			if (entry->relkind == RELKIND_VIEW && entry->relid == tm_own_relid("sync_points"))
-				listing = entry->relid;
-			if (entry->rtekind != RTE_RELATION || !is_replicated_table(entry->relid))
-				continue;
-			/* The scan that serves a read at a sync point is not in FROM; see planner.c. */
-			if (entry->inFromCl)
-				tables = lappend_oid(tables, entry->relid);
-			else
-				reads_past = true;
-		}
-		if (OidIsValid(listing))
-			require_caught_up(query->snapshot, tables, lacks_markers, listing);
-		make_whole(query->snapshot, tables);
-		if (tables == NIL && (reads_past || query->plannedstmt->parallelModeNeeded) && calls_foreign_function(query->plannedstmt))
-			make_whole_for_functions(query);
-	}
+	if (!(flags & EXEC_FLAG_EXPLAIN_ONLY) && query->snapshot != NULL && IsMVCCSnapshot(query->snapshot) && is_reader())
+		reads_past = before_query(query);
 	(next_executor_start ? next_executor_start : standard_ExecutorStart) (query, flags);
 	if (reads_past)
 		pin_snapshot(query);
@@ -469,16 +600,14 @@ on_process_utility(PlannedStmt *statement, const char *sql, bool read_only_tree,
 	/* Whoever imports a snapshot wants that very one. */
 	if (IsA(tree, VariableSetStmt) && ((VariableSetStmt *) tree)->kind == VAR_SET_MULTI &&
 		strcmp(((VariableSetStmt *) tree)->name, "TRANSACTION SNAPSHOT") == 0)
+	{
 		settled_in = tm_local_xid(MyProc);
+		tm_note_imported_snapshot();
+	}
 
 	/* COPY reads a table without the executor. */
-	if (IsA(tree, CopyStmt) && !((CopyStmt *) tree)->is_from && ((CopyStmt *) tree)->relation != NULL && is_reader_on_standby())
-	{
-		Oid			relid = RangeVarGetRelid(((CopyStmt *) tree)->relation, AccessShareLock, true);
-
-		if (is_replicated_table(relid))
-			make_whole(GetActiveSnapshot(), list_make1_oid(relid));
-	}
+	if (IsA(tree, CopyStmt) && !((CopyStmt *) tree)->is_from && ((CopyStmt *) tree)->relation != NULL && is_reader())
+		before_copy(((CopyStmt *) tree)->relation, GetActiveSnapshot());
 	(next_process_utility ? next_process_utility : standard_ProcessUtility)
 		(statement, sql, read_only_tree, context, params, environment, dest, completion);
 }

@@ -81,16 +81,19 @@ young_columns_of(Oid relid, Oid member, int64 u, Snapshot snapshot)
 	return attnums;
 }
 
+/*
+ * A plan has the columns of the newest catalog, and may outlive its transaction.  So this
+ * reads our tables as they are now, and not with that transaction's snapshot.
+ */
 List *
 tm_young_columns(Oid relid)
 {
-	Snapshot	snapshot = ActiveSnapshotSet() ? GetActiveSnapshot() : NULL;
-	int64		oldest = tm_oldest_batch(snapshot);
+	int64		oldest = tm_oldest_batch(NULL);
 	List	   *attnums = NIL;
 	ListCell   *cell;
 
 	foreach(cell, find_all_inheritors(relid, AccessShareLock, NULL))
-		attnums = list_concat_unique_int(attnums, young_columns_of(relid, lfirst_oid(cell), oldest, snapshot));
+		attnums = list_concat_unique_int(attnums, young_columns_of(relid, lfirst_oid(cell), oldest, NULL));
 	return attnums;
 }
 

@@ -14,6 +14,7 @@
 #include "access/xact.h"
 #include "catalog/catalog.h"
 #include "catalog/dependency.h"
+#include "catalog/index.h"
 #include "catalog/indexing.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_authid.h"
@@ -22,6 +23,7 @@
 #include "catalog/pg_type.h"
 #include "commands/cluster.h"
 #include "commands/dbcommands.h"
+#include "commands/defrem.h"
 #include "commands/tablecmds.h"
 #include "executor/tuptable.h"
 #include "foreign/foreign.h"
@@ -46,6 +48,7 @@
 #include "apply/apply.h"
 #include "ddl/ddl.h"
 #include "image/image.h"
+#include "gate/gate.h"
 #include "replay/replay.h"
 
 /* Values are compressed anew: those of a former primary may be larger than its twin's, and too large for an index. */
@@ -98,8 +101,35 @@ rewrite_live_rows(Oid relid)
 }
 
 static Oid
+rebuilt_index(ReindexStmt *reindex)
+{
+	if (reindex->kind != REINDEX_OBJECT_INDEX)
+		ereport(ERROR, (errcode(ERRCODE_INVALID_PARAMETER_VALUE), errmsg("cannot replay a REINDEX of more than one index")));
+	return RangeVarGetRelid(reindex->relation, NoLock, false);
+}
+
+/* See tm_record_rebuilds.  That the entries are unique is the primary's word. */
+void
+tm_repeat_rebuild(ReindexStmt *reindex)
+{
+	Oid			index = rebuilt_index(reindex);
+	Relation	rel = table_open(IndexGetRelation(index, false), ShareLock);
+	int			gate = tm_enter_code_of(rel);
+
+	tm_forget_expressions(index, AccessExclusiveLock);
+	PushActiveSnapshot(GetTransactionSnapshot());
+	tm_rebuild_index(index, true, rel->rd_rel->relpersistence);
+	PopActiveSnapshot();
+	CommandCounterIncrement();
+	tm_gate_leave(gate);
+	table_close(rel, NoLock);
+}
+
+static Oid
 target_of(Node *tree)
 {
+	if (IsA(tree, ReindexStmt))
+		return IndexGetRelation(rebuilt_index((ReindexStmt *) tree), false);
 	if (IsA(tree, IndexStmt))
 		return RangeVarGetRelid(((IndexStmt *) tree)->relation, NoLock, true);
 	if (IsA(tree, AlterTableStmt))
@@ -211,7 +241,7 @@ drops_constraint(AlterTableStmt *alter, const char *name)
 
 /* The check of this name that the statement adds, with a column or else alone.  NULL if there is none. */
 static Constraint *
-added_check(AlterTableStmt *alter, const char *name, bool or_alone)
+added_check(AlterTableStmt *alter, const char *name)
 {
 	ListCell   *cell;
 	ListCell   *clause;
@@ -220,7 +250,7 @@ added_check(AlterTableStmt *alter, const char *name, bool or_alone)
 	{
 		AlterTableCmd *command = lfirst(cell);
 
-		if (command->subtype != AT_AddColumn && !(or_alone && command->subtype == AT_AddConstraint))
+		if (command->subtype != AT_AddColumn && command->subtype != AT_AddConstraint)
 			continue;
 		foreach(clause, command->subtype == AT_AddColumn ? ((ColumnDef *) command->def)->constraints : list_make1(command->def))
 		{
@@ -255,7 +285,7 @@ trust_validated_checks(AlterTableStmt *alter, Oid relid)
 
 		if (command->subtype != AT_ValidateConstraint)
 			continue;
-		added = added_check(alter, command->name, true);
+		added = added_check(alter, command->name);
 		present = SearchSysCacheCopy1(CONSTROID, ObjectIdGetDatum(get_relation_constraint_oid(relid, command->name, true)));
 		if (added != NULL)
 			added->initially_valid = added->skip_validation = true;
@@ -370,8 +400,7 @@ suspend_checks_of(AlterTableStmt *alter, Oid relid, bool is_large, List *suspend
 		if (check->contype != CONSTRAINT_CHECK || !check->convalidated || isnull)
 			continue;
 		expression = stringToNode(TextDatumGetCString(stored));
-		if (!(contain_mutable_functions(expression) || is_large) ||
-			drops_check(alter, check, expression) || added_check(alter, NameStr(check->conname), false) != NULL)
+		if (!(contain_mutable_functions(expression) || is_large) || drops_check(alter, check, expression))
 			continue;
 		entry = palloc(sizeof(SuspendedCheck));
 		*entry = (SuspendedCheck) {relid, NameStr(check->conname)};
@@ -390,8 +419,7 @@ suspend_checks_of(AlterTableStmt *alter, Oid relid, bool is_large, List *suspend
  * A change of type makes the column's checks anew, and validates those that were
  * valid.  So the ones that are not immutable, and all those of a large family, are marked
  * NOT VALID until tm_resume_checks.  One that the statement drops is left alone, since a new check
- * that really is NOT VALID could take its name.  So is one that it merges with a
- * new column's check, which cannot be postponed.
+ * that really is NOT VALID could take its name.
  */
 List *
 tm_suspend_checks(Node *tree)
@@ -410,15 +438,48 @@ tm_suspend_checks(Node *tree)
 }
 
 static bool
-merges_with_suspended(AlterTableStmt *alter, AlterTableCmd *command, List *suspended)
+has_suspended_namesake(Constraint *check, List *suspended)
 {
-	Constraint *check = command->subtype == AT_AddConstraint ? (Constraint *) command->def : NULL;
 	ListCell   *cell;
 
-	if (check != NULL && check->contype == CONSTR_CHECK && check->conname != NULL)
+	if (check->contype == CONSTR_CHECK && check->conname != NULL)
 		foreach(cell, suspended)
 			if (strcmp(((SuspendedCheck *) lfirst(cell))->name, check->conname) == 0)
 				return true;
+	return false;
+}
+
+/* Makes a subcommand of each such check of a new column. */
+static void
+lift_column_checks(AlterTableStmt *alter, List *suspended)
+{
+	ListCell   *cell;
+	ListCell   *clause;
+
+	foreach(cell, alter->cmds)
+	{
+		ColumnDef  *column = (ColumnDef *) lfirst_node(AlterTableCmd, cell)->def;
+
+		if (lfirst_node(AlterTableCmd, cell)->subtype != AT_AddColumn || tm_is_passed_over(alter, target_of((Node *) alter), column))
+			continue;
+		foreach(clause, column->constraints)
+			if (has_suspended_namesake(lfirst(clause), suspended))
+			{
+				AlterTableCmd *lifted = makeNode(AlterTableCmd);
+
+				lifted->subtype = AT_AddConstraint;
+				lifted->def = lfirst(clause);
+				alter->cmds = lappend(alter->cmds, lifted);
+				column->constraints = foreach_delete_current(column->constraints, clause);
+			}
+	}
+}
+
+static bool
+merges_with_suspended(AlterTableStmt *alter, AlterTableCmd *command, List *suspended)
+{
+	if (command->subtype == AT_AddConstraint)
+		return has_suspended_namesake((Constraint *) command->def, suspended);
 	return command->subtype == AT_AddInherit || (command->subtype == AT_DropInherit && tm_has_subcommand((Node *) alter, AT_AddInherit));
 }
 
@@ -436,6 +497,7 @@ tm_postpone_merges(Node *tree, List *suspended)
 
 	if (suspended == NIL)
 		return NIL;
+	lift_column_checks(alter, suspended);
 	later = copyObject(alter);
 	later->cmds = NIL;
 	foreach(cell, alter->cmds)
@@ -443,6 +505,25 @@ tm_postpone_merges(Node *tree, List *suspended)
 			later->cmds = lappend(later->cmds, lfirst(cell));
 	alter->cmds = list_difference_ptr(alter->cmds, later->cmds);
 	return later->cmds != NIL ? list_make1(later) : NIL;
+}
+
+/* The role may have no right to the table once it has given it away.  So if any part of a statement is postponed, OWNER TO goes behind that. */
+List *
+tm_postpone_new_owner(Node *tree, List *postponed)
+{
+	AlterTableStmt *alter = (AlterTableStmt *) tree;
+	AlterTableStmt *last;
+	ListCell   *cell;
+
+	if (postponed == NIL || !tm_has_subcommand(tree, AT_ChangeOwner))
+		return postponed;
+	last = copyObject(alter);
+	last->cmds = NIL;
+	foreach(cell, alter->cmds)
+		if (lfirst_node(AlterTableCmd, cell)->subtype == AT_ChangeOwner)
+			last->cmds = lappend(last->cmds, lfirst(cell));
+	alter->cmds = list_difference_ptr(alter->cmds, last->cmds);
+	return lappend(postponed, last);
 }
 
 void
@@ -533,6 +614,76 @@ alter_role(RoleSpec *role, List *options)
 	return (Node *) alter;
 }
 
+/*
+ * From 16 on, CREATE ROLE makes its runner the role's administrator, and only that
+ * may alter it.  A role that runs this server stays beyond such a runner, as in 15.
+ */
+static void
+give_role_to_creator(const char *name)
+{
+#if PG_VERSION_NUM >= 160000
+	Oid			role = get_role_oid(name, false);
+	const char *options = GetConfigOption("createrole_self_grant", false, false);
+	char	   *grant = psprintf("GRANT %s TO %s", quote_identifier(name), quote_identifier(GetUserNameFromId(GetUserId(), false)));
+	char	   *sql = psprintf("%s WITH ADMIN TRUE, INHERIT FALSE, SET FALSE;", grant);
+
+	if (superuser() || has_rolreplication(role))
+		return;
+	if (strcasestr(options, "inherit") != NULL || strcasestr(options, "set") != NULL)
+		sql = psprintf("%s %s WITH INHERIT %s, SET %s GRANTED BY %s", sql, grant, strcasestr(options, "inherit") ? "TRUE" : "FALSE",
+					   strcasestr(options, "set") ? "TRUE" : "FALSE", quote_identifier(GetUserNameFromId(GetUserId(), false)));
+	tm_query("SELECT tidemark.take_back_rights($1)::text", false, 1, &(TmArgument) {TEXTOID, CStringGetTextDatum(sql)});
+#endif
+}
+
+static void
+rename_aside(const char *name, const char *event)
+{
+	char	   *aside = NULL;
+
+	for (int tries = 0; aside == NULL || OidIsValid(get_role_oid(aside, true)); tries++)
+		aside = makeObjectName(name, NULL, tries == 0 ? "local" : psprintf("local%d", tries));
+	ereport(WARNING, (errmsg("role \"%s\" %s on the primary, so this server's own role of that name is now \"%s\"", name, event, aside)));
+	tm_query("SELECT tidemark.take_back_rights($1)::text", false, 1,
+			 &(TmArgument) {TEXTOID, CStringGetTextDatum(psprintf("ALTER ROLE %s RENAME TO %s", quote_identifier(name), quote_identifier(aside)))});
+}
+
+/*
+ * From 16 on a creator that is no superuser gets the role that it has made, and nothing
+ * else.  If only this server has a role of that name, and that has rights, adopting it
+ * would hand them over.  So it is renamed, and keeps them.  Gives true if it was.
+ */
+static bool
+move_own_role_aside(const char *name)
+{
+	Oid			role = get_role_oid(name, false);
+
+	if (PG_VERSION_NUM < 160000 || tm_replayed_batch() == 0 || superuser() || has_rolreplication(role) ||
+		tm_query("SELECT max(rolname::text) FROM pg_authid r WHERE oid = $1 AND oid NOT IN (TABLE tidemark.replicated_roles)"
+				 " AND (rolcreaterole OR rolcreatedb OR rolbypassrls OR oid IN (SELECT member FROM pg_auth_members)"
+				 "      OR (tableoid, oid) IN (SELECT refclassid, refobjid FROM pg_shdepend))",
+				 true, 1, &(TmArgument) {OIDOID, ObjectIdGetDatum(role)}) == 0)
+		return false;
+	rename_aside(name, "was created");
+	return true;
+}
+
+/*
+ * A refill goes back to a base snapshot, and drops the roles that came later.  One that
+ * owns something local to this server stays, disabled, and would be in the way when the
+ * rename that gave it its name is replayed.  So would one that drop_roles has left.
+ */
+static void
+move_leftover_role_aside(const char *name)
+{
+	Oid			role = get_role_oid(name, true);
+
+	if (OidIsValid(role) &&
+		tm_query("SELECT max(rolname::text) FROM pg_authid WHERE oid = $1 AND NOT rolcanlogin AND oid IN (TABLE tidemark.replicated_roles)"
+				 " AND oid NOT IN (SELECT tidemark.own_roles())", true, 1, &(TmArgument) {OIDOID, ObjectIdGetDatum(role)}) != 0)
+		rename_aside(name, "got its name");
+}
+
 /* Operators often create a role on both sides. */
 static List *
 adopt_role(CreateRoleStmt *create)
@@ -544,6 +695,7 @@ adopt_role(CreateRoleStmt *create)
 
 	role->roletype = ROLESPEC_CSTRING;
 	role->rolename = create->role;
+	give_role_to_creator(create->role);
 	if (create->stmt_type == ROLESTMT_USER)
 		statements = list_make1(alter_role(role, list_make1(makeDefElem("canlogin", (Node *) makeBoolean(true), -1))));
 	foreach(cell, create->options)
@@ -589,7 +741,7 @@ strip_role(Oid role)
 			 "'UPDATE pg_authid SET (rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolcanlogin, rolreplication, rolbypassrls,"
 			 " rolconnlimit, rolpassword, rolvaliduntil) = (false, true, false, false, false, false, false, -1, NULL, NULL) WHERE oid = %s;"
 			 " DELETE FROM pg_db_role_setting WHERE setrole = %1$s; COMMENT ON ROLE %2$s IS NULL;', $1, $1::regrole),"
-			 " (SELECT string_agg(format('REVOKE %s FROM %s CASCADE;', roleid::regrole, member::regrole), '')"
+			 " (SELECT string_agg(format('REVOKE %s FROM %s" TM_GRANTED_BY " CASCADE;', roleid::regrole, member::regrole, grantor::regrole), '')"
 			 " FROM pg_auth_members WHERE $1 IN (roleid, member))))::text", false, 1, &(TmArgument) {OIDOID, ObjectIdGetDatum(role)});
 }
 
@@ -782,8 +934,12 @@ tm_adapt_statement(Node *tree, const char *bound)
 			((CreateTableAsStmt *) tree)->into->skipData = true;
 			break;
 		case T_CreateRoleStmt:
-			if (OidIsValid(get_role_oid(((CreateRoleStmt *) tree)->role, true)))
+			if (OidIsValid(get_role_oid(((CreateRoleStmt *) tree)->role, true)) && !move_own_role_aside(((CreateRoleStmt *) tree)->role))
 				return adopt_role((CreateRoleStmt *) tree);
+			break;
+		case T_RenameStmt:
+			if (((RenameStmt *) tree)->renameType == OBJECT_ROLE)
+				move_leftover_role_aside(((RenameStmt *) tree)->newname);
 			break;
 		case T_DropRoleStmt:
 			return drop_roles((DropRoleStmt *) tree);
@@ -796,7 +952,7 @@ tm_adapt_statement(Node *tree, const char *bound)
 		case T_GrantStmt:
 			if (((GrantStmt *) tree)->objtype == OBJECT_DATABASE)
 				((GrantStmt *) tree)->objects = list_make1(makeString(database));
-			break;
+			return tm_fit_grant((GrantStmt *) tree);
 		case T_CommentStmt:
 			if (((CommentStmt *) tree)->objtype == OBJECT_DATABASE)
 				((CommentStmt *) tree)->object = (Node *) makeString(database);

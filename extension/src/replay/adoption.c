@@ -134,7 +134,7 @@ static bool
 calls_code(Oid spare)
 {
 	Relation	rel = table_open(IndexGetRelation(spare, false), AccessShareLock);
-	bool		calls = list_member_oid(tm_indexes_with_code(rel, tm_layout(rel)), spare);
+	bool		calls = tm_index_uses_code(spare) || list_member_oid(tm_indexes_with_code(rel, tm_layout(rel)), spare);
 
 	table_close(rel, AccessShareLock);
 	return calls;

@@ -10,10 +10,12 @@
 #include "access/table.h"
 #include "catalog/heap.h"
 #include "commands/matview.h"
+#include "miscadmin.h"
 #include "nodes/makefuncs.h"
 #include "utils/lsyscache.h"
 #include "utils/rel.h"
 
+#include "gate/gate.h"
 #include "node/node.h"
 #include "replay/replay.h"
 
@@ -55,9 +57,22 @@ tidemark_refresh_view(PG_FUNCTION_ARGS)
 {
 	Relation	view = table_open(PG_GETARG_OID(0), AccessExclusiveLock);
 	RefreshMatViewStmt *refresh = makeNode(RefreshMatViewStmt);
+	Oid			owner = view->rd_rel->relowner;
+	TmLogin		login;
 
 	refresh->relation = makeRangeVar(get_namespace_name(RelationGetNamespace(view)), pstrdup(RelationGetRelationName(view)), -1);
 	table_close(view, NoLock);
-	tm_refresh_view(refresh, "REFRESH MATERIALIZED VIEW");
+
+	/* PostgreSQL takes the owner's role, but a policy may go by the login. */
+	login = tm_set_login((TmLogin) {owner, superuser_arg(owner)});
+	PG_TRY();
+	{
+		tm_refresh_view(refresh, "REFRESH MATERIALIZED VIEW");
+	}
+	PG_FINALLY();
+	{
+		(void) tm_set_login(login);
+	}
+	PG_END_TRY();
 	PG_RETURN_VOID();
 }

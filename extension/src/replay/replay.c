@@ -32,6 +32,7 @@
 #include "gate/gate.h"
 #include "image/image.h"
 #include "past/past.h"
+#include "node/node.h"
 #include "replay/replay.h"
 #include "tables/tables.h"
 
@@ -159,6 +160,9 @@ take_settings(JsonbContainer *record)
 	take_each_setting(member(record, "settings"));
 	if (member(record, "secret_settings") != NULL)
 		take_each_setting(member(record, "secret_settings"));
+	/* Apart from the others, because version 15 does not know it. */
+	if (PG_VERSION_NUM >= 160000 && member(record, "self_grant") != NULL)
+		set_locally("createrole_self_grant", optional_string(record, "self_grant"), PGC_USERSET);
 	/* A body may name what is local to the primary, and was checked there. */
 	set_locally("check_function_bodies", "off", PGC_USERSET);
 }
@@ -225,6 +229,13 @@ run_adapted(JsonbContainer *record, Node *tree, const char *sql, bool second_try
 	bool		trusts_domain = false;
 	ListCell   *cell;
 
+	/* A restore builds every index after its last statement. */
+	if (IsA(tree, ReindexStmt))
+	{
+		if (!restoring)
+			tm_repeat_rebuild((ReindexStmt *) tree);
+		return NIL;
+	}
 	if (member(record, "from_query") != NULL)
 		tm_look_up_column_types(tree);
 	if (member(record, "from_index") != NULL)
@@ -239,9 +250,10 @@ run_adapted(JsonbContainer *record, Node *tree, const char *sql, bool second_try
 		tree = tm_trust_checks(tree, &trusts_domain);
 	if (tree == NULL || tm_create_from_spare(tree, sql, &created))
 		return created;
+	tm_clear_publications_for(tree);
 	if (!is_replacement)
 		suspended = tm_suspend_checks(tree);
-	postponed = list_concat(postponed, tm_postpone_merges(tree, suspended));
+	postponed = tm_postpone_new_owner(tree, list_concat(postponed, tm_postpone_merges(tree, suspended)));
 	trust = tm_begin_trust(tree, !is_replacement);
 	foreach(cell, tm_adapt_statement(tree, optional_string(record, "bound")))
 		created = list_concat(created, run_tree(lfirst(cell), sql, optional_string(record, "dropped_constraints")));
@@ -250,7 +262,8 @@ run_adapted(JsonbContainer *record, Node *tree, const char *sql, bool second_try
 	if (trusts_domain)
 		tm_mark_new_checks_valid(created);
 	foreach(cell, postponed)
-		created = list_concat(created, run_tree(lfirst(cell), sql, NULL));
+		if (tm_is_still_due(lfirst(cell)))
+			created = list_concat(created, run_tree(lfirst(cell), sql, NULL));
 	return created;
 }
 
@@ -287,6 +300,22 @@ read_statement(JsonbContainer *record, const char *sql)
 	return tree;
 }
 
+/*
+ * The same text can leave other rights or constraints in another major version, with no error.  A copy refuses
+ * such a twin, but a node can also be filled from the archive.  A record of format 2, or an operator's, names no version.
+ */
+static void
+require_same_major(JsonbContainer *record)
+{
+	char	   *major = optional_string(record, "postgres");
+
+	if (!restoring && major != NULL && strcmp(major, PG_MAJORVERSION) != 0)
+		ereport(ERROR,
+				(errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+				 errmsg("cannot repeat a statement of PostgreSQL %s on PostgreSQL %s", major, PG_MAJORVERSION),
+				 errhint("Give this node an empty server of its twin's major version.")));
+}
+
 /* Gives the addresses of what it created.  On a second try it first drops dead rows, and postpones new columns' defaults. */
 static List *
 run_as_role(JsonbContainer *record, bool second_try)
@@ -303,7 +332,7 @@ run_as_role(JsonbContainer *record, bool second_try)
 	int			gate;
 
 	take_session_user(record);
-	gate = tm_gate_enter(role);
+	gate = tm_gate_enter_logged_in(role);
 	tm_gate_take_settings(tm_settings_of_role(role, InvalidOid));
 	take_settings(record);
 	tree = read_statement(record, sql);
@@ -479,6 +508,7 @@ replay(JsonbContainer *record)
 	error_context_stack = &context;
 	adopt_order(record, "index_order", "SELECT tidemark.adopt_index_order($1)::text");
 	adopt_order(record, "rebuild_order", "SELECT tidemark.adopt_rebuild_order($1)::text");
+	require_same_major(record);
 	created = restoring ? run_record(record) : tm_replay_past_temporary_objects(run_record, record);
 	tm_forget_index_order();
 	adopt_choices(record, created, "SELECT tidemark.adopt_names($1, $2, $3)::text");
@@ -494,13 +524,13 @@ clear_spares(JsonbContainer *change)
 	tm_clear_spares_for_change(builds, builds != NULL && member(change, "then") == NULL ? peek_at_statement(change) : NULL);
 }
 
-/* Is the statement a GRANT or a REVOKE on objects? */
+/* Does it take the right to manage a role?  Such a statement runs none of an application's code. */
 static bool
-sets_privileges(JsonbContainer *record)
+is_about_roles(Node *tree)
 {
-	Node	   *tree = peek_at_statement(record);
-
-	return tree != NULL && IsA(tree, GrantStmt);
+	return IsA(tree, CreateRoleStmt) || IsA(tree, AlterRoleStmt) || IsA(tree, AlterRoleSetStmt) || IsA(tree, DropRoleStmt) ||
+		IsA(tree, GrantRoleStmt) || (IsA(tree, RenameStmt) && ((RenameStmt *) tree)->renameType == OBJECT_ROLE) ||
+		(IsA(tree, CommentStmt) && ((CommentStmt *) tree)->objtype == OBJECT_ROLE);
 }
 
 /*
@@ -515,14 +545,17 @@ replay_with_loan(Jsonb *change, JsonbContainer *record)
 
 	if (member(&change->root, "local_roles") != NULL)
 	{
+		Node	   *tree = peek_at_statement(record);
 		TmArgument	args[] = {
 			{JSONBOID, PointerGetDatum(change)},
 			{TEXTOID, CStringGetTextDatum(string_of(member(record, "role"), "role"))},
 			{TEXTOID, CStringGetTextDatum(string_of(member(record, "sql"), "sql"))},
-			{BOOLOID, BoolGetDatum(sets_privileges(record))},
+			{BOOLOID, BoolGetDatum(tree != NULL && IsA(tree, GrantStmt))},
+			{BOOLOID, BoolGetDatum(tree != NULL && is_about_roles(tree))},
 		};
 
-		take_back = tm_query("SELECT tidemark.lend_rights($1->'local_roles', $2, $3, $4)", false, lengthof(args), args);
+		take_back = tm_query(tm_catalog_updated() ? "SELECT tidemark.lend_rights($1->'local_roles', $2, $3, $4, $5)" :
+							 "SELECT tidemark.lend_rights($1->'local_roles', $2, $3, $4)", false, lengthof(args), args);
 	}
 	created = replay(record);
 	if (take_back != 0)
@@ -577,7 +610,7 @@ require_known_format(JsonbContainer *change)
 	JsonbValue *format = member(change, "format");
 
 	if (format != NULL && (format->type != jbvNumeric ||
-						   DatumGetFloat8(DirectFunctionCall1(numeric_float8, NumericGetDatum(format->val.numeric))) > TM_FORMAT))
+						   DatumGetFloat8(DirectFunctionCall1(numeric_float8, NumericGetDatum(format->val.numeric))) > TM_CHANGE_FORMAT))
 		ereport(ERROR,
 				(errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
 				 errmsg("cannot apply a schema change whose format is unknown to this release"),
@@ -613,6 +646,8 @@ discard_rows(JsonbContainer *generation, int64 u)
 
 	if (u != 0)
 		tm_set_aside(rel, u);
+	if (u != 0 && next != NULL)
+		tm_log_truncation(rel);
 	table_close(rel, NoLock);
 	if (next != NULL)
 		tm_renumber(id, pg_strtoint64(next));
@@ -661,7 +696,10 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 
 	require_known_format(&change->root);
 	if (!restoring)
+	{
+		tm_shed_locks();
 		clear_spares(&change->root);
+	}
 	exclude_readers(&change->root);
 	replayed_batch = u;
 	is_replacement = member(&change->root, "replaces") != NULL;
@@ -711,6 +749,7 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	if (history != 0)
 	{
 		tm_store_vacated_names(u);
+		tm_review_publications();
 		tm_query("SELECT tidemark.after_schema_change($1, $2)", false, lengthof(args), args);
 		tm_store_history(u, PG_GETARG_INT32(2), TM_SCHEMA_CHANGE_ID, DatumGetByteaP(history));
 	}

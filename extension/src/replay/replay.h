@@ -21,9 +21,11 @@ extern Node *tm_trust_checks(Node *tree, bool *mark_afterwards);
 extern void tm_mark_new_checks_valid(List *created);
 extern List *tm_suspend_checks(Node *tree);
 extern List *tm_postpone_merges(Node *tree, List *suspended);
+extern List *tm_postpone_new_owner(Node *tree, List *postponed);
 extern void tm_resume_checks(List *suspended);
 extern bool tm_family_has_rows(Oid relid);
 extern void tm_check_local_values(Oid relid, int column);
+extern void tm_repeat_rebuild(ReindexStmt *reindex);
 extern void tm_purge_dead_rows(Node *tree);
 
 /* adoption.c */
@@ -40,9 +42,18 @@ extern void tm_forget_index_order(void);
 /* replay.c */
 extern int64 tm_replayed_batch(void);
 
+/* publications.c */
+extern void tm_clear_publications_for(Node *tree);
+extern void tm_review_publications(void);
+
 /* restoring.c */
 extern Node *tm_keep_passwords(Node *tree, bool opened, List *own_roles);
+extern bool tm_is_passed_over(AlterTableStmt *alter, Oid relid, ColumnDef *column);
+extern bool tm_is_still_due(AlterTableStmt *postponed);
 extern List *tm_postpone_defaults(Node *tree, JsonbContainer *births);
+
+/* shedding.c */
+extern void tm_shed_locks(void);
 
 /* temporary.c */
 extern List *tm_replay_past_temporary_objects(TmReplayer run, JsonbContainer *record);

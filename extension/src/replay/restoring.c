@@ -94,37 +94,37 @@ has_command(AlterTableStmt *alter, AlterTableType type, const char *column)
 /*
  * The tables that will get the column from this statement.  A child that has one
  * of that name already keeps its own default.  If none has, the statement's own
- * name stands for all of them.
+ * name stands for all of them.  If it drops that column first, it is not known yet which
+ * children will lose theirs, so all are listed: see tm_is_still_due.
  */
 static List *
 receivers(AlterTableStmt *alter, Oid relid, const char *column)
 {
 	List	   *family = find_all_inheritors(relid, AccessExclusiveLock, NULL);
 	List	   *names = NIL;
-	bool		replaced = has_command(alter, AT_DropColumn, column);
+	bool		replaced = get_attnum(relid, column) != InvalidAttrNumber;
 	ListCell   *cell;
 
-	/* Either it is passed over, or it is not known which children will lose theirs first. */
-	if (get_attnum(relid, column) != InvalidAttrNumber)
-		return replaced && list_length(family) == 1 ? list_make1(copyObject(alter->relation)) : NIL;
 	foreach(cell, family)
 	{
 		Oid			member = lfirst_oid(cell);
 		RangeVar   *name = makeRangeVar(get_namespace_name(get_rel_namespace(member)), get_rel_name(member), -1);
 
 		name->inh = false;
-		if (get_attnum(member, column) == InvalidAttrNumber)
+		if (replaced || get_attnum(member, column) == InvalidAttrNumber)
 			names = lappend(names, name);
 	}
-	return list_length(names) == list_length(family) ? list_make1(copyObject(alter->relation)) : names;
+	return list_length(family) == (replaced ? 1 : list_length(names)) ? list_make1(copyObject(alter->relation)) : names;
 }
 
-/* Does an earlier command add a column of this name, so that this one is passed over? */
-static bool
-is_added_twice(AlterTableStmt *alter, ColumnDef *column)
+/* Will the table have a column of this name already, so that IF NOT EXISTS passes over this one and its constraints? */
+bool
+tm_is_passed_over(AlterTableStmt *alter, Oid relid, ColumnDef *column)
 {
 	ListCell   *cell;
 
+	if (get_attnum(relid, column->colname) != InvalidAttrNumber && !has_command(alter, AT_DropColumn, column->colname))
+		return true;
 	foreach(cell, alter->cmds)
 	{
 		AlterTableCmd *command = lfirst(cell);
@@ -213,7 +213,7 @@ tm_postpone_defaults(Node *tree, JsonbContainer *births)
 		List	   *tables;
 		ListCell   *table;
 
-		if (command->subtype != AT_AddColumn || is_added_twice(alter, column))
+		if (command->subtype != AT_AddColumn || tm_is_passed_over(alter, relid, column))
 			continue;
 		tables = receivers(alter, relid, column->colname);
 		birth = births ? getKeyJsonValueFromContainer(births, column->colname, strlen(column->colname), NULL) : NULL;
@@ -226,9 +226,19 @@ tm_postpone_defaults(Node *tree, JsonbContainer *births)
 
 			second->relation = lfirst(table);
 			second->objtype = OBJECT_TABLE;
+			later->num = get_attnum(RangeVarGetRelid(second->relation, NoLock, false), column->colname);
 			second->cmds = list_make1(copyObject(later));
 			statements = lappend(statements, second);
 		}
 	}
 	return statements;
+}
+
+/* A postponed default is for a new column.  Its "num", which PostgreSQL ignores, is the number that the name had before. */
+bool
+tm_is_still_due(AlterTableStmt *postponed)
+{
+	AlterTableCmd *command = linitial(postponed->cmds);
+
+	return command->subtype != AT_ColumnDefault || get_attnum(RangeVarGetRelid(postponed->relation, NoLock, false), command->name) != command->num;
 }

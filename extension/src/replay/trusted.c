@@ -64,8 +64,9 @@ read_for_new_partition(RangeVar *parent_name, RangeVar *attached)
 static bool
 sets_not_null(AlterTableCmd *command)
 {
-	return command->subtype == AT_SetNotNull ||
-		(command->subtype == AT_AddConstraint && castNode(Constraint, command->def)->contype == CONSTR_PRIMARY);
+	Constraint *added = command->subtype == AT_AddConstraint ? castNode(Constraint, command->def) : NULL;
+
+	return command->subtype == AT_SetNotNull || (added != NULL && (added->contype == CONSTR_PRIMARY || added->contype == CONSTR_NOTNULL));
 }
 
 /* The statement locks these exclusively if it reads them. */

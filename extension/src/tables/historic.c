@@ -17,6 +17,7 @@
 #include "access/heapam.h"
 #include "access/htup_details.h"
 #include "storage/bufmgr.h"
+#include "utils/builtins.h"
 #include "utils/hsearch.h"
 #include "utils/snapmgr.h"
 
@@ -104,4 +105,28 @@ tm_historic_row(Relation tables, AttrNumber column, Oid relid)
 			last_page = page;
 	}
 	return found;
+}
+
+/* In the decoder's snapshot, subxip lists the transaction that is being read, and its subtransactions. */
+static bool
+is_being_decoded(TransactionId xid, Snapshot historic)
+{
+	return bsearch(&xid, historic->subxip, historic->subxcnt, sizeof(TransactionId), xidComparator) != NULL;
+}
+
+/* Did another transaction write such a row, and does the one that is being read update or delete it, at whatever point? */
+bool
+tm_historic_row_is_replaced(Relation tables, AttrNumber column, Oid relid)
+{
+	Snapshot	historic = GetCatalogSnapshot(RelationGetRelid(tables));
+	SysScanDesc scan = systable_beginscan(tables, InvalidOid, false, SnapshotAny, 0, NULL);
+	bool		replaced = false;
+	HeapTuple	row;
+
+	Assert(HistoricSnapshotActive());
+	while (!replaced && (row = systable_getnext(scan)) != NULL)
+		replaced = relid_in(row, tables, column) == relid && !is_being_decoded(HeapTupleHeaderGetRawXmin(row->t_data), historic) &&
+			is_being_decoded(HeapTupleHeaderGetRawXmax(row->t_data), historic);
+	systable_endscan(scan);
+	return replaced;
 }

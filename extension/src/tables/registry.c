@@ -291,6 +291,16 @@ historic_identity_of(Oid relid)
 	return identity;
 }
 
+bool
+tm_historic_identity_is_replaced(Oid relid)
+{
+	Relation	tables = open_own_table("tables", AccessShareLock);
+	bool		replaced = tm_historic_row_is_replaced(tables, TABLES_RELID + 1, relid);
+
+	table_close(tables, AccessShareLock);
+	return replaced;
+}
+
 TmIdentity *
 tm_identity_of(Oid relid)
 {
@@ -571,6 +581,7 @@ refresh(TmIdentity *identity, Relation rel)
 	bytea	  **births = palloc0(sizeof(bytea *) * natts);
 	List	   *parents = tm_ancestors(identity->relid);
 	bool		is_new = !ItemPointerIsValid(&identity->tid);
+	int32		known = identity->last_column_id;
 	bool		changed;
 
 	for (int i = 0; i < natts; i++)
@@ -593,6 +604,16 @@ refresh(TmIdentity *identity, Relation rel)
 		else
 			ids[i] = identity->last_column_id = is_new ? i + 1 : identity->last_column_id + 1;
 	}
+
+	/* Dropped columns count towards PostgreSQL's limit.  A copy leaves them out, but the server that it was taken from has one for each id. */
+	if (is_new)
+		identity->last_column_id = natts;
+	if (identity->last_column_id > Max(known, MaxHeapAttributeNumber))
+		ereport(ERROR,
+				(errcode(ERRCODE_TOO_MANY_COLUMNS),
+				 errmsg("tables can have at most %d columns", MaxHeapAttributeNumber),
+				 errdetail("Every column that \"%s\" has ever had counts, because the standby may still have the dropped ones.", RelationGetRelationName(rel)),
+				 errhint("Copy the rows into a new table.")));
 	changed = is_new || natts != identity->natts || !equal(parents, identity->parents) ||
 		memcmp(ids, identity->column_ids, sizeof(int32) * natts) != 0;
 	identity->natts = natts;

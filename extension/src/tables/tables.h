@@ -49,6 +49,7 @@ extern void tm_keep_position(int64 id, int64 value, bool called);
 
 /* historic.c */
 extern HeapTuple tm_historic_row(Relation tables, AttrNumber column, Oid relid);
+extern bool tm_historic_row_is_replaced(Relation tables, AttrNumber column, Oid relid);
 
 /* made.c */
 extern void tm_made_init(void);
@@ -107,6 +108,9 @@ extern TmIdentity *tm_identity_of(Oid relid);
 extern TmIdentity *tm_identity_by_id(int64 id);
 extern Relation tm_open_registry(void);	/* with AccessShareLock */
 extern List *tm_identities(bool only_sequences);
+
+/* While decoding: did the relation have an identity before the transaction, which that changes or removes at some point? */
+extern bool tm_historic_identity_is_replaced(Oid relid);
 
 extern void tm_identity_store(TmIdentity *identity);
 extern List *tm_ancestors(Oid relid);

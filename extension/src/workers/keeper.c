@@ -57,6 +57,13 @@ renew_ceiling(void)
 }
 
 static void
+recall_last_life(void)
+{
+	tm_prepared_load();
+	tm_find_end_of_last_life();
+}
+
+static void
 resign(int code, Datum arg)
 {
 	tm_shared->keeper = NULL;
@@ -74,7 +81,7 @@ tm_keeper_main(Datum arg)
 	tm_waiver_share();
 	tm_node_forget_replaced();
 	if (!tm_node_is_loaded())
-		tm_node_load(tm_prepared_load);
+		tm_node_load(recall_last_life);
 
 	for (;;)
 	{

@@ -16,6 +16,8 @@
 #include "access/xlog.h"
 #include "access/xlogrecovery.h"
 #include "access/xlogutils.h"
+#include "catalog/pg_control.h"
+#include "executor/spi.h"
 #include "miscadmin.h"
 #include "port/pg_bswap.h"
 #include "replication/message.h"
@@ -42,6 +44,62 @@ mark_in(XLogReaderState *record)
 	return (int64) pg_ntoh64(big_endian);
 }
 
+/* Visits the flushed records from a position on, for as long as "visit" gives true.  It says whether they could be read. */
+static bool
+read_log(XLogRecPtr start, bool (*visit) (XLogReaderState *, void *), void *arg)
+{
+	XLogReaderRoutine routine = {read_local_xlog_page_no_wait, wal_segment_open, wal_segment_close};
+	ReadLocalXLogPageNoWaitPrivate state = {0};
+	XLogRecPtr	end = GetFlushRecPtr(NULL);
+	XLogReaderState *reader = XLogReaderAllocate(wal_segment_size, NULL, &routine, &state);
+	volatile bool readable = true;
+
+	if (reader == NULL)
+		ereport(ERROR, (errcode(ERRCODE_OUT_OF_MEMORY), errmsg("out of memory")));
+	PG_TRY();
+	{
+		XLogBeginRead(reader, start);
+		while (reader->EndRecPtr < end)
+		{
+			char	   *failure = NULL;
+
+			CHECK_FOR_INTERRUPTS();
+			if (XLogReadRecord(reader, &failure) == NULL)
+			{
+				/* The flushed part may end in the middle of a record. */
+				readable = state.end_of_wal;
+				break;
+			}
+			if (!visit(reader, arg))
+				break;
+		}
+	}
+	PG_FINALLY();
+	{
+		XLogReaderFree(reader); /* nothing else would close its file */
+	}
+	PG_END_TRY();
+	return readable;
+}
+
+typedef struct MarkSearch
+{
+	int64		ceiling;
+	int64		last;
+} MarkSearch;
+
+static bool
+note_mark(XLogReaderState *record, void *arg)
+{
+	MarkSearch *search = arg;
+	int64		mark = mark_in(record);
+
+	if (mark > search->ceiling)
+		return false;
+	search->last = Max(search->last, mark);
+	return true;
+}
+
 /*
  * Gives the last mark from a position on that is not above a ceiling, or 0 if
  * there is none.  Higher marks are those of a later life.  It gives NULL if the
@@ -52,50 +110,79 @@ PG_FUNCTION_INFO_V1(tm_last_mark_since);
 Datum
 tm_last_mark_since(PG_FUNCTION_ARGS)
 {
-	XLogRecPtr	start = PG_GETARG_LSN(0);
-	int64		ceiling = PG_GETARG_INT64(1);
-	XLogReaderRoutine routine = {read_local_xlog_page_no_wait, wal_segment_open, wal_segment_close};
-	ReadLocalXLogPageNoWaitPrivate state = {0};
-	XLogReaderState *reader;
-	XLogRecPtr	end;
-	int64		last = 0;
-	bool		readable = true;
+	MarkSearch	search = {.ceiling = PG_GETARG_INT64(1)};
 
-	if (RecoveryInProgress() || !tm_is_primary())
+	if (RecoveryInProgress() || !tm_is_primary() || !read_log(PG_GETARG_LSN(0), note_mark, &search))
 		PG_RETURN_NULL();
-	end = GetFlushRecPtr(NULL);
-	reader = XLogReaderAllocate(wal_segment_size, NULL, &routine, &state);
-	if (reader == NULL)
-		ereport(ERROR, (errcode(ERRCODE_OUT_OF_MEMORY), errmsg("out of memory")));
+	PG_RETURN_INT64(search.last);
+}
+
+/* PostgreSQL logs one of these as it shuts down, and first thing after any recovery. */
+static bool
+follows_a_life(XLogReaderState *record)
+{
+	uint8		kind = XLogRecGetInfo(record) & ~XLR_INFO_MASK;
+
+	return XLogRecGetRmid(record) == RM_XLOG_ID &&
+		(kind == XLOG_CHECKPOINT_SHUTDOWN || kind == XLOG_END_OF_RECOVERY || kind == XLOG_OVERWRITE_CONTRECORD);
+}
+
+static bool
+note_end_of_life(XLogReaderState *record, void *arg)
+{
+	XLogRecPtr *reached = arg;
+
+	if (follows_a_life(record))
+	{
+		tm_shared->last_life_end = *reached;
+		return false;
+	}
+	*reached = record->EndRecPtr;
+	return true;
+}
+
+/*
+ * A server can start and stop without noting a life: in single-user mode, without
+ * our library, or only for a moment.  What it logs then takes the place of commits
+ * that the disk has lost, and the log would seem to reach them.  So the keeper looks
+ * for the last life's own end before the node is loaded.
+ *
+ * Our slot keeps that part of the log.  If it is gone all the same, the log's end at
+ * this start stands, since any lower guess would refuse a sound disk for good.
+ */
+void
+tm_find_end_of_last_life(void)
+{
+	MemoryContext context = CurrentMemoryContext;
+	TupleDesc	columns;
+	HeapTuple	row = tm_read_singleton("node", &columns);
+	Datum		start;
+	bool		isnull;
+
+	/* On a standby the position may be years old. */
+	if (row == NULL || strcmp(SPI_getvalue(row, columns, SPI_fnumber(columns, "side")), "primary") != 0)
+		return;
+	row = tm_read_singleton("clock_ceiling", &columns);
+	if (row == NULL)
+		return;
+	start = SPI_getbinval(row, columns, SPI_fnumber(columns, "marked_by"), &isnull);
+	if (isnull)
+		return;
 	PG_TRY();
 	{
-		XLogBeginRead(reader, start);
-		while (reader->EndRecPtr < end)
-		{
-			char	   *failure = NULL;
-			int64		mark;
+		XLogRecPtr	reached = DatumGetLSN(start);
 
-			CHECK_FOR_INTERRUPTS();
-			if (XLogReadRecord(reader, &failure) == NULL)
-			{
-				/* The flushed part may end in the middle of a record. */
-				readable = state.end_of_wal;
-				break;
-			}
-			mark = mark_in(reader);
-			if (mark > ceiling)
-				break;
-			last = Max(last, mark);
-		}
+		(void) read_log(reached, note_end_of_life, &reached);
 	}
-	PG_FINALLY();
+	PG_CATCH();
 	{
-		XLogReaderFree(reader); /* nothing else would close its file */
+		/* The reader holds no lock, and has closed its file. */
+		MemoryContextSwitchTo(context);
+		if (geterrcode() != ERRCODE_UNDEFINED_FILE && geterrcode() != ERRCODE_DATA_CORRUPTED && geterrcode() != ERRCODE_INTERNAL_ERROR)
+			PG_RE_THROW();
+		FlushErrorState();
 	}
 	PG_END_TRY();
-	if (!readable)
-		PG_RETURN_NULL();
-	PG_RETURN_INT64(last);
 }
 
 /* The timeline of the last record that a replica has replayed. */

@@ -21,6 +21,8 @@
  */
 #include "postgres.h"
 
+#include <ctype.h>
+
 #include <signal.h>
 
 #include "access/genam.h"
@@ -88,6 +90,13 @@ lookup(Oid catalog, Oid index, int nkeys, ScanKey keys, AttrNumber wanted)
 	return found;
 }
 
+/* Two of our own tables have that prefix too. */
+static bool
+is_name_of_holder(const char *name)
+{
+	return strncmp(name, TM_HOLDER_PREFIX, strlen(TM_HOLDER_PREFIX)) == 0 && isdigit((unsigned char) name[strlen(TM_HOLDER_PREFIX)]);
+}
+
 /* A signal handler cannot read the catalogs, so the list is made beforehand.  False if the database lacks the extension. */
 static bool
 list_own_relations(void)
@@ -106,8 +115,13 @@ list_own_relations(void)
 	relations = lookup(DependRelationId, DependReferenceIndexId, 2, keys, Anum_pg_depend_objid);
 	foreach(cell, relations)
 	{
-		/* The schema's functions and types are among them, and after a wraparound a table elsewhere may have the OID of one. */
-		if (get_rel_namespace(lfirst_oid(cell)) != get_rel_namespace(node))
+		char	   *name = get_rel_name(lfirst_oid(cell));
+
+		/*
+		 * The schema's functions and types are among them, and after a wraparound a table elsewhere may have the OID of one.
+		 * Files that are set aside are an application's, whose DROP TYPE must lock them, and there is no bound on their number.
+		 */
+		if (name == NULL || get_rel_namespace(lfirst_oid(cell)) != get_rel_namespace(node) || is_name_of_holder(name))
 		{
 			relations = foreach_delete_current(relations, cell);
 			continue;

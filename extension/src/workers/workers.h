@@ -15,6 +15,9 @@ extern void tm_hand_back(int code, Datum arg);
 /* keeper.c */
 extern PGDLLEXPORT void tm_keeper_main(Datum arg);
 
+/* lives.c */
+extern void tm_find_end_of_last_life(void);
+
 /* lock_waits.c */
 extern void tm_lock_waits_init(void);
 extern void tm_release_waiters(void);

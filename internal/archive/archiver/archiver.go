@@ -24,6 +24,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/archive/restore"
+	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -67,6 +68,10 @@ type Archiver struct {
 	Keys *identity.Keyring
 	// Transport reaches the twin. It must be set before Run.
 	Transport *transport.Transport
+	// Suspect is told of each table that a base snapshot could not read, or that did not give its checksum. It must not wait.
+	Suspect func(change.TableID)
+	// Twins must be set before Run.
+	Twins Twins
 
 	config *config.Config
 	server config.Server
@@ -75,14 +80,18 @@ type Archiver struct {
 
 	runsUnder  atomic.Pointer[fleet.Role] // nil unless Run is archiving
 	notedUnder atomic.Value               // the identity of the etcd that is known to have the note on the archive
-	outlined   atomic.Int64               // the U of the last outline that the twin has got
 	relist     atomic.Bool                // the archive may have got a base snapshot or segments that the shift does not know of
 
 	mu        sync.Mutex
 	progress  Progress
 	prunable  fleet.Timestamp
 	hurriedAt time.Time
-	flushes   []chan struct{} // at most one for each session that is waiting
+	// See RequireHandChangesKept.
+	handSeen       []uint64
+	handDumpWanted bool
+	handDumps      []*handDump // for which base snapshots are due, the oldest first
+
+	flushes []chan struct{} // at most one for each session that is waiting
 }
 
 // Progress is what an Archiver has done.
@@ -107,7 +116,7 @@ type Progress struct {
 
 // New gives an Archiver that does nothing until Run.
 func New(cfg *config.Config, server config.Server, ledger Ledger, log *slog.Logger) *Archiver {
-	return &Archiver{config: cfg, server: server, ledger: ledger, log: log}
+	return &Archiver{Suspect: func(change.TableID) {}, config: cfg, server: server, ledger: ledger, log: log}
 }
 
 // Enabled reports whether there is an archive.

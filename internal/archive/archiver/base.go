@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/change"
@@ -52,6 +53,8 @@ type baseTaker struct {
 	// attempt is nil if nothing is noted for a restart. resumed are the shares that were stored before one.
 	attempt *attempt
 	resumed []share
+	// covers are the changes by hand that its schema has. After a restart that is not known, and another snapshot follows.
+	covers []uint64
 }
 
 // takeBase stores a base snapshot at the first stop from earliest on whose schema is known.
@@ -94,7 +97,7 @@ func (s *shift) takeBase(ctx context.Context, earliest archive.Point, waitsForTw
 	})
 	inBooks := noteBased(ctx, t.conn, t.base.At.U)
 	inEtcd := s.ledger.NoteBase(ctx, s.server.Cluster, s.server.Node, store.BaseNote{Reign: s.role.Reign, Stored: t.base.At.U})
-	if err := errors.Join(inBooks, inEtcd); err != nil {
+	if err := errors.Join(inBooks, inEtcd, noteArchived(ctx, t.conn, t.covers)); err != nil {
 		s.log.Warn("could not note a base snapshot, so a failover may ask for it while the archive is away", "error", err)
 	}
 	s.log.Info("stored a base snapshot", "point", t.base.At.Number, "parts", len(t.manifest.Parts), "took", time.Since(started).Round(time.Millisecond))
@@ -103,13 +106,37 @@ func (s *shift) takeBase(ctx context.Context, earliest archive.Point, waitsForTw
 
 // describe chooses the sync point, and fills in all of the manifest but its parts.
 func (t *baseTaker) describe(ctx context.Context, earliest fleet.Timestamp) error {
-	errUnknown := errors.New("the schema at the sync point is not known")
-	err := readHistory(ctx, t.conn, func(tx pgx.Tx) error {
+	hand, err := history.ReadHandChanges(ctx, t.conn)
+	if err != nil {
+		return err
+	}
+	var described bool
+	// The copy's schema lacks what was done by hand, but nothing else serves for the sync points before that.
+	if !hand.Ever || t.closesGap {
+		described, err = t.describeByCopy(ctx, earliest)
+	} else {
+		described, err = t.describeByHandDump(ctx, earliest)
+	}
+	if err != nil || described {
+		return err
+	}
+	if err = t.describeByDump(ctx, earliest, hand); err == nil || len(hand.Pending) > 0 || t.closesGap || ctx.Err() != nil {
+		return err
+	}
+	// Every schema change ends a dump, and they may never pause for long enough.
+	if t.describeByArchive(ctx, earliest) != nil {
+		return err
+	}
+	t.log.Warn("the schema could not be dumped, so the base snapshot takes that of the one before, with the statements since", "error", err)
+	return nil
+}
+
+// describeByCopy takes the schema that the node was copied with, and the statements since. The result is false if those are not known.
+func (t *baseTaker) describeByCopy(ctx context.Context, earliest fleet.Timestamp) (described bool, err error) {
+	err = readHistory(ctx, t.conn, func(tx pgx.Tx) error {
 		schema, err := initcopy.CopiedSchema(ctx, tx)
-		if err != nil {
+		if err != nil || schema == nil {
 			return err
-		} else if schema == nil {
-			return errUnknown
 		}
 		if err := t.settleOn(ctx, tx, earliest, schema); err != nil {
 			return err
@@ -118,21 +145,27 @@ func (t *baseTaker) describe(ctx context.Context, earliest fleet.Timestamp) erro
 			return err
 		}
 		// A dump has the secrets that older changes lack, but cannot serve for the sync points before the last of them.
-		if !t.closesGap && !archive.KeepSecrets(t.manifest.SchemaChanges) {
-			return errUnknown
+		if described = t.closesGap || archive.KeepSecrets(t.manifest.SchemaChanges); !described {
+			return nil
 		}
 		return t.seal(ctx, tx, schema)
 	})
-	if err != errUnknown {
-		return err
-	}
+	return described, err
+}
 
-	// A dump shows the present, so it serves for any sync point since the last schema change. A schema change must not wait
-	// for it, so the dump is checked afterwards.
-	const lastChange = `
-		SELECT greatest($1, (SELECT max(u) FROM tidemark.history WHERE u > $1 AND table_id = 0), (SELECT max(u) FROM tidemark.batches WHERE opens))`
-	var before, after fleet.Timestamp
-	if err := t.conn.QueryRow(ctx, lastChange, int64(earliest)).Scan(&before); err != nil {
+// lastSchemaChange gives the U of the last batch after u that has changed the schema, or else u.
+func lastSchemaChange(ctx context.Context, q database.Querier, u fleet.Timestamp) (last fleet.Timestamp, err error) {
+	err = q.QueryRow(ctx, `
+		SELECT greatest($1, (SELECT max(u) FROM tidemark.history WHERE u > $1 AND table_id = 0), (SELECT max(u) FROM tidemark.batches WHERE opens))`,
+		int64(u)).Scan(&last)
+	return last, err
+}
+
+// describeByDump shows the present, so it serves for any sync point since the last schema change. A schema change must not wait
+// for it, so the dump is checked afterwards.
+func (t *baseTaker) describeByDump(ctx context.Context, earliest fleet.Timestamp, hand history.HandChanges) error {
+	before, err := lastSchemaChange(ctx, t.conn, earliest)
+	if err != nil {
 		return err
 	}
 	if before != earliest {
@@ -144,8 +177,9 @@ func (t *baseTaker) describe(ctx context.Context, earliest fleet.Timestamp) erro
 	if err != nil {
 		return err
 	}
+	t.covers = hand.Pending
 	return readHistory(ctx, t.conn, func(tx pgx.Tx) error {
-		if err := tx.QueryRow(ctx, lastChange, int64(before)).Scan(&after); err != nil {
+		if after, err := lastSchemaChange(ctx, tx, before); err != nil {
 			return err
 		} else if after != before {
 			return problem.New(problem.Superseded, "the schema changed while it was dumped").WithHint("It is tried again by itself.")
@@ -153,11 +187,45 @@ func (t *baseTaker) describe(ctx context.Context, earliest fleet.Timestamp) erro
 		if err := t.settleOn(ctx, tx, before, schema); err != nil {
 			return err
 		}
-		for _, id := range slices.Sorted(maps.Keys(t.contents.Definitions)) {
-			schema.Definitions = append(schema.Definitions, t.contents.Definitions[id].JSON)
-		}
+		addDefinitions(schema, t.contents)
 		return t.seal(ctx, tx, schema)
 	})
+}
+
+func addDefinitions(schema *wire.CopySchema, contents history.Contents) {
+	for _, id := range slices.Sorted(maps.Keys(contents.Definitions)) {
+		schema.Definitions = append(schema.Definitions, contents.Definitions[id].JSON)
+	}
+}
+
+// mostInheritedBytes bounds the statements that a manifest takes over from the archive, since it is one block in memory. Beyond that a
+// base snapshot waits for a dump.
+const mostInheritedBytes = 256 << 20
+
+// describeByArchive takes the schema that a restore of the sync point would build.
+func (t *baseTaker) describeByArchive(ctx context.Context, earliest fleet.Timestamp) error {
+	if err := readHistory(ctx, t.conn, func(tx pgx.Tx) error { return t.settleOn(ctx, tx, earliest, nil) }); err != nil {
+		return err
+	}
+	catalog, err := t.archive.CatalogFrom(ctx, t.server.Node, t.base.At.Number)
+	if err != nil {
+		return err
+	}
+	origin, err := t.archive.Itinerary(ctx, catalog, t.manifest.Marker.Value())
+	if err != nil {
+		return err
+	}
+	if t.inherit(origin); !origin.KeepsSecrets() || proto.Size(t.manifest) > mostInheritedBytes {
+		return errors.New("the archive's schema will not do")
+	}
+	return nil
+}
+
+func (t *baseTaker) inherit(origin *archive.Itinerary) {
+	t.manifest.Schema = origin.Manifest.Schema
+	for _, statement := range origin.SchemaChanges {
+		t.manifest.SchemaChanges = append(t.manifest.SchemaChanges, &wire.ArchivedChange{Delta: statement})
+	}
 }
 
 // describeFork is describe for the record of a fork at u, after which the schema has changed, so that no dump shows it any more. The
@@ -197,9 +265,7 @@ func (t *baseTaker) describeFork(ctx context.Context, u fleet.Timestamp) (bool, 
 		if t.base.At != first {
 			return problem.New(problem.Superseded, "the node's history no longer leads from sync point %d", first.Number).WithHint("It is tried again by itself.")
 		}
-		for _, statement := range origin.SchemaChanges {
-			t.manifest.SchemaChanges = append(t.manifest.SchemaChanges, &wire.ArchivedChange{Delta: statement})
-		}
+		t.inherit(origin)
 		return nil
 	})
 }
@@ -220,7 +286,7 @@ func (t *baseTaker) settleOn(ctx context.Context, tx pgx.Tx, earliest fleet.Time
 }
 
 // readBooks begins the manifest.
-func (t *baseTaker) readBooks(ctx context.Context, tx pgx.Tx, point fleet.Marker, schema *wire.CopySchema) (err error) {
+func (t *baseTaker) readBooks(ctx context.Context, tx database.Querier, point fleet.Marker, schema *wire.CopySchema) (err error) {
 	if t.contents, err = history.ContentsAt(ctx, tx, point.U); err != nil {
 		return err
 	}
@@ -236,7 +302,7 @@ func (t *baseTaker) readBooks(ctx context.Context, tx pgx.Tx, point fleet.Marker
 }
 
 // seal keeps a dump's secrets from the auditors who read the archive.
-func (t *baseTaker) seal(ctx context.Context, tx pgx.Tx, schema *wire.CopySchema) error {
+func (t *baseTaker) seal(ctx context.Context, tx database.Querier, schema *wire.CopySchema) error {
 	keys, err := identity.NodeKeys(t.config, t.server)
 	if err != nil {
 		return err
@@ -260,6 +326,12 @@ func (t *baseTaker) storeRows(ctx context.Context) error {
 		left, err := r.run(ctx, pending, number > 0)
 		if err != nil {
 			return err
+		}
+		// At once, since the rounds that remain may take hours, and the table is read and could be promoted meanwhile.
+		for _, table := range left {
+			if !slices.Contains(r.interrupted, int64(table)) {
+				t.Suspect(table)
+			}
 		}
 		if barren++; len(left) < len(pending) {
 			barren = 0

@@ -80,8 +80,10 @@ func (a *Archiver) AnnounceNeed(ctx context.Context, conn *pgx.Conn, role fleet.
 	if err != nil {
 		return err
 	}
-	if needed != 0 && alone != 0 {
-		a.leaveOutline(ctx, conn, role, alone)
+	if needed != 0 && alone != 0 && a.leavesOutlines() {
+		if err := a.leaveOutline(ctx, conn, role, needed, 0, alone); err != nil {
+			return err
+		}
 	}
 	if role.Forked() && needed == role.Base.U+1 {
 		needed = role.Base.U // the snapshot is taken at the record of the fork
@@ -119,11 +121,6 @@ func (a *Archiver) keepBooks(ctx context.Context, role fleet.Role) error {
 	return supervise.Every(ctx, booksEvery, func(ctx context.Context) error {
 		if quiet {
 			if err := a.storeLastMarkers(ctx, conn, role); err != nil {
-				return err
-			}
-		}
-		if a.Enabled() && a.follows(role) && role.Phase == fleet.Open && a.Copies().Restorable == 0 {
-			if err := a.renewOutline(ctx, conn, role); err != nil {
 				return err
 			}
 		}

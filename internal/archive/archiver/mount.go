@@ -9,16 +9,14 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/durable"
-	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
 // requireSameArchive tells the archive from the empty folder that a lost mount leaves behind. What was written there would count
 // as archived, and be pruned. A node's first agent to use an archive puts a signpost in it. That there is one at this address is
 // noted twice: in etcd, for an agent that is new to the node, and on each agent's disk, for when etcd is away or has been rebuilt.
 func (s *shift) requireSameArchive(ctx context.Context) error {
-	note := filepath.Join(s.config.StateDir, string(s.server.Name), "archive-address")
+	note := s.addressFile()
 	address := s.address()
 	noted, err := os.ReadFile(note)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -30,7 +28,16 @@ func (s *shift) requireSameArchive(ctx context.Context) error {
 		}
 		return durable.WriteFile(note, []byte(address), 0o600)
 	}
-	return s.requireSignpost(ctx)
+	return s.archive.RequireSignpost(ctx, s.server.Node)
+}
+
+func (s *shift) addressFile() string {
+	return filepath.Join(s.config.StateDir, string(s.server.Name), "archive-address")
+}
+
+func (s *shift) hasUsedArchive() bool {
+	noted, _ := os.ReadFile(s.addressFile()) // requireSameArchive reports a failure
+	return string(noted) == s.address()
 }
 
 func (s *shift) address() string { return s.config.Archive.URL + " " + s.config.Deployment }
@@ -43,7 +50,7 @@ func (s *shift) beginToUse(ctx context.Context, address string) error {
 		return err
 	}
 	if slices.Contains(users, s.server.Node) || len(users) > 0 && s.isEmptyFolder(ctx) {
-		if err := s.requireSignpost(ctx); err != nil {
+		if err := s.archive.RequireSignpost(ctx, s.server.Node); err != nil {
 			return err
 		}
 	}
@@ -60,15 +67,6 @@ func (s *shift) isEmptyFolder(ctx context.Context) bool {
 	}
 	nodes, err := s.archive.Nodes(ctx)
 	return len(nodes) == 0 && !errors.Is(err, fs.ErrPermission)
-}
-
-func (s *shift) requireSignpost(ctx context.Context) error {
-	found, err := s.archive.HasSignpost(ctx, s.server.Node)
-	if err != nil || found {
-		return err
-	}
-	return problem.New(archive.Unavailable, "could not find the archive: its file %s/nodes/%s/%s has gone", s.config.Deployment, s.server.Node, archive.Signpost).
-		WithHint("Mount the archive again. If it has been emptied on purpose, create the empty file %s/%s in it.", s.config.Deployment, archive.Signpost)
 }
 
 // renewNote writes the note in etcd again, since a rebuild does not restore it. It fails quietly, to be tried at the next listing.

@@ -26,6 +26,8 @@ const (
 	deliverEvery = time.Second
 	// outboxAttempts outlasts an election in etcd, which has the node's last markers.
 	outboxAttempts = 4
+
+	giveUpHint = "A recopy or a failover to an earlier point gives them up if it is repeated with --accept-unarchived."
 )
 
 func (a *Archiver) outboxDir() string {
@@ -41,8 +43,14 @@ func (a *Archiver) Preserve(ctx context.Context, role fleet.Role, u fleet.Timest
 	a.Flush(ctx)
 	for attempt := 1; ; attempt++ {
 		err := a.fillOutbox(ctx, role, u)
-		if err == nil || problem.Has(err, archive.NoOutbox) || attempt == outboxAttempts {
+		if isDamage(err) && attempt == outboxAttempts { // a disk may fail one read and pass the next
+			a.log.Error("some history that the archive lacks cannot be read, so its sync points can never be restored", "error", err)
+			return nil
+		}
+		if err == nil || problem.Has(err, archive.NoOutbox) || ctx.Err() != nil {
 			return err
+		} else if attempt == outboxAttempts {
+			return problem.New(archive.NoOutbox, "could not keep the sync points that the archive lacks: %v", err).WithHint("The node keeps trying. " + giveUpHint)
 		}
 		if err := supervise.Pause(ctx, deliverEvery); err != nil {
 			return err
@@ -81,13 +89,9 @@ func (a *Archiver) fillOutbox(ctx context.Context, role fleet.Role, u fleet.Time
 			_ = outbox.Drop(ctx, segment) // the spool needs the room
 		}
 		return problem.New(archive.NoOutbox, "could not keep the sync points from %d on, which the archive lacks, in %s: %v", first.Number, s.scratch, err).
-			WithHint("Make room in state_dir, or bring the archive back. A recopy or a failover to an earlier point gives them up if it is repeated with --accept-unarchived.")
+			WithHint("Make room in state_dir, or bring the archive back. " + giveUpHint)
 	case problem.Has(err, sealing.KeyMissing):
-		// The caller would take any other code for damage, and destroy the history.
 		return problem.New(archive.NoOutbox, "could not keep the sync points from %d on, which the archive lacks: %v", first.Number, err).WithHint(sealing.HandOut)
-	case isDamage(err):
-		a.log.Error("some history that the archive lacks cannot be read, so its sync points can never be restored", "error", err)
-		return nil
 	}
 	return err
 }

@@ -38,6 +38,8 @@ type round struct {
 	mu      sync.Mutex
 	shares  []share
 	failure error // the last error that the server gave for a table
+	// interrupted are the tables whose scan gave way to a schema change. That says nothing against them.
+	interrupted []int64
 }
 
 // share is what one scan has stored of its tables. With their backlog it adds up to the sync point.
@@ -74,6 +76,9 @@ func (r *round) run(ctx context.Context, tables []change.TableID, oneByOne bool)
 			if err == nil {
 				r.shares = append(r.shares, s)
 			} else if problem.Has(err, scan.Interrupted) || database.ServerError(err).Code != "" {
+				if problem.Has(err, scan.Interrupted) {
+					r.interrupted = append(r.interrupted, load...)
+				}
 				r.failure, err = err, nil // its tables will not add up
 			}
 			return err

@@ -2,7 +2,9 @@ package archiver
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"syscall"
 
 	"github.com/jackc/pgx/v5"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -26,7 +29,19 @@ func readHistory(ctx context.Context, conn *pgx.Conn, work func(pgx.Tx) error) e
 }
 
 // writeSegment archives the history after a stop. The segment is zero if no history leads on from there.
-func (s *shift) writeSegment(ctx context.Context, from archive.Point) (segment archive.Segment, err error) {
+//
+// One sync point may have more changes than state_dir has room for. Only then does the transaction stay open while the store takes them.
+func (s *shift) writeSegment(ctx context.Context, from archive.Point) (archive.Segment, error) {
+	segment, err := s.writeSegmentTo(ctx, from, func(key string) (*archive.Writer, error) { return s.archive.Create(key, s.scratch) })
+	if isFull(err) && !problem.Has(err, archive.Unavailable) {
+		return s.writeSegmentTo(ctx, from, func(key string) (*archive.Writer, error) { return s.archive.CreateStreamed(ctx, key) })
+	}
+	return segment, err
+}
+
+func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+func (s *shift) writeSegmentTo(ctx context.Context, from archive.Point, create func(key string) (*archive.Writer, error)) (segment archive.Segment, err error) {
 	var w *archive.Writer
 	err = readHistory(ctx, s.conn, func(tx pgx.Tx) error {
 		markers, err := s.chainFrom(ctx, tx, from)
@@ -52,7 +67,7 @@ func (s *shift) writeSegment(ctx context.Context, from archive.Point) (segment a
 		if index.SchemaChanges, err = schemaChanges(ctx, tx, from.U, segment.To.U); err != nil {
 			return err
 		}
-		if w, err = s.archive.Create(segment.Key(), s.scratch); err != nil {
+		if w, err = create(segment.Key()); err != nil {
 			return err
 		}
 		if err := w.Block(index); err != nil {
@@ -171,7 +186,7 @@ func indexOf(markers []fleet.Marker, batches []*wire.ArchivedBatch) (*wire.Segme
 	return index, batches
 }
 
-func schemaChanges(ctx context.Context, tx pgx.Tx, above, through fleet.Timestamp) (changes []*wire.ArchivedChange, err error) {
+func schemaChanges(ctx context.Context, tx database.Querier, above, through fleet.Timestamp) (changes []*wire.ArchivedChange, err error) {
 	rows, _ := tx.Query(ctx, `SELECT u, table_id, delta FROM tidemark.history WHERE u > $1 AND u <= $2 AND table_id = 0 ORDER BY u, step`,
 		int64(above), int64(through))
 	err = eachChange(rows, func(c *wire.ArchivedChange) error {

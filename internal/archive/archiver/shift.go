@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -43,24 +44,52 @@ type shift struct {
 	newest    archive.Point
 	writtenAt time.Time
 
-	chores     sync.WaitGroup
-	choreDone  chan error    // nil while none runs
-	baseAt     archive.Point // the earliest that a running base snapshot can be at
-	choreAfter time.Time
-	chorePause time.Duration
-	expiredAt  time.Time
-	justBased  bool // the last chore was a base snapshot, whether or not it was stored
-	gapSince   time.Time
-	merging    bool // keepMerged has been started
+	chores    sync.WaitGroup
+	choreDone chan error    // nil while none runs
+	baseAt    archive.Point // the earliest that a running base snapshot can be at
+	// Each kind of chore has its own, so that a store which refuses deletion delays no base snapshot.
+	basePause, expiryPause      backoff
+	expiredAt                   time.Time
+	justBased                   bool // the last chore was a base snapshot, whether or not it was stored
+	gapSince                    time.Time
+	handBaseAfter, handLookedAt fleet.Timestamp          // see lookForHandChanges
+	handPending                 atomic.Pointer[[]uint64] // as of that look
+	sharedBaseAfter             fleet.Timestamp
+	sharedChanges               atomic.Pointer[sharedChanges] // see watchTwins
+	merging                     bool                          // keepMerged has been started
 
 	examinedBase, unsealedBase archive.Base // see findUnsealedBase
 	examinedBytes              int64
 }
 
+// backoff is the pause after a kind of chore has failed.
+type backoff struct {
+	length time.Duration
+	until  time.Time
+}
+
+func (b *backoff) note(failure error) {
+	if failure == nil {
+		*b = backoff{}
+	} else {
+		b.lengthen()
+	}
+}
+
+func (b *backoff) lengthen() {
+	b.length = min(max(2*b.length, firstPause), lastPause)
+	b.until = time.Now().Add(b.length)
+}
+
+func (b *backoff) isOver() bool { return !time.Now().Before(b.until) }
+
 func (s *shift) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer s.chores.Wait()
 	defer cancel()
+	if s.role.SideOf(s.server.Cluster) == fleet.Standby {
+		s.chores.Go(func() { s.watchTwins(ctx) })
+	}
 	return supervise.Every(ctx, min(pollEvery, s.config.Archive.Every), func(ctx context.Context) error {
 		var flushes []chan struct{}
 		s.update(func(*Progress) { flushes, s.flushes = s.flushes, nil })
@@ -103,6 +132,9 @@ func (s *shift) step(ctx context.Context, flush bool) error {
 			return err
 		}
 	}
+	if err := s.lookForHandChanges(ctx); err != nil {
+		return err
+	}
 	if s.cursor.Number == 0 && newest.U >= s.catalog.Horizon {
 		if s.cursor, err = firstStop(ctx, s.conn, s.catalog.Horizon); err != nil {
 			return err
@@ -126,6 +158,10 @@ func (s *shift) step(ctx context.Context, flush bool) error {
 		for before := (archive.Point{}); s.cursor != before && s.cursor.Number != 0 && s.cursor.Number < newest.Number; {
 			before = s.cursor
 			if err := s.advance(ctx); err != nil {
+				if isFull(err) && problem.Has(err, archive.Unavailable) { // only expiry can end that
+					_, failure := s.archive.ExpireAsOf(ctx, s.server.Node, s.config.Retention.Archive, time.Now(), newest.U)
+					s.log.Debug("tried to make room in the archive", "error", failure)
+				}
 				return err
 			}
 			// A long backlog must not keep a base snapshot waiting, nor pruning.
@@ -162,10 +198,13 @@ func (s *shift) catchUpWithLedger(ctx context.Context) error {
 
 // survey forgets what it knew of the archive, in case that has lost something that the node still has.
 func (s *shift) survey(ctx context.Context) (err error) {
-	if err := s.requireSameArchive(ctx); err != nil {
+	err = s.requireSameArchive(ctx)
+	if s.hasUsedArchive() { // above all while the archive is gone, since an agent that is new to the node then has only this note
+		s.renewNote(ctx)
+	}
+	if err != nil {
 		return err
 	}
-	s.renewNote(ctx)
 	first := s.catalog == nil
 	if s.catalog, err = s.archive.CatalogFrom(ctx, s.server.Node, cmp.Or(s.oldest.Number, archive.Newest)); err != nil {
 		return err
@@ -253,17 +292,20 @@ func (s *shift) review(ctx context.Context) {
 		s.gapSince = time.Now()
 	}
 
-	if s.choreDone == nil && time.Now().After(s.choreAfter) {
+	if s.choreDone == nil && s.basePause.isOver() {
 		// No segment leads to the record of a fork, so after one there is nothing to wait for.
 		twinOwes := found && !s.role.Forked() && run.From.Number == s.role.Base.Number && time.Since(s.gapSince) < TwinPatience
 		period := min(s.config.Archive.BaseEvery, s.config.Retention.Archive)
-		expiryDue := time.Since(s.expiredAt) >= s.surveyEvery()
+		expiryDue := time.Since(s.expiredAt) >= s.surveyEvery() && s.expiryPause.isOver()
 		// A base snapshot that fails, or takes longer than the period, is due again at once, and must leave expiry a turn.
 		outdated := s.cursor.U.Sub(base.At.U) >= period || base == s.unsealedBase && s.cursor.Number > base.At.Number
 		baseDue := outdated && !(s.justBased && expiryDue)
+		byHand := cmp.Or(s.handBaseAfter, s.sharedBaseAfter)
 		switch {
 		case !s.gapSince.IsZero() && !twinOwes:
 			s.startBase(ctx, run.From)
+		case standby && anchored && byHand != 0 && s.cursor.U > max(byHand, base.At.U):
+			s.startBase(ctx, archive.Point{Number: base.At.Number + 1, U: max(byHand, base.At.U) + 1}) // as early as it can be
 		case standby && anchored && baseDue:
 			s.startBase(ctx, s.cursor)
 		case standby && anchored && expiryDue:
@@ -283,6 +325,9 @@ func (s *shift) review(ctx context.Context) {
 		prunable = 0 // a first base snapshot needs every schema change since the copy
 	case s.baseAt.Number != 0:
 		prunable = min(prunable, s.baseAt.U)
+	}
+	if kept, _ := s.keptDumps(); kept != nil && standby {
+		prunable = min(prunable, kept.u)
 	}
 	restore := s.restoreTime(base)
 	s.update(func(p *Progress) {
@@ -324,12 +369,13 @@ func (s *shift) collectChore() bool {
 	case err := <-s.choreDone:
 		s.justBased = s.baseAt.Number != 0
 		s.choreDone, s.baseAt = nil, archive.Point{}
-		if s.chorePause = min(max(2*s.chorePause, firstPause), lastPause); err == nil {
-			s.chorePause = 0
-		} else {
-			s.log.Warn("the archive's upkeep failed, and will be tried again", "error", err, "in", s.chorePause)
+		pause := &s.expiryPause
+		if s.justBased {
+			pause = &s.basePause
 		}
-		s.choreAfter = time.Now().Add(s.chorePause)
+		if pause.note(err); err != nil {
+			s.log.Warn("the archive's upkeep failed, and will be tried again", "error", err, "in", pause.length)
+		}
 		s.update(func(p *Progress) { p.choreErr = err })
 		return s.justBased && err == nil
 	default:

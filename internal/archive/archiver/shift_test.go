@@ -106,7 +106,7 @@ func TestBaseSnapshotsThatAreAlwaysDueLeaveExpiryATurn(t *testing.T) {
 	nextIsABase := func() bool {
 		s.chores.Wait()
 		s.collectChore()
-		s.choreAfter = time.Time{}
+		s.basePause, s.expiryPause = backoff{}, backoff{}
 		s.review(t.Context())
 		s.chores.Wait()
 		return s.baseAt.Number != 0
@@ -124,6 +124,22 @@ func TestBaseSnapshotsThatAreAlwaysDueLeaveExpiryATurn(t *testing.T) {
 	s.startChore(func() error { return syscall.ENOSPC })
 	if nextIsABase() {
 		t.Error("a base snapshot that fails keeps expiry from making room")
+	}
+}
+
+func TestAnExpiryThatKeepsFailingDelaysNoBaseSnapshot(t *testing.T) {
+	s := newShift(t, t.TempDir())
+	s.config.Archive.RateMiB = 1
+	for range 10 {
+		s.startChore(func() error { return os.ErrPermission })
+		s.chores.Wait()
+		s.collectChore()
+	}
+	s.catalog, s.cursor = &archive.Catalog{}, archive.Point{Number: 10, U: 100} // as after a new copy
+	s.review(t.Context())
+	s.chores.Wait()
+	if s.baseAt.Number == 0 {
+		t.Error("no base snapshot was started")
 	}
 }
 
@@ -146,5 +162,19 @@ clusters:
 	pgtest.Must(t, os.WriteFile(path, []byte(text+"archive: {url: file:///mnt/archive}\n"), 0o600))
 	if archived := a.Retention().Archived; archived == nil || archived() != 0 {
 		t.Fatal("history may be pruned although it is not archived")
+	}
+}
+
+func TestARebuiltEtcdIsToldOfAnArchiveThatIsNotMounted(t *testing.T) {
+	mount := t.TempDir()
+	leader := newShift(t, mount)
+	pgtest.Must(t, leader.survey(t.Context()))
+	pgtest.Must(t, os.RemoveAll(filepath.Join(mount, "d")))
+	successor := newShift(t, mount)
+	leader.ledger, leader.role.Identity.ID = successor.ledger, "rebuilt"
+	for _, s := range []*shift{leader, successor} {
+		if err := s.survey(t.Context()); !problem.Has(err, archive.Unavailable) {
+			t.Fatalf("with the mount gone, an agent listed it with %v", err)
+		}
 	}
 }

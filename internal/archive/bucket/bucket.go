@@ -32,6 +32,9 @@ type Bucket interface {
 	Delete(ctx context.Context, key string) error
 }
 
+// UnknownSize may be given to Put for content that is still being made.
+const UnknownSize = -1
+
 // Entry is an object or a folder. A folder's size is 0.
 type Entry struct {
 	Name string

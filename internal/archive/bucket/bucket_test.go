@@ -47,6 +47,11 @@ func TestAFolderAndAStoreBehaveAlike(t *testing.T) {
 			put("d/sub/deep/x", []byte("x"))
 			put("dd/other", []byte("x"))
 			expect("d/large", large)
+			pgtest.Must(t, b.Put(ctx, "e/streamed", io.MultiReader(bytes.NewReader(large)), bucket.UnknownSize))
+			expect("e/streamed", large)
+			if b.Put(ctx, "e/cut", io.MultiReader(strings.NewReader("x"), iotest.ErrReader(errors.New("given up"))), bucket.UnknownSize) == nil {
+				t.Error("a stream that failed was stored")
+			}
 			expect("d/empty", nil)
 			expect("d/once", []byte("first"))
 

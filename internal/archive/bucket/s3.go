@@ -74,11 +74,32 @@ func (s s3) Put(ctx context.Context, key string, content io.Reader, size int64) 
 	// The objects carry their own checksums, so signing the payload would hash it twice.
 	options := minio.PutObjectOptions{DisableContentSha256: true, SendContentMd5: true, Progress: dog}
 	options.SetMatchETagExcept("*")
+	if size == UnknownSize {
+		options.PartSize = streamedPartBytes
+	}
+	if _, isAtHand := content.(io.ReaderAt); !isAtHand {
+		content = arriving{content, dog}
+	}
 	_, err := s.client.Client.PutObject(dog.ctx, s.name, path.Join(s.prefix, key), content, size, options)
 	if err != nil && minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed {
 		return nil
 	}
 	return dog.explain(markDenied(err))
+}
+
+// streamedPartBytes is what an object of unknown size takes in memory. S3 allows 10,000 parts.
+const streamedPartBytes = 32 << 20
+
+// arriving is content that is still being made. The library gathers a whole part before it sends any, which may take longer than a store
+// is allowed to stall.
+type arriving struct {
+	io.Reader
+	dog *watchdog
+}
+
+func (a arriving) Read(p []byte) (int, error) {
+	defer a.dog.progress()
+	return a.Reader.Read(p)
 }
 
 // markDenied lets callers recognise a refusal as they do a folder's.

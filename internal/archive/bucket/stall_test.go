@@ -11,7 +11,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/minio/minio-go/v7"
 
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
@@ -88,4 +91,30 @@ func TestAnAnswerThatStallsHalfWayIsGivenUp(t *testing.T) {
 	})
 	mustFail(t, "a write", func() error { return b.Put(ctx, "x", strings.NewReader("x"), 1) })
 	mustFail(t, "a removal", func() error { return b.Delete(ctx, "x") })
+}
+
+// trickle gives a byte a second.
+type trickle struct{}
+
+func (trickle) Read(p []byte) (int, error) {
+	time.Sleep(time.Second)
+	return copy(p, "x"), nil
+}
+
+type readyStore struct{}
+
+func (readyStore) RoundTrip(r *http.Request) (*http.Response, error) {
+	if err := r.Context().Err(); err != nil {
+		return nil, err
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody, Request: r}, nil
+}
+
+func TestContentThatComesSlowlyIsNoStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, err := minio.NewCore("store.invalid", &minio.Options{Region: "loopback", Transport: readyStore{}})
+		pgtest.Must(t, err)
+		const size = 600
+		pgtest.Must(t, s3{client: *client, name: "archive", timeout: stallTimeout}.Put(t.Context(), "x", io.LimitReader(trickle{}, size), size))
+	})
 }

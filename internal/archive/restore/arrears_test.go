@@ -3,6 +3,7 @@ package restore_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -117,6 +118,28 @@ func TestSyncPointsOutliveADiskThatIsLostBeforeTheirBaseSnapshot(t *testing.T) {
 	}).run(nil, "archive check")
 }
 
+func TestANodeWithNoBaseSnapshotWaitsForThePartnerThatHasItsChanges(t *testing.T) {
+	bucket := objectstore.Start(t)
+	bucket.Set(objectstore.Failing)
+	s := startSite(t, rig.Options{Tune: func(c *config.Config) { c.Archive.URL = bucket.URL }}, createNotes)
+	ctx := t.Context()
+	first := s.note("first")
+	s.note("second")
+	pgtest.Must(t, s.Kill(ctx, "agent:west-n0"))
+	pgtest.Must(t, s.Kill(ctx, "agent:west-n1"))
+	pgtest.Must(t, s.EmptyDisk(ctx, "server:west-n0"))
+	bucket.Set(objectstore.Well)
+	pgtest.Must(t, s.Start(ctx, "agent:west-n0"))
+	pgtest.Eventually(t, "the node waits, or has been copied again", func() bool {
+		log := s.LogTail("agent:west-n0-a", 1<<20)
+		return strings.Contains(log, "may have them, and does not answer") || strings.Count(log, "the copy is complete") > 1
+	})
+	pgtest.Must(t, s.Start(ctx, "agent:west-n1"))
+	s.note("after the copy")
+	s.archived()
+	s.expect(first)
+}
+
 func TestSyncPointsWithNoBaseSnapshotOutliveMigrationsAndTheirDisk(t *testing.T) {
 	loseDiskBeforeBase(t, func(s *site) []moment {
 		first := s.note("before the migrations")
@@ -130,15 +153,37 @@ func TestSyncPointsWithNoBaseSnapshotOutliveMigrationsAndTheirDisk(t *testing.T)
 func TestATruncateCostsOnlyTheSyncPointsBeforeItThatHaveNoBaseSnapshot(t *testing.T) {
 	loseDiskBeforeBase(t, func(s *site) []moment {
 		s.fresh()
-		outline := func() string {
-			kept, _ := os.ReadFile(filepath.Join(s.Dir, "state", s.Leaders("east")[0].Name, "outline"))
-			return string(kept)
-		}
-		first := outline()
+		notes := s.digest(s.Leaders("east")[0], "shard_0000.notes")
 		s.write(`SET tidemark.small_table_size = 0`, `TRUNCATE shard_0000.staging`)
-		after := s.note("after the TRUNCATE")
-		pgtest.Eventually(t, "the twin has a newer outline", func() bool { return outline() != first })
+		after := moment{s.fresh(), notes}
+		pgtest.Must(t, s.Kill(t.Context(), "agent:west-n0")) // at once, so that nothing which follows a sync point can help
 		s.write(`ALTER TABLE shard_0000.notes ADD amount int DEFAULT 7`)
+		return []moment{after}
+	})
+}
+
+func TestSyncPointsWithNoBaseSnapshotOutliveRewritesThatCanBeReversed(t *testing.T) {
+	loseDiskBeforeBase(t, func(s *site) []moment {
+		first := s.note("before the rewrites")
+		s.write(`SET tidemark.small_table_size = 0`, `ALTER TABLE shard_0000.notes ALTER id TYPE bigint`,
+			`ALTER TABLE shard_0000.notes ADD paid timestamp DEFAULT '2026-01-01'`, `UPDATE shard_0000.notes SET paid = NULL WHERE id < 4`,
+			`UPDATE shard_0000.notes SET paid = '2026-02-02' WHERE id > 17`, `DELETE FROM shard_0000.notes WHERE id = 8`,
+			`INSERT INTO shard_0000.drafts SELECT n, repeat('in pieces', 50) FROM generate_series(1, 20000) n`,
+			`ALTER TABLE shard_0000.drafts ALTER id TYPE numeric(12, 2)`,
+			`BEGIN`, `ALTER TABLE shard_0000.notes ADD token uuid DEFAULT gen_random_uuid(), ALTER paid TYPE timestamptz USING paid AT TIME ZONE 'UTC'`,
+			`INSERT INTO shard_0000.notes (note) VALUES ('in the same transaction')`, `COMMIT`)
+		second := s.note("between two rewrites")
+		s.write(`SET tidemark.small_table_size = 0`, `ALTER TABLE shard_0000.notes ALTER body TYPE text USING 'gone'`) // the first has logged these rows
+		return []moment{first, second}
+	}).run(nil, "archive check")
+}
+
+func TestARewriteThatLosesValuesCostsOnlyTheSyncPointsBeforeIt(t *testing.T) {
+	loseDiskBeforeBase(t, func(s *site) []moment {
+		s.fresh()
+		s.write(`SET tidemark.small_table_size = 0`, `ALTER TABLE shard_0000.notes ALTER body TYPE int USING length(body)`)
+		after := s.note("after the rewrite")
+		s.write(`SET tidemark.small_table_size = 0`, `CREATE TABLE shard_0000.scratch AS SELECT 1`, `TRUNCATE shard_0000.scratch`)
 		s.fresh()
 		return []moment{after}
 	})

@@ -56,9 +56,32 @@ func TestATimeIsAnsweredOnlyByASyncPointNearIt(t *testing.T) {
 	s.run(nil, "rejoin --yes --discard-unreported")
 	given := fmt.Sprintf("between sync points %d and %d", record.Predecessor(), record.Number)
 	s.fails(refused, given, "hold before-the-fork --wait", pgtest.Patience, at(record.U.Time()))
+	s.expectRefusalToShortenNoHold(record.Predecessor(), given, at(record.U.Time()))
 	s.run(&last, "points --from", record.Predecessor())
 	s.run(&held, "hold before-the-fork --wait", pgtest.Patience, at(last.U.Time()))
 	if held.Point.Number != record.Predecessor() {
 		t.Errorf("it holds sync point %d, and the fork's record is %d", held.Point.Number, record.Number)
+	}
+}
+
+// expectRefusalToShortenNoHold needs a time that is refused only after its sync point has been chosen.
+func (s *site) expectRefusalToShortenNoHold(point uint64, saying, refusedTime string) {
+	lapses := func() bool {
+		var listing struct{ Holds []archive.Hold }
+		s.run(&listing, "archive list")
+		for _, h := range listing.Holds {
+			if h.Name == "for-good" {
+				return !h.Until.IsZero()
+			}
+		}
+		s.Fatalf("the hold is gone: %+v", listing.Holds)
+		return true
+	}
+	s.run(nil, "hold for-good --wait", pgtest.Patience, "--point", point)
+	if s.fails(refused, saying, "hold for-good --for 1h --wait", pgtest.Patience, refusedTime); lapses() {
+		s.Error("a command that was refused has shortened the hold")
+	}
+	if s.run(nil, "hold for-good --for 1h --point", point); !lapses() {
+		s.Error("a command that succeeded has not shortened the hold")
 	}
 }

@@ -1,6 +1,9 @@
 package restore_test
 
 import (
+	"errors"
+	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -67,11 +70,44 @@ func TestWhatAPromotedNodeOwesTheArchiveOutlivesItsMachine(t *testing.T) {
 	owed := s.note("not archived at the switchover")
 	s.run(nil, "switchover --yes")
 	pgtest.Eventually(t, "each twin has fetched the segments", func() bool {
-		segments, _ := filepath.Glob(filepath.Join(s.Dir, "state", "east-*", "outbox", "*", "nodes", "*", "segments", "0*"))
-		return len(segments) >= 2
+		// They come oldest first, and a segment's name begins with its last sync point.
+		for _, node := range []string{"n0", "n1"} {
+			segments, _ := filepath.Glob(filepath.Join(s.Dir, "state", "east-*", "outbox", "*", "nodes", node, "segments", "0*"))
+			if len(segments) == 0 || filepath.Base(segments[len(segments)-1]) < fmt.Sprintf("%020d", owed.Number) {
+				return false
+			}
+		}
+		return true
 	})
 	pgtest.Must(t, s.Kill(t.Context(), "agent:west", "server:west"))
 	bucket.Set(objectstore.Well)
 	s.awaitRestorable(owed)
+	s.expect(owed)
+}
+
+// While no partner takes a node's changes, their second copy is the primary's log, which a switchover gives up.
+func TestASwitchoverLeavesNoSyncPointOnOneMachine(t *testing.T) {
+	bucket := objectstore.Start(t)
+	s := startSite(t, rig.Options{Tune: func(c *config.Config) { c.Archive.URL = bucket.URL }}, createNotes)
+	ctx := t.Context()
+	s.archived()
+	s.withoutOutbox(s.Leaders("east")[0])
+	pgtest.Must(t, s.Kill(ctx, "agent:west-n0"))
+	bucket.Set(objectstore.ReadOnly)
+	spools := filepath.Join(s.Dir, "state", s.Leaders("west")[0].Name, "second")
+	pgtest.Must(t, errors.Join(os.RemoveAll(spools), os.WriteFile(spools, nil, 0o600)))
+	pgtest.Must(t, s.Start(ctx, "agent:west-n0"))
+	owed := s.note("on one disk, and in the log of the primary")
+
+	pgtest.Eventually(t, "the switchover is refused for that", func() bool {
+		code, said := s.try(nil, "switchover --yes --deadline 20s")
+		if code == 0 {
+			t.Fatal("the switchover left sync points on one machine")
+		}
+		return strings.Contains(said, "only its own machine")
+	})
+	bucket.Set(objectstore.Well)
+	s.awaitRestorable(owed)
+	s.switchToWest()
 	s.expect(owed)
 }

@@ -68,10 +68,7 @@ func TestAgentsNeedOnlyTheirOwnNodesCredentials(t *testing.T) {
 		}
 		return permitted
 	})
-	for _, node := range []string{"n0", "n1"} {
-		pgtest.Must(t, os.WriteFile(s.ArchiveCredentialsPath(node), fmt.Appendf(nil, "[default]\naws_access_key_id = %s\naws_secret_access_key = unchecked\n", node), 0o600))
-	}
-	pgtest.Must(t, errors.Join(s.Kill(ctx, "agent:all"), s.Start(ctx, "agent:all")))
+	s.giveNodesCredentials()
 	s.archived()
 	held := s.fresh()
 	s.archived()
@@ -101,4 +98,46 @@ func TestAgentsNeedOnlyTheirOwnNodesCredentials(t *testing.T) {
 	if has, err := trial.Ask[bool](ctx, refilled.AdminConninfo, `SELECT EXISTS (SELECT FROM tidemark.markers WHERE u = $1)`, int64(held.U)); !has {
 		t.Errorf("the refilled node lacks earlier sync points: %v", err)
 	}
+}
+
+func TestAStoreThatRefusesDeletionStopsNoArchivingAndNoSwitchover(t *testing.T) {
+	store := objectstore.Start(t)
+	s := startSite(t, rig.Options{Tune: func(c *config.Config) {
+		c.Archive.URL, c.Archive.MergeAfter, c.Archive.Every = store.URL, time.Second, 200*time.Millisecond
+		c.Retention.Archive = 8 * time.Second
+	}}, createNotes)
+	var refusals sync.Map
+	store.Enforce(func(_, action, key string) bool {
+		if action == "s3:DeleteObject" {
+			refusals.Store(strings.Contains(key, "/segments/"), true)
+		}
+		return action != "s3:DeleteObject"
+	})
+	s.giveNodesCredentials()
+	s.archived()
+	pgtest.Eventually(t, "merging and expiry have both been refused", func() bool {
+		_, merging := refusals.Load(true)
+		_, expiry := refusals.Load(false)
+		return merging && expiry
+	})
+	// A stall can outlast the retention.
+	hold := func(name string) (m moment) {
+		pgtest.Eventually(t, "a new sync point is archived and held", func() bool {
+			m = s.note(name)
+			code, _ := s.try(nil, "hold", name, "--point", m.Number)
+			return code == 0
+		})
+		return m
+	}
+	before := hold("before")
+	s.switchToWest()
+	s.expect(before, hold("after"))
+}
+
+// giveNodesCredentials makes each node's name the access key of its agents.
+func (s *site) giveNodesCredentials() {
+	for _, node := range []string{"n0", "n1"} {
+		pgtest.Must(s.T, os.WriteFile(s.ArchiveCredentialsPath(node), fmt.Appendf(nil, "[default]\naws_access_key_id = %s\naws_secret_access_key = unchecked\n", node), 0o600))
+	}
+	pgtest.Must(s.T, errors.Join(s.Kill(s.Context(), "agent:all"), s.Start(s.Context(), "agent:all")))
 }

@@ -3,16 +3,10 @@ package restore
 import (
 	"cmp"
 	"context"
-	"errors"
-	"slices"
-	"sync"
 	"time"
-
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/config"
-	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
@@ -27,16 +21,12 @@ import (
 const enrolledByDrill = "(drill)"
 
 // drill is what the nodes of one drill share.
-type drill struct {
-	members []config.Server
-	// memberIdentities asks the members that are up who they are, once.
-	memberIdentities func() []string
-}
+type drill struct{ members members }
 
 // Drill is Run for the newest sync point, into a target that is empty or holds an earlier drill. It never resumes, so its time is that
 // of a whole restore. It reports whether etcd has named the sync point; otherwise it is the newest that the archive has.
 func Drill(ctx context.Context, o Options) (r Result, published bool, err error) {
-	o.drill = &drill{members: o.Members, memberIdentities: sync.OnceValue(func() []string { return identitiesOf(ctx, o.Members) })}
+	o.drill = &drill{members: newMembers(ctx, o.Members)}
 	var head fleet.Marker
 	// Without etcd an archive that stopped long ago would pass, so a drill gives it longer than a restore does.
 	if o.Ledger != nil {
@@ -94,12 +84,8 @@ func newestArchived(ctx context.Context, a *archive.Archive, members []config.Se
 func (d *drill) inspect(ctx context.Context, n *node) error {
 	refusal := problem.New(problem.Refused, "cannot drill on server %q", n.server.Name).
 		WithHint("Name an empty server outside the deployment with --into, or one that only drills have used.")
-	if isAmong(ctx, n.conn, d.members) {
-		return refusal.WithDetail("It has the address of a server of the deployment.")
-	}
 	var created bool
-	var identity string
-	if err := n.conn.QueryRow(ctx, `SELECT to_regclass('tidemark.node') IS NOT NULL, (`+selectIdentity+`)`).Scan(&created, &identity); err != nil {
+	if err := n.conn.QueryRow(ctx, `SELECT to_regclass('tidemark.node') IS NOT NULL`).Scan(&created); err != nil {
 		return err
 	}
 	if created {
@@ -108,7 +94,14 @@ func (d *drill) inspect(ctx context.Context, n *node) error {
 			return err
 		}
 	}
-	if !n.replacesDrill && slices.Contains(d.memberIdentities(), identity) {
+	target, err := identify(ctx, n.conn)
+	if err != nil {
+		return err
+	}
+	if d.members.haveAddressOf(ctx, target) {
+		return refusal.WithDetail("It has the address of a server of the deployment.")
+	}
+	if !n.replacesDrill && d.members.answerAs(target) {
 		return refusal.WithDetail("It is a server of the deployment, under another address.")
 	}
 	if err := n.inspect(ctx, ""); err != nil || n.stage == "" {
@@ -116,33 +109,6 @@ func (d *drill) inspect(ctx context.Context, n *node) error {
 	}
 	return refusal.WithDetail("It holds a restore that was not a drill.")
 }
-
-// selectIdentity tells a running server from its replicas and its clones too.
-const selectIdentity = `SELECT concat(system_identifier, ' ', extract(epoch FROM pg_postmaster_start_time())) FROM pg_control_system()`
-
-// identitiesOf leaves empty those that do not answer soon, since their region may be gone.
-func identitiesOf(ctx context.Context, servers []config.Server) []string {
-	identities := make([]string, len(servers))
-	isSlow := func(err error) bool { return pgconn.Timeout(err) || errors.Is(err, context.DeadlineExceeded) }
-	var asking sync.WaitGroup
-	for i, server := range servers {
-		asking.Go(func() {
-			_ = insist(ctx, identityPatience, isSlow, func(ctx context.Context) error {
-				conn, err := database.Connect(ctx, server, "drill")
-				if err != nil {
-					return err
-				}
-				defer database.Close(conn)
-				return conn.QueryRow(ctx, selectIdentity).Scan(&identities[i])
-			})
-		})
-	}
-	asking.Wait()
-	return identities
-}
-
-// identityPatience is spent only by the first drill on a target, and only on a server that is silent.
-const identityPatience = 30 * time.Second
 
 // enrolment is what the target has for its deployment while it is fenced.
 func (n *node) enrolment() string {

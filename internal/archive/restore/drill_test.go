@@ -94,3 +94,35 @@ func (s *site) relayTo(server rig.Server) (conninfo string) {
 	}()
 	return fmt.Sprintf("%s port=%d", server.AdminConninfo, listener.Addr().(*net.TCPAddr).Port)
 }
+
+func TestATargetThatHasAnythingToLoseIsRefused(t *testing.T) {
+	s := startSite(t, rig.Options{}, createNotes)
+	on := func(server rig.Server, sql ...string) {
+		t.Helper()
+		pgtest.Must(t, trial.Exec(t.Context(), server.AdminConninfo, sql...))
+	}
+	s.archived()
+	on(s.Leaders("east")[0], `CREATE ROLE billing`, `ALTER ROLE billing RENAME TO invoicing`)
+	point, into := s.archived(), s.into()
+
+	on(s.target(), `CREATE SCHEMA dba`, `CREATE FUNCTION dba.report() RETURNS int RETURN 1`)
+	s.fails(refused, "dba.report", "drill", into)
+	s.fails(refused, "dba.report", "restore --point", point.Number, into)
+
+	t.Log("another database's role has the name of one that was made after the base snapshot")
+	on(s.target(), `DROP SCHEMA dba CASCADE`, `CREATE DATABASE warehouse`, `CREATE ROLE billing LOGIN`, `ALTER ROLE app RENAME TO aside`)
+	s.fails(refused, "billing", "drill", into)
+	on(s.target(), `DROP DATABASE warehouse`, `DROP ROLE billing`, `ALTER ROLE aside RENAME TO app`)
+	s.restore(point)
+
+	t.Log("the roles of that restore stay, and may now be another database's")
+	into = s.into()
+	on(s.target(), `CREATE DATABASE warehouse`)
+	s.fails(refused, "warehouse", "drill", into)
+	on(s.target(), `DROP DATABASE warehouse`)
+
+	t.Log("one of them is in the way of a rename")
+	s.fails(refused, "Drop that role", "restore --point", point.Number, into)
+	on(s.target(), `SET tidemark.internal = on; DROP ROLE invoicing`)
+	s.run(nil, "restore --point", point.Number, into)
+}

@@ -62,11 +62,11 @@ func (s *site) commit(conn *pgx.Conn, statements ...string) (instants []instant)
 // expectAt restores and proves each instant.
 func (s *site) expectAt(instants ...instant) {
 	s.Helper()
-	s.expectVerdictAt(verified, instants...)
+	s.expectVerifiedWith(nil, instants...)
 }
 
-// expectVerdictAt is expectAt, with what the independent verifier must say.
-func (s *site) expectVerdictAt(verdict string, instants ...instant) {
+// expectVerifiedWith is expectAt, with flags for the independent verifier.
+func (s *site) expectVerifiedWith(flags []string, instants ...instant) {
 	s.Helper()
 	for _, i := range instants {
 		var restored, proved restore.Result
@@ -79,7 +79,7 @@ func (s *site) expectVerdictAt(verdict string, instants ...instant) {
 		if s.run(&proved, "proof check", bundle); proved.At != i.at || proved.ChecksumAt != restored.ChecksumAt || proved.Rows != restored.Rows {
 			s.Fatalf("after %s\nthe proof is of %+v\nand the restore of %+v", i.sql, proved, restored)
 		}
-		s.verifierSays(verdict)
+		s.verifierSays(verified, flags...)
 	}
 }
 
@@ -109,8 +109,20 @@ func TestEveryCommitOfAStallCanBeRestoredAndProved(t *testing.T) {
 	if !ask[bool](s, s.target(), `SELECT last_value >= (SELECT max(id) FROM odd.t) FROM odd.t_id_seq`) {
 		t.Error("a sequence that was restarted later is below its rows")
 	}
-	// odd.t has lost a column, and is about to lose its rows. The verifier can tell only if a sync point lies between the two.
-	s.expectVerdictAt("UNKNOWN odd.t:|"+verified, all[2:7]...)
+	// odd.t has lost a column, and is about to lose its rows. Unless a sync point lies between the two, the verifier needs the earlier rows.
+	second, err := s.Spare(t.Context(), "second")
+	pgtest.Must(t, err)
+	var has uint64
+	for _, i := range all[2:7] {
+		var before restore.Result
+		s.run(nil, "proof --at", i.at, "--out", s.bundlePath())
+		if s.run(&before, "proof check", s.bundlePath()); before.Point != has {
+			has = before.Point
+			pgtest.Must(t, trial.Empty(t.Context(), second))
+			s.run(nil, "restore --point", has, "--into", second.ConfigPath())
+		}
+		s.expectVerifiedWith([]string{"--before", second.Leaders("east")[0].AdminConninfo}, i)
+	}
 	s.expectAt(all[7:]...)
 	if ask[bool](s, s.Leaders("west")[0], `SELECT bool_or(position('jazzy_key' IN records) > 0) FROM tidemark.commits`) {
 		t.Error("the commits have a secret")

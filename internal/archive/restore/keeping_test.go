@@ -3,6 +3,7 @@ package restore_test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -185,4 +186,36 @@ func TestANodeThatTheArchiveCannotRefillSaysWhy(t *testing.T) {
 	if writable, _ := trial.Ask[bool](ctx, s.Leaders("west")[0].AdminConninfo, `SELECT enrolled AND writable FROM tidemark.state()`); writable {
 		t.Error("the empty node has been opened")
 	}
+}
+
+func TestASegmentMayBeLargerThanTheRoomInStateDir(t *testing.T) {
+	small := t.TempDir()
+	if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", small).CombinedOutput(); err != nil {
+		t.Skipf("a small disk cannot be mounted: %s", out)
+	}
+	t.Cleanup(func() { _ = exec.Command("umount", "-l", small).Run() })
+	s := startSite(t, rig.Options{}, createNotes)
+	s.archived()
+	s.withoutOutbox(s.Leaders("east")[0]) // or the twin would fetch the segment, and deliver it
+	scratch := filepath.Join(s.Dir, "state", s.Leaders("west")[0].Name, "archive")
+	pgtest.Eventually(t, "the agent's folder is on the small disk", func() bool { return os.RemoveAll(scratch) == nil && os.Symlink(small, scratch) == nil })
+	s.write(`INSERT INTO shard_0000.notes (note) SELECT sha512(n::text::bytea) FROM generate_series(1, 30000) n`)
+	large := s.note("after 2 MB of noise")
+	s.awaitRestorable(large)
+	s.expect(large)
+}
+
+func TestAFullArchiveStillExpires(t *testing.T) {
+	folder := t.TempDir()
+	if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", folder).CombinedOutput(); err != nil {
+		t.Skipf("a small disk cannot be mounted: %s", out)
+	}
+	t.Cleanup(func() { _ = exec.Command("umount", "-l", folder).Run() })
+	s := startSite(t, rig.Options{Tune: func(c *config.Config) {
+		c.Archive.URL, c.Archive.BaseEvery, c.Retention.History, c.Retention.Archive = "file://"+folder, 2*time.Second, time.Second, 30*time.Second
+	}})
+	first := s.archived()
+	s.awaitBaseAfter(first.Number)
+	_ = os.WriteFile(filepath.Join(folder, "filler"), make([]byte, 64<<20), 0o600) // it takes all the room that there is
+	pgtest.Eventually(t, "the first base snapshot has expired", func() bool { return s.bases()[0].Number > first.Number })
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/sealing"
 )
 
@@ -192,7 +193,7 @@ func (n *node) prepareTables(ctx context.Context) error {
 		return nil
 	}
 	n.enter(StageSchema)
-	if err := n.createSchema(ctx); err != nil {
+	if err := n.withStandIns(ctx, n.createSchema); err != nil {
 		return err
 	}
 	return n.switchIndexesOff(ctx)
@@ -259,6 +260,13 @@ func (n *node) replay(ctx context.Context, q database.Querier, i int) error {
 	statements.Queue(`UPDATE tidemark.restore SET schema_changes = $1`, i+1)
 	if err := q.SendBatch(ctx, statements).Close(); err != nil {
 		s, _ := change.ParseSchemaChange(n.SchemaChanges[i])
+		// A role that the target has already is taken over by the statement that creates it, but no role can be renamed to it.
+		const duplicateObject = "42710"
+		if e := database.ServerError(err); e.Code == duplicateObject && e.Routine == "RenameRole" {
+			return problem.New(problem.Refused, "cannot replay %q on server %q: %w", s.SQL, n.server.Name, err).
+				WithDetail("Roles outlive the database of an earlier restore.").
+				WithHint(`Drop that role there, after "SET tidemark.internal = on". Then run the command again, and it goes on.`)
+		}
 		return fmt.Errorf("could not replay %q: %w", s.SQL, err)
 	}
 	return nil

@@ -120,7 +120,7 @@ func TestARefillEvaluatesNoDefaultAndDropsNothingThatItCannotBuild(t *testing.T)
 
 	t.Log("a statement names a collation that the standby has lost since, so the archive cannot refill it")
 	for _, cluster := range []string{"east", "west"} {
-		pgtest.Must(t, trial.Exec(t.Context(), s.Leaders(cluster)[0].AdminConninfo, `SET tidemark.internal = on`, `CREATE COLLATION pg_catalog.passing FROM "C"`))
+		pgtest.Must(t, trial.Exec(t.Context(), s.Leaders(cluster)[0].AdminConninfo, unnoticed, `CREATE COLLATION pg_catalog.passing FROM "C"`))
 	}
 	s.write(`ALTER TABLE public.fees ADD note text COLLATE passing`, `ALTER TABLE public.fees DROP note`)
 	point := s.archived()

@@ -28,6 +28,17 @@ func Rehearse(ctx context.Context, cfg *config.Config, a *archive.Archive, it *a
 	return (&node{Itinerary: it, archive: a, server: server, term: term}).understudy(cfg).runRehearsal(ctx, cfg)
 }
 
+// LocksWanted gives the max_locks_per_transaction that a standby's server needs to rehearse its refill to a sync point. It is 0 if the server
+// has that, or if the rehearsal is waived. A rehearsal locks every object that it drops, and about half as many that it creates.
+func LocksWanted(ctx context.Context, q database.Querier, point uint64) (wanted int, err error) {
+	err = q.QueryRow(ctx, `
+		SELECT CASE WHEN wanted > current_setting('max_locks_per_transaction')::int
+		             AND NOT EXISTS (SELECT FROM tidemark.waived_rehearsals WHERE point = $1) THEN wanted ELSE 0 END
+		FROM (SELECT ceil(1.5 * count(DISTINCT (classid, objid)) / (current_setting('max_connections')::int + current_setting('max_prepared_transactions')::int))::int
+		      FROM pg_depend WHERE objid >= 16384) need (wanted)`, int64(point)).Scan(&wanted)
+	return wanted, err
+}
+
 // understudy gives a node that can rehearse what this one is to do.
 func (n *node) understudy(cfg *config.Config) *node {
 	return &node{Itinerary: n.Itinerary, archive: n.archive, server: n.server, term: n.term, leavesSecretsOut: n.leavesSecretsOut,
@@ -59,8 +70,7 @@ func (n *node) runRehearsal(ctx context.Context, cfg *config.Config) error {
 	return err
 }
 
-// rehearse takes the stages of run in the same order, on one connection.
-func (n *node) rehearse(ctx context.Context) error {
+func (n *node) rehearseStatements(ctx context.Context) error {
 	if err := n.rehearsal.Install(ctx); err != nil {
 		return err
 	}
@@ -73,6 +83,14 @@ func (n *node) rehearse(ctx context.Context) error {
 		if err := n.replay(ctx, n.conn, i); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// rehearse takes the stages of run in the same order, on one connection.
+func (n *node) rehearse(ctx context.Context) error {
+	if err := n.withStandIns(ctx, n.rehearseStatements); err != nil {
+		return err
 	}
 	if err := n.switchIndexesOff(ctx); err != nil {
 		return err

@@ -20,9 +20,12 @@ const createFees = `CREATE TABLE public.fees (id int); INSERT INTO public.fees V
 func (s *site) locally(cluster string, sql string) {
 	s.Helper()
 	pgtest.Must(s.T, s.despiteFullLocks(func() error {
-		return trial.Exec(s.Context(), s.Leaders(cluster)[0].AdminConninfo, `SET tidemark.internal = on`, sql)
+		return trial.Exec(s.Context(), s.Leaders(cluster)[0].AdminConninfo, unnoticed, sql)
 	}))
 }
+
+// unnoticed passes the fence as one of Tidemark's own sessions. What a test then plants on a standby gets into no base snapshot.
+const unnoticed = `SET tidemark.internal = on; SET application_name = 'tidemark test'`
 
 // despiteFullLocks repeats work that has met the instant at which a rehearsal has filled the server's table of locks.
 func (s *site) despiteFullLocks(work func() error) (err error) {
@@ -44,11 +47,11 @@ func (s *site) pointThatNeedsARefill() fleet.Marker {
 }
 
 // failoverKeepsTheNode runs a failover that must stop at n0 for a reason, with that node's rows and books untouched.
-func (s *site) failoverKeepsTheNode(point fleet.Marker, reason string) (said string) {
+func (s *site) failoverKeepsTheNode(point fleet.Marker, reason string, flags ...string) (said string) {
 	s.Helper()
 	pgtest.Eventually(s.T, "the failover says "+reason, func() bool {
 		var code int
-		code, said = s.try(nil, "failover --yes --to west --accept-loss --deadline 5s --point", point.Number)
+		code, said = s.try(nil, "failover --yes --to west --accept-loss "+strings.Join(flags, " ")+" --deadline 5s --point", point.Number)
 		if code == 0 {
 			s.Fatal("the node was refilled")
 		}
@@ -129,9 +132,10 @@ func TestARefillThatCannotBeRehearsedWaitsForAnOperator(t *testing.T) {
 	s := startSite(t, rig.Options{Settings: []string{"max_locks_per_transaction = 10"}}, append(types, createFees)...)
 	pgtest.Must(t, s.load.Abort())
 	point := s.pointThatNeedsARefill()
+	s.fails(refused, "too_few_locks", "failover --dry-run --accept-loss --point", point.Number)
 
 	waiver := fmt.Sprintf(`INSERT INTO tidemark.waived_rehearsals VALUES (%d)`, point.Number)
-	if said := s.failoverKeepsTheNode(point, "raise max_locks_per_transaction"); !strings.Contains(said, waiver) {
+	if said := s.failoverKeepsTheNode(point, "raise max_locks_per_transaction", "--accept-closed-nodes"); !strings.Contains(said, waiver) {
 		t.Fatalf("the failover does not name the waiver:\n%s", said)
 	}
 	s.locally("west", waiver)

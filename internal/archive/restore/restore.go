@@ -220,6 +220,10 @@ func (o Options) restore(ctx context.Context, marker fleet.Marker, nodes map[fle
 	if err := confirmed(); err != nil {
 		return err
 	}
+	own := newMembers(ctx, o.Members)
+	if o.drill == nil {
+		go own.identities()
+	}
 	var names []fleet.NodeName
 	for _, n := range nodes {
 		if names = append(names, n.Base.Node); n.stage == StageDone {
@@ -238,7 +242,7 @@ func (o Options) restore(ctx context.Context, marker fleet.Marker, nodes map[fle
 	}); err != nil {
 		return err
 	}
-	return each(func(ctx context.Context, _ fleet.NodeName, n *node) error { return n.release(ctx, o.Members) })
+	return each(func(ctx context.Context, _ fleet.NodeName, n *node) error { return n.release(ctx, own) })
 }
 
 // Interrupted is the code for a restore that can be resumed.

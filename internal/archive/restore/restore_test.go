@@ -144,7 +144,7 @@ func TestTheAuditorsGuide(t *testing.T) {
 	s.run(nil, "switchover --yes")
 
 	root := filepath.Dir(pgtest.BinDir())
-	page, err := os.ReadFile(filepath.Join(root, "docs/auditors.md"))
+	page, err := os.ReadFile(filepath.Join(root, "docs/auditing/guide.md"))
 	pgtest.Must(t, err)
 	var commands string
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(page), -1) {

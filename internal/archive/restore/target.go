@@ -13,7 +13,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/release"
 )
 
 // enrolledAs stands for the deployment of a target. No real one can have this name, so no agent accepts the server.
@@ -24,7 +26,7 @@ func LoadTarget(path string) (config.Cluster, error) {
 	var file struct{ Clusters []config.Cluster }
 	text, err := os.ReadFile(path)
 	if err == nil {
-		err = yaml.Unmarshal(text, &file)
+		err = cmp.Or(config.CheckDocument(text), yaml.Unmarshal(text, &file))
 	}
 	bad := problem.New(problem.BadConfig, "cannot use %s as the target", path).
 		WithHint("It needs at least: clusters: [{nodes: [{name: n0, servers: [{conninfo: ...}]}]}]")
@@ -47,7 +49,9 @@ func LoadTarget(path string) (config.Cluster, error) {
 
 // inspect refuses a target unless it is empty or holds this very restore. It changes nothing.
 func (n *node) inspect(ctx context.Context, shard string) error {
-	if err := database.RequireFormats(ctx, n.conn, n.server); err != nil {
+	// The former release's extension, as an earlier drill leaves it, will be updated. That takes this release's library.
+	formats, err := database.ReadFormats(ctx, n.conn)
+	if err := cmp.Or(err, formats.Check(n.server), database.Formats{Library: formats.Library}.CheckSince(n.server, release.Format)); err != nil {
 		return err
 	}
 	var created, loaded bool
@@ -78,6 +82,9 @@ func (n *node) inspect(ctx context.Context, shard string) error {
 	switch {
 	case n.replacesDrill:
 		n.record = record{}
+		if err := n.requireNoHarm(ctx, refusal); err != nil {
+			return err
+		}
 	case n.stage != "" && n.continues(n.record, shard) && !emptied:
 	case n.plan.At != 0 && (table != nil || n.stage != StageDone):
 		return refusal.WithDetail("It holds a restore of node %q as of %s, in the stage %q.", n.node, n.plan.At.Time().Format(time.RFC3339Nano), n.stage).
@@ -92,11 +99,29 @@ func (n *node) inspect(ctx context.Context, shard string) error {
 			WithHint("Add tidemark to shared_preload_libraries, set tidemark.database to this database's name, and restart the server.")
 	default:
 		n.record = record{}
+		if err := n.requireNoHarm(ctx, refusal); err != nil {
+			return err
+		}
 	}
 	if n.archive != nil && n.archive.Format0 {
 		return n.requireEncoding(ctx, refusal)
 	}
 	return database.RequireLocale(ctx, n.conn, n.server.Name, database.Locale(n.Manifest.Locale))
+}
+
+// requireNoHarm refuses a target on which a new restore would destroy or change anything but an earlier drill.
+func (n *node) requireNoHarm(ctx context.Context, refusal *problem.Error) (err error) {
+	var why string
+	if !n.replacesDrill {
+		why, err = initcopy.InstallWouldDrop(ctx, n.conn, n.Manifest.ExcludedSchemas)
+	}
+	if err == nil && why == "" {
+		why, err = initcopy.RestoreWouldAlterRole(ctx, n.conn, n.Manifest.Schema, n.SchemaChanges, n.replacesDrill)
+	}
+	if err != nil || why == "" {
+		return err
+	}
+	return refusal.WithDetail("%s", why).WithHint("Name an empty database with --into, on a server that has no other.")
 }
 
 // requireEncoding is for a manifest of format 0, which has only the name of the encoding in the place of the locale.
@@ -115,6 +140,9 @@ func (n *node) warmUp(ctx context.Context) error {
 	var err error
 	if n.stage == "" {
 		_, err = n.conn.Exec(ctx, `CREATE EXTENSION IF NOT EXISTS tidemark`)
+	}
+	if err == nil {
+		err = database.UpdateExtension(ctx, n.conn)
 	}
 	return cmp.Or(<-connected, err)
 }
@@ -143,11 +171,11 @@ func (n *node) claim(ctx context.Context, shard string, memory int64) (err error
 }
 
 // release makes the target an ordinary database.
-func (n *node) release(ctx context.Context, members []config.Server) error {
+func (n *node) release(ctx context.Context, m members) error {
 	if n.drill != nil {
 		return n.endDrill(ctx)
 	}
-	opens, err := n.open(ctx, members)
+	opens, err := n.open(ctx, m)
 	if err != nil {
 		return err
 	}

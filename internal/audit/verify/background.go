@@ -83,11 +83,11 @@ func (s *Service) finishPass(ctx context.Context, a *audit, head fleet.Marker) e
 	return s.record(ctx, a, a.progress.Point)
 }
 
-// recording is connected, for a step that stores what the audit has found. Only a finding must reach the node's replica, so an audit that
-// has none ends although that is away.
+// recording is connected, for a step that stores what the audit has found. A finding must reach the node's replica, unless it is about
+// this server's own rows. An audit that has no other ends although the replica is away.
 func (a *audit) recording(ctx context.Context, step func(*pgx.Conn) error) error {
 	return a.connected(ctx, func(conn *pgx.Conn) error {
-		if len(a.found) == 0 {
+		if !slices.ContainsFunc(a.found, func(m Mismatch) bool { return m.In != InStandby }) {
 			if err := database.CommitLocally(ctx, conn); err != nil {
 				return err
 			}
@@ -135,16 +135,26 @@ func (s *Service) record(ctx context.Context, a *audit, point uint64) error {
 	return nil
 }
 
-// recordSchemas replaces what is known of the schemas and roles, and keeps all that the last deep scan found otherwise.
-func (s *Service) recordSchemas(ctx context.Context, a *audit) error {
+// recordShard keeps what a deep verification of one shard has found on the primary. Nothing else remembers that.
+func (s *Service) recordShard(ctx context.Context, a *audit, shard string) error {
+	if err := s.recordSome(ctx, a, func(m Mismatch) bool { return m.Shard == shard && (m.In == InPrimary || m.In == InBoth) }); err != nil {
+		return err
+	}
+	_ = a.amendQuarantine(ctx, func(*pgx.Batch) {}) // as in record
+	return nil
+}
+
+// recordSome replaces the findings of some kind, and keeps all that the last deep scan found otherwise.
+func (s *Service) recordSome(ctx context.Context, a *audit, isMeant func(Mismatch) bool) error {
 	return a.recording(ctx, func(conn *pgx.Conn) error {
 		if err := s.load(ctx, conn, a.role.Reign); err != nil {
 			return err
 		}
 		last := s.Scans()
-		found := slices.DeleteFunc(append([]Mismatch{}, last.Mismatches...), Mismatch.isOfObjects)
+		found := slices.DeleteFunc(append([]Mismatch{}, last.Mismatches...), isMeant)
 		for _, m := range a.found {
-			if m.isOfObjects() {
+			if isMeant(m) {
+				m.Rows = nil // as in record
 				found = append(found, m)
 			}
 		}
@@ -165,9 +175,13 @@ func (s *Service) forgive(ctx context.Context, a *audit, tables []int64) error {
 		if err := s.load(ctx, conn, a.role.Reign); err != nil {
 			return err
 		}
-		left := slices.DeleteFunc(append([]Mismatch{}, s.Scans().Mismatches...), func(old Mismatch) bool {
-			checked := old.In == InMarkers || (old.In == InStandby || old.In == InPrimary) && slices.Contains(tables, int64(old.TableID))
-			return checked && !slices.ContainsFunc(a.found, func(m Mismatch) bool { return m.TableID == old.TableID })
+		known := s.Scans().Mismatches
+		wasRead := func(m Mismatch) bool {
+			return (m.In == InStandby || m.In == InPrimary) && slices.Contains(tables, int64(m.TableID))
+		}
+		left := slices.DeleteFunc(append([]Mismatch{}, known...), func(old Mismatch) bool {
+			checked := old.In == InMarkers || wasRead(old) || slices.ContainsFunc(known, func(m Mismatch) bool { return wasRead(m) && old.mayComeFrom(m) })
+			return checked && !slices.ContainsFunc(a.found, old.isRepeatedBy)
 		})
 		if _, err := conn.Exec(ctx, `UPDATE tidemark.scans SET mismatches = $1`, left); err != nil {
 			return err

@@ -65,3 +65,23 @@ func TestLargeValuesAreMendedInABusyRowAndInATableWithNoBinding(t *testing.T) {
 		t.Error("the sync point from before the damage has other rows now")
 	}
 }
+
+func TestLargeValuesThatWereCutAreMendedInBusyRows(t *testing.T) {
+	s := startSite(t, rig.Options{})
+	s.write(`CREATE TABLE shard_0000.bound (id int PRIMARY KEY, body text, n int, annex text);
+		INSERT INTO shard_0000.bound SELECT i, repeat('x', 600), 0, CASE i WHEN 3 THEN repeat('y', 600) END FROM generate_series(1, 4) i`)
+	go func() {
+		for trial.Sleep(t.Context(), 10*time.Millisecond) == nil {
+			_ = trial.Exec(t.Context(), s.Leaders("east")[0].Conninfo, `UPDATE shard_0000.bound SET n = n + 1`)
+		}
+	}()
+	before := s.fresh()
+	want := s.readAt("shard_0000.bound", before)
+	s.tamper(`LOCK shard_0000.bound; UPDATE shard_0000.bound SET body = repeat('cut', id - 1) WHERE id < 4`)
+	s.repair()
+	s.fresh()
+	s.expect("--deep")
+	if s.readAt("shard_0000.bound", before) != want {
+		t.Error("the sync point from before the damage has other rows now")
+	}
+}

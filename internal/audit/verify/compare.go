@@ -328,7 +328,13 @@ func (a *audit) locate(ctx context.Context, id change.TableID) (d difference, er
 	for _, p := range pairs {
 		add(p, p)
 	}
-	for _, p := range pairByKey(definition, movedExtra, movedMissing) {
+	moved := c.standby.withoutRowsOf(id, pairs, pairByKey(definition, movedExtra, movedMissing))
+	if d.In == InStandby {
+		if err := a.findCutRows(ctx, id, c.standby, moved); err != nil {
+			return d, err
+		}
+	}
+	for _, p := range moved {
 		if p.Old != nil && p.New != nil && d.In == InStandby {
 			add(p, steadyMend(definition.Binding, p))
 		}

@@ -1,10 +1,12 @@
 package verify_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/trial"
 )
 
 func TestFilesThatAreSetAsideAreVerifiedAndQuarantined(t *testing.T) {
@@ -49,4 +51,37 @@ func TestDamageThatNoScanFoundBeforeATruncateIsFoundAfterIt(t *testing.T) {
 		t.Error("the damaged files can still be read")
 	}
 	s.expect(at(after))
+}
+
+// The values of a column that is dropped without its rows being sent stay in the table, and so does their damage.
+func TestDamageInAColumnOutlivesItsDrop(t *testing.T) {
+	s := startSite(t, rig.Options{})
+	for _, isKnown := range []bool{true, false} {
+		s.write(`ALTER TABLE shard_0000.cold ADD payee text; UPDATE shard_0000.cold SET payee = id`)
+		before := s.fresh()
+		s.tamper(`UPDATE shard_0000.cold SET payee = 'x' WHERE id = 7`)
+		if isKnown {
+			s.expect("", "standby shard_0000.cold")
+		}
+		s.write(`SET tidemark.small_table_size = 0; ALTER TABLE shard_0000.cold DROP payee`)
+		after := s.fresh()
+		// The quarantine may end between two reads, so the wait uses one way to read, and the other must then agree.
+		pgtest.Eventually(t, "the present can be read", func() bool {
+			_, err := trial.Ask[int](t.Context(), s.Leaders("west")[0].AdminConninfo, `SELECT count(*) FROM tidemark.rows_at('shard_0000.cold', $1)`, int64(after.D))
+			if err != nil && !strings.Contains(err.Error(), "quarantine") {
+				t.Fatal(err)
+			}
+			return err == nil
+		})
+		if s.refusesCold(after) {
+			t.Fatal("the present is refused again")
+		}
+		if isKnown && !s.refusesCold(before) {
+			t.Error("the drop has ended the quarantine of the past")
+		}
+		s.expect("--deep", "history shard_0000.cold")
+		if !s.refusesCold(before) || s.refusesCold(after) {
+			t.Fatal("the wrong sync points are refused")
+		}
+	}
 }

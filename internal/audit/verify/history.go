@@ -99,10 +99,10 @@ func (a *audit) checkHistory(ctx context.Context, conn *pgx.Conn, shard string) 
 		}
 	}
 	return a.amendQuarantine(ctx, func(statements *pgx.Batch) {
-		// The walk says nothing of files that are set aside.
+		// The walk says nothing of files that are set aside, or of dropped values.
 		statements.Queue(`
 			DELETE FROM tidemark.quarantine WHERE damaged = $1 AND $2 IN ('', shard) AND below_u <= $3
-			AND (table_id, below_u) NOT IN (SELECT table_id, u FROM tidemark.discarded_tables)`, InHistory, shard, int64(top))
+			AND (table_id, below_u) NOT IN (SELECT table_id, u FROM tidemark.discarded_tables UNION ALL `+keptColumns+`)`, InHistory, shard, int64(top))
 		for _, r := range refusals {
 			a.queueQuarantine(statements, r.Mismatch, r.below)
 		}

@@ -103,3 +103,16 @@ func (m Mismatch) Hint() string {
 	}
 	return "Keep what you need as evidence, then run " + recopy + "."
 }
+
+// mayComeFrom reports whether a finding is of misplaced rows in a damaged table, where a wrong key may be all that is behind it.
+func (m Mismatch) mayComeFrom(damage Mismatch) bool {
+	return m.In == InPartitions && m.Node == damage.Node && m.Shard == damage.Shard && m.Table == damage.Table
+}
+
+// isRepeatedBy reports whether a finding from after a mend shows that this one still stands.
+func (m Mismatch) isRepeatedBy(later Mismatch) bool {
+	if m.In == InPartitions {
+		return m.mayComeFrom(later)
+	}
+	return later.In != InPartitions && later.TableID == m.TableID
+}

@@ -29,12 +29,17 @@ const (
 // object names one thing in a schema, or one aspect of a role, by pg_dump's word for its kind where there is one.
 type object struct{ kind, schema, name string }
 
+func objectOf(step *wire.CopyStep) object {
+	return object{step.Kind, step.Schema, strings.TrimPrefix(step.Name, step.Schema+".")}
+}
+
 // inventory is what one server has besides rows.
 type inventory struct {
 	digests  map[object]fleet.Digest
 	ownRoles []string // which are left out, with the privileges that they have
 	// Every schema change up to from is in it, and none after through.
 	from, through fleet.Timestamp
+	handChanges   int64 // only if nothing else was asked for
 }
 
 // readRoles describes the roles and what else pg_dump leaves out, apart from the roles named in $1.
@@ -55,7 +60,8 @@ const readRoles = `
 	SELECT 'PASSWORD', rolname, rolpassword FROM roles WHERE rolpassword IS NOT NULL AND rolcanlogin
 	UNION ALL
 	SELECT 'MEMBERSHIP', format('%s in %s', rolname, roleid::regrole),
-	       (bool_or(admin_option), bool_or((to_jsonb(m) ->> 'inherit_option')::boolean), bool_or((to_jsonb(m) ->> 'set_option')::boolean))::text
+	       (bool_or(admin_option), bool_or(coalesce((to_jsonb(m) ->> 'inherit_option')::boolean, rolinherit)),
+	        bool_or(coalesce((to_jsonb(m) ->> 'set_option')::boolean, true)))::text
 	FROM pg_auth_members m JOIN roles r ON r.oid = member GROUP BY 2
 	UNION ALL
 	SELECT 'SETTING', format('%s for %s%s', split_part(setting, '=', 1), coalesce(rolname, 'every role'), CASE WHEN setdatabase <> 0 THEN ' in this database' END), setting
@@ -67,13 +73,19 @@ const readRoles = `
 	UNION ALL
 	SELECT 'OWNER', 'of the database', pg_get_userbyid(datdba) FROM here`
 
+// readSQLUsers says who may use the language sql, whose OID is 14, unless everybody may. A peer from before format 3 would not, so it needs $2.
+const readSQLUsers = `
+	SELECT 'PRIVILEGE', 'USAGE on the language sql', ARRAY(
+		SELECT DISTINCT rolname FROM aclexplode(lanacl) JOIN pg_authid r ON r.oid = grantee WHERE rolname <> ALL ($1) ORDER BY 1)::text
+	FROM pg_language WHERE $2 AND oid = 14 AND NOT has_language_privilege('public', oid, 'USAGE')`
+
 // readMembers describes the objects of the replicated extensions, which pg_dump leaves to their scripts. A
 // superuser may have changed one before enrolment, or the twins' packages may differ. The same goes for text search in
 // pg_catalog, and for functions that were put there. Nor does pg_dump show the triggers of foreign keys.
 const readMembers = `
 	WITH members AS (
 		SELECT classid, objid FROM pg_depend JOIN pg_extension e ON e.oid = refobjid JOIN pg_namespace n ON n.oid = extnamespace
-		WHERE refclassid = e.tableoid AND deptype = 'e' AND NOT ` + initcopy.LocalExtension + `)` + describeMembers + `
+		WHERE refclassid = e.tableoid AND deptype = 'e' AND NOT ` + initcopy.LocalExtension + ` AND NOT ` + initcopy.ImpliedMember + `)` + describeMembers + `
 	UNION ALL
 	SELECT 'CATALOG FUNCTION', oid::regprocedure::text, pg_get_functiondef(oid) FROM pg_proc p
 	WHERE pronamespace = 'pg_catalog'::regnamespace AND oid >= 16384 AND prokind <> 'a'
@@ -114,13 +126,13 @@ const describeMembers = `
 	SELECT 'EXTENSION TYPE', t.oid::regtype::text, (typnotnull, pg_get_expr(typdefaultbin, 0), typreceive, typsend, typsubscript,
 		ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
 		ARRAY(SELECT attname || ' ' || format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
-		ARRAY(SELECT conname || ' ' || pg_get_constraintdef(k.oid) FROM pg_constraint k WHERE contypid = t.oid ORDER BY 1))::text
+		ARRAY(SELECT conname || ' ' || pg_get_constraintdef(k.oid) FROM pg_constraint k WHERE contypid = t.oid AND contype <> 'n' ORDER BY 1))::text
 	FROM members JOIN pg_type t ON (t.tableoid, t.oid) = (classid, objid)
 	UNION ALL
 	SELECT 'EXTENSION TABLE', c.oid::regclass::text, (
 		ARRAY(SELECT (attname, attnotnull, attidentity, attgenerated, pg_get_expr(adbin, adrelid))::text
 		      FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
-		ARRAY(SELECT conname || ' ' || pg_get_constraintdef(k.oid) FROM pg_constraint k WHERE conrelid = c.oid AND conparentid = 0 ORDER BY 1),
+		ARRAY(SELECT conname || ' ' || pg_get_constraintdef(k.oid) FROM pg_constraint k WHERE conrelid = c.oid AND conparentid = 0 AND contype <> 'n' ORDER BY 1),
 		ARRAY(SELECT (ev_enabled, pg_get_ruledef(r.oid))::text FROM pg_rewrite r WHERE ev_class = c.oid ORDER BY 1),
 		ARRAY(SELECT inhparent::regclass FROM pg_inherits WHERE inhrelid = c.oid ORDER BY inhseqno))::text
 	FROM members JOIN pg_class c ON (c.tableoid, c.oid) = (classid, objid) WHERE relkind IN ('r', 'p', 'f')
@@ -204,7 +216,11 @@ func readInventory(ctx context.Context, server config.Server, conn *pgx.Conn, ow
 		}
 		var o object
 		var text string
-		rows, _ := tx.Query(ctx, readRoles+` UNION ALL (`+readMembers+`)`, found.ownRoles)
+		updated, err := database.Updated(ctx, tx)
+		if err != nil {
+			return err
+		}
+		rows, _ := tx.Query(ctx, readRoles+` UNION ALL `+readSQLUsers+` UNION ALL (`+readMembers+`)`, found.ownRoles, updated)
 		if _, err := pgx.ForEachRow(rows, []any{&o.kind, &o.name, &text}, func() error {
 			texts[o] = []string{text}
 			return nil
@@ -220,7 +236,7 @@ func readInventory(ctx context.Context, server config.Server, conn *pgx.Conn, ow
 		}
 		steps, err := initcopy.PlainDump(ctx, server, tx, export, dumpPurpose)
 		for _, step := range steps {
-			o := object{step.Kind, step.Schema, strings.TrimPrefix(step.Name, step.Schema+".")}
+			o := objectOf(step)
 			if comparable := comparableTexts(step, quotedRoles); len(comparable) > 0 {
 				texts[o] = append(texts[o], comparable...) // overloaded operators share a name
 			}

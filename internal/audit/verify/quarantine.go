@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -11,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
@@ -36,24 +38,37 @@ type quarantine struct {
 	// writing is held while a verdict is stored and copied to etcd. Of two looks at a table, the one that began later counts.
 	writing sync.Mutex
 	judged  map[change.TableID]time.Time
+	// inherited says that the list has got the entries of etcd's copy, since this server last began to lead.
+	inherited bool
 
 	mu       sync.Mutex
 	tables   []store.DamagedTable
 	settled  bool // the list is empty, and etcd's copy is too
-	suspects map[tableName]bool
+	suspects map[suspect]bool
 }
 
-type tableName struct{ shard, table string }
+// suspect is a table that waits to be examined. It has either a name or an id.
+type suspect struct {
+	shard, table string
+	id           change.TableID
+}
 
 func newQuarantine() *quarantine {
-	return &quarantine{judged: map[change.TableID]time.Time{}, suspects: map[tableName]bool{}}
+	return &quarantine{judged: map[change.TableID]time.Time{}, suspects: map[suspect]bool{}}
 }
 
 // Suspect has a table examined soon, because replication has met a row in it that it did not expect.
 func (s *Service) Suspect(shard, table string) {
 	s.quarantine.mu.Lock()
 	defer s.quarantine.mu.Unlock()
-	s.quarantine.suspects[tableName{shard, table}] = true
+	s.quarantine.suspects[suspect{shard: shard, table: table}] = true
+}
+
+// SuspectScanned has a table examined soon, because a scan could not read it, or its rows and history did not give its checksum.
+func (s *Service) SuspectScanned(table change.TableID) {
+	s.quarantine.mu.Lock()
+	defer s.quarantine.mu.Unlock()
+	s.quarantine.suspects[suspect{id: table}] = true
 }
 
 // suspectOwnPast has the tables examined that were found damaged while this node was the primary. The finding was its twin's, and
@@ -76,9 +91,9 @@ func (s *Service) suspectOwnPast(ctx context.Context, a *audit) error {
 			return err
 		}
 	}
-	suspects := map[tableName]bool{}
+	suspects := map[suspect]bool{}
 	for _, table := range tables {
-		suspects[tableName{table.Shard, table.Table}] = true
+		suspects[suspect{shard: table.Shard, table: table.Table}] = true
 	}
 	return a.review(ctx, suspects)
 }
@@ -87,6 +102,11 @@ func (s *Service) suspectOwnPast(ctx context.Context, a *audit) error {
 // etcd that failed, or that a predecessor did not live to make. It does nothing while the node is well.
 func (s *Service) guard(ctx context.Context, newAudit func() *audit) error {
 	q := s.quarantine
+	defer func() {
+		q.writing.Lock()
+		defer q.writing.Unlock()
+		q.inherited = false
+	}()
 	for first, pause := true, time.Duration(0); supervise.Pause(ctx, pause) == nil; first = false {
 		q.mu.Lock()
 		suspects := maps.Clone(q.suspects)
@@ -99,9 +119,15 @@ func (s *Service) guard(ctx context.Context, newAudit func() *audit) error {
 		}
 		a, started := newAudit(), time.Now()
 		if a.patience = 0; len(suspects) > 0 {
-			a.meter.bytesPerSecond = 0 // the node has stopped applying, so it has nothing better to do
+			a.meter.bytesPerSecond = 0 // until the verdict, the node does not apply, or may serve wrong rows
 		}
-		if err := a.review(ctx, suspects); err != nil && ctx.Err() == nil {
+		err := a.review(ctx, suspects)
+		if err != nil { // a look that failed clears nobody
+			q.mu.Lock()
+			maps.Copy(q.suspects, suspects)
+			q.mu.Unlock()
+		}
+		if err != nil && ctx.Err() == nil {
 			s.Log.Warn("could not review the tables in quarantine", "error", err)
 		} else {
 			pause = max(guardEvery, guardRest*time.Since(started))
@@ -110,7 +136,7 @@ func (s *Service) guard(ctx context.Context, newAudit func() *audit) error {
 	return context.Cause(ctx)
 }
 
-func (a *audit) review(ctx context.Context, suspects map[tableName]bool) error {
+func (a *audit) review(ctx context.Context, suspects map[suspect]bool) error {
 	err := a.amendQuarantine(ctx, func(*pgx.Batch) {})
 	var tables []int64
 	if err == nil {
@@ -120,15 +146,26 @@ func (a *audit) review(ctx context.Context, suspects map[tableName]bool) error {
 		err = a.connected(ctx, func(conn *pgx.Conn) error {
 			_, contents, err := newestPublished(ctx, conn)
 			for id, d := range contents.Definitions {
-				if d.IsTable() && suspects[tableName{d.Schema, d.Name}] && !slices.Contains(tables, int64(id)) {
+				if d.IsTable() && suspects[suspect{shard: d.Schema, table: d.Name}] && !slices.Contains(tables, int64(id)) {
 					tables = append(tables, int64(id))
 				}
 			}
 			return err
 		})
 	}
-	if err == nil {
-		_, err = a.examine(ctx, tables)
+	if err != nil {
+		return err
+	}
+	var scanned []int64
+	for s := range suspects {
+		if s.id != 0 && !slices.Contains(tables, int64(s.id)) {
+			scanned = append(scanned, int64(s.id))
+		}
+	}
+	damaged, err := a.examine(ctx, slices.Concat(tables, scanned))
+	if err == nil && slices.ContainsFunc(scanned, func(id int64) bool { return !slices.Contains(damaged, id) }) {
+		// The rows are right, so the fault may be in the history that the scan added to them.
+		err = a.connected(ctx, func(conn *pgx.Conn) error { return a.aside().checkHistory(ctx, conn, "") })
 	}
 	return err
 }
@@ -208,7 +245,7 @@ func (a *audit) examineOnce(ctx context.Context, tables []int64) (damaged []int6
 			if a.quarantine.judged[table] = began; slices.Contains(damaged, id) {
 				a.queueQuarantine(statements, inTable(contents.Definitions[table], InStandby, ""), math.MaxInt64)
 			} else {
-				statements.Queue(`DELETE FROM tidemark.quarantine WHERE table_id = $1 AND damaged = $2`, id, InStandby)
+				queueRelease(statements, table)
 			}
 			if !contents.Definitions[table].IsTable() {
 				a.queueQuarantineOfPast(statements, table)
@@ -247,6 +284,16 @@ func (a *audit) queueQuarantine(statements *pgx.Batch, m Mismatch, below fleet.T
 		int64(m.TableID), int64(below), m.In, m.Shard, m.Table, int64(a.role.Reign))
 }
 
+// queueRelease lets a table out whose present columns are right. If it has lost a column, the damage may have gone with that, and be
+// hidden in its rows. So the time before the drop stays refused.
+func queueRelease(statements *pgx.Batch, table change.TableID) {
+	statements.Queue(`
+		WITH released AS (DELETE FROM tidemark.quarantine WHERE table_id = $1 AND damaged = $2 RETURNING *)
+		INSERT INTO tidemark.quarantine (table_id, reign, below_u, damaged, shard, name)
+		SELECT table_id, reign, max(u), $3, shard, name FROM released JOIN `+keptColumns+` k USING (table_id) GROUP BY table_id, reign, shard, name
+		ON CONFLICT (table_id, damaged) DO UPDATE SET below_u = greatest(quarantine.below_u, excluded.below_u)`, int64(table), InStandby, InHistory)
+}
+
 // queueQuarantineOfPast is for a table under suspicion whose id has ended. If its files were set aside, nobody can mend them any more.
 // They are no part of the present, so only the reads that need them are refused.
 func (a *audit) queueQuarantineOfPast(statements *pgx.Batch, table change.TableID) {
@@ -258,11 +305,46 @@ func (a *audit) queueQuarantineOfPast(statements *pgx.Batch, table change.TableI
 		ON CONFLICT (table_id, damaged) DO UPDATE SET below_u = excluded.below_u`, int64(table), InHistory, int64(a.role.Reign))
 }
 
+// inherit puts the tables of etcd's copy on the list, until examine has looked at them. An entry does not wait for a replica, so one
+// that has been promoted may have the damage and lack the entry.
+func (a *audit) inherit(ctx context.Context) error {
+	listed, err := a.Store.Quarantine(ctx, a.role)
+	if listed = slices.DeleteFunc(listed, func(d store.DamagedTable) bool { return d.Node != a.Server.Node }); err != nil || len(listed) == 0 {
+		return err
+	}
+	return a.connected(ctx, func(conn *pgx.Conn) error {
+		_, contents, err := newestPublished(ctx, conn)
+		if problem.Has(err, problem.NoSuchPoint) {
+			return nil // a new copy has begun
+		} else if err != nil {
+			return err
+		}
+		statements := &pgx.Batch{}
+		for _, d := range contents.Definitions {
+			if d.IsTable() && slices.ContainsFunc(listed, func(t store.DamagedTable) bool { return t.Shard == d.Schema && t.Table == d.Name }) {
+				a.queueQuarantine(statements, inTable(d, InStandby, ""), math.MaxInt64)
+			}
+		}
+		if err := database.CommitLocally(ctx, conn); err != nil {
+			return err
+		}
+		return conn.SendBatch(ctx, statements).Close()
+	})
+}
+
 // amendQuarantine changes the list, and copies it to etcd. Damaged history does not matter to a handoff, and is left out.
 func (a *audit) amendQuarantine(ctx context.Context, queue func(*pgx.Batch)) error {
 	q := a.quarantine
 	q.writing.Lock()
 	defer q.writing.Unlock()
+	// With no retry here: the lock is held, and the caller knows whether its verdict is still good.
+	once := a.aside()
+	once.patience = 0
+	var uninherited error
+	if !q.inherited {
+		uninherited = once.inherit(ctx)
+		q.inherited = uninherited == nil
+	}
 	statements := &pgx.Batch{}
 	statements.Queue(`DELETE FROM tidemark.quarantine WHERE reign < $1`, int64(a.role.Reign))
 	queue(statements)
@@ -273,16 +355,20 @@ func (a *audit) amendQuarantine(ctx context.Context, queue func(*pgx.Batch)) err
 			return err
 		}
 	}
-	statements.Queue(`SELECT $1::text, shard, name, found, false FROM tidemark.quarantine WHERE damaged = $2 ORDER BY 2, 3`, a.Server.Node, InStandby).
+	statements.Queue(`SELECT $1::text, shard, name, found, false, 0::bigint FROM tidemark.quarantine WHERE damaged = $2 ORDER BY 2, 3`, a.Server.Node, InStandby).
 		Query(collect(&tables))
 	statements.Queue(`
-		SELECT $1::text, m ->> 'shard', m ->> 'table', finished, true FROM tidemark.scans, jsonb_array_elements(mismatches) m
-		WHERE reign = $2 AND m ->> 'in' IN ($3, $4) ORDER BY 2, 3`, a.Server.Node, int64(a.role.Reign), InPrimary, InBoth).
+		SELECT $1::text, m ->> 'shard', m ->> 'table', finished, true, CASE WHEN $5 THEN coalesce((m ->> 'table_id')::bigint, 0) ELSE 0 END
+		FROM tidemark.scans, jsonb_array_elements(mismatches) m
+		WHERE reign = $2 AND m ->> 'in' IN ($3, $4) ORDER BY 2, 3`, a.Server.Node, int64(a.role.Reign), InPrimary, InBoth, a.role.Upgraded()).
 		Query(collect(&onPrimary))
-	// With no retry here: the lock is held, and the caller knows whether its verdict is still good.
-	once := a.aside()
-	once.patience = 0
-	err := once.connected(ctx, func(conn *pgx.Conn) error { return conn.SendBatch(ctx, statements).Close() })
+	err := once.connected(ctx, func(conn *pgx.Conn) error {
+		// Nobody would see the entry while its commit waited for a replica that is down.
+		if err := database.CommitLocally(ctx, conn); err != nil {
+			return err
+		}
+		return conn.SendBatch(ctx, statements).Close()
+	})
 	q.mu.Lock()
 	if q.settled = false; err == nil {
 		if len(tables) > len(q.tables) {
@@ -291,7 +377,7 @@ func (a *audit) amendQuarantine(ctx context.Context, queue func(*pgx.Batch)) err
 		q.tables = tables
 	}
 	q.mu.Unlock()
-	if err == nil {
+	if err = cmp.Or(err, uninherited); err == nil {
 		err = a.Store.SetQuarantine(ctx, a.role.Reign, a.Server.Node, slices.Concat(tables, onPrimary))
 	}
 	q.mu.Lock()

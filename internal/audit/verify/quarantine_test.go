@@ -1,11 +1,15 @@
 package verify_test
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/audit/verify"
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
@@ -159,4 +163,82 @@ func TestSyncPointsOfOtherMembersAreVerifiedAndProved(t *testing.T) {
 	s.tamper(`DELETE FROM shard_0000.cold WHERE id = 8`)
 	s.expect(at(first), "standby shard_0000.cold")
 	s.expect(at(second), "standby shard_0000.cold")
+}
+
+func TestDamageThatABaseSnapshotFindsIsQuarantined(t *testing.T) {
+	s := startSite(t, rig.Options{Tune: func(c *config.Config) {
+		withoutScans(c)
+		c.Archive.BaseEvery = 3 * time.Second
+	}})
+	s.fresh()
+	s.tamper(`UPDATE shard_0000.cold SET note = 'x' WHERE id = 7`)
+	pgtest.Eventually(t, "the status names a quarantine", func() bool {
+		out, _ := s.Tidemark(t.Context(), "status").Output()
+		return strings.Contains(string(out), "quarantine")
+	})
+	if !s.refusesCold(s.fresh()) {
+		t.Fatal("a table that is known to be wrong was read")
+	}
+	s.refuses("switchover", "--yes", "--deadline", "10m")
+}
+
+// damagePrimary changes a row on n0's primary with no word in its log, and lets a verification of that shard find it.
+func (s site) damagePrimary() {
+	s.Helper()
+	s.fresh()
+	s.spoilCold("east", func(heap []byte) { heap[bytes.Index(heap, []byte("note-12345"))] = 'N' })
+	s.expect("--deep --shard shard_0000", "primary shard_0000.cold")
+}
+
+func TestDamageOnThePrimaryIsRememberedFromOneShardAndAcrossARename(t *testing.T) {
+	s := startSite(t, rig.Options{})
+	s.damagePrimary()
+	s.write(`ALTER TABLE shard_0000.cold RENAME TO renamed`)
+	s.must("switchover", "--yes", "--deadline", "10m")
+	pgtest.Eventually(t, "the former primary's table is in quarantine", func() bool {
+		return ask[bool](s, "east", `SELECT EXISTS (SELECT FROM tidemark.quarantine WHERE name = 'renamed')`)
+	})
+}
+
+func TestKnownDamageOnThePrimaryIsNotCopiedUnasked(t *testing.T) {
+	s := startSite(t, rig.Options{})
+	s.damagePrimary()
+	pgtest.Must(t, s.Kill(t.Context(), "agent:east-n0"))
+	pgtest.Must(t, s.DropSlot(t.Context(), "server:east-n0"))
+	pgtest.Must(t, s.Start(t.Context(), "agent:east-n0"))
+	pgtest.Eventually(t, "the status says why the node is not copied", func() bool {
+		if strings.Contains(s.LogTail("agent:west-n0-a", 1<<20), "will be copied again") {
+			t.Fatal("the node has given up the good rows")
+		}
+		out, _ := s.Tidemark(t.Context(), "status", "--json").Output()
+		return strings.Contains(string(out), "damaged table shard_0000.cold")
+	})
+}
+
+func TestDamageIsQuarantinedWhileTheReplicaIsDown(t *testing.T) {
+	s := startSite(t, rig.Options{Replicas: 1})
+	before := s.fresh()
+	s.tamper(`UPDATE shard_0000.cold SET note = 'x' WHERE id = 7`)
+	replica := s.Servers()[slices.IndexFunc(s.Servers(), func(server rig.Server) bool { return server.Name == "west-n0-b" })]
+	pgtest.Eventually(t, "the replica has the damage", func() bool {
+		note, _ := trial.Ask[string](t.Context(), replica.AdminConninfo, `SELECT note FROM shard_0000.cold WHERE id = 7`)
+		return note == "x"
+	})
+	pgtest.Must(t, s.Kill(t.Context(), "west-n0-b"))
+	scan := s.Tidemark(t.Context(), "verify", "--deep")
+	pgtest.Must(t, scan.Start())
+	ended := make(chan error, 1)
+	go func() { ended <- scan.Wait() }()
+	pgtest.Eventually(t, "the verification ends", func() bool { return len(ended) > 0 })
+	if !s.refusesCold(before) {
+		t.Fatal("a table that is known to be wrong was read")
+	}
+
+	pgtest.Must(t, s.Kill(t.Context(), "west-n0-a"))
+	pgtest.Must(t, s.Start(t.Context(), "west-n0-b"))
+	pgtest.Must(t, s.Promote(t.Context(), "west-n0-b"))
+	pgtest.Eventually(t, "the new leader has the table in quarantine", func() bool {
+		listed, _ := trial.Ask[bool](t.Context(), replica.AdminConninfo, `SELECT EXISTS (SELECT FROM tidemark.quarantine WHERE name = 'cold')`)
+		return listed
+	})
 }

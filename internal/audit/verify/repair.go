@@ -48,11 +48,14 @@ func (f Fleet) Repair(ctx context.Context, reign fleet.Epoch, found []Mismatch, 
 			out.Remaining = append(out.Remaining, m)
 		}
 	}
+	isMendable := func(m Mismatch) bool { return m.In == InStandby || m.In == InPrimary && followPrimary }
 	byNode := map[fleet.NodeName][]Mismatch{}
 	for _, m := range slices.Backward(found) { // a marker is vouched for by the next, so that must be mended first
 		switch {
-		case m.In == InStandby || m.In == InPrimary && followPrimary:
+		case isMendable(m):
 			byNode[m.Node] = append(byNode[m.Node], m)
+		case slices.ContainsFunc(found, func(damage Mismatch) bool { return isMendable(damage) && m.mayComeFrom(damage) }):
+			byNode[m.Node] = append(byNode[m.Node], m) // for the node to look at again
 		case m.In == InMarkers && m.Node != "":
 			mended, err := f.mendMarkers(ctx, role, m)
 			if err != nil {
@@ -73,7 +76,7 @@ func (f Fleet) Repair(ctx context.Context, reign fleet.Epoch, found []Mismatch, 
 		group.Go(func() error {
 			request := &wire.MendRequest{FollowPrimary: followPrimary, BytesPerSecond: bytesPerSecond}
 			for _, m := range damaged {
-				if m.In != InMarkers {
+				if isMendable(m) {
 					request.Tables = append(request.Tables, int64(m.TableID))
 				}
 			}
@@ -87,7 +90,7 @@ func (f Fleet) Repair(ctx context.Context, reign fleet.Epoch, found []Mismatch, 
 				return json.Unmarshal(reply.Mismatches, &left)
 			})
 			for _, m := range damaged {
-				settle(m, !slices.ContainsFunc(left, func(l Mismatch) bool { return l.TableID == m.TableID }))
+				settle(m, !slices.ContainsFunc(left, m.isRepeatedBy))
 			}
 			return err
 		})

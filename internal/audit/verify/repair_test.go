@@ -54,3 +54,20 @@ func TestRepairMendsOneTableAfterThePrimaryHasTruncatedAnother(t *testing.T) {
 	s.fresh()
 	s.expect("--deep")
 }
+
+// The function is replaced for a moment, so that the standby takes values as only a bad disk could store them.
+func TestRepairMendsAKeyThatBreaksAPartitionsBoundsOrAnExclusion(t *testing.T) {
+	s := startSite(t, rig.Options{})
+	const function = `CREATE OR REPLACE FUNCTION shard_0000.key(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS `
+	s.write(function + `'BEGIN RETURN id; END';
+		CREATE TABLE shard_0000.parted (id int) PARTITION BY RANGE (shard_0000.key(id));
+		CREATE TABLE shard_0000.low PARTITION OF shard_0000.parted FOR VALUES FROM (0) TO (10);
+		CREATE TABLE shard_0000.seats (id int, EXCLUDE (shard_0000.key(id) WITH =));
+		INSERT INTO shard_0000.parted VALUES (1), (2); INSERT INTO shard_0000.seats VALUES (1), (2)`)
+	s.fresh()
+	for _, damage := range []string{`UPDATE shard_0000.low SET id = 50 WHERE id = 1`, `UPDATE shard_0000.seats SET id = 2 WHERE id = 1`} {
+		s.tamper(function + `'BEGIN RETURN 5; END';` + damage + `;` + function + `'BEGIN RETURN id; END'`)
+		s.repair()
+	}
+	s.expect("--deep")
+}

@@ -45,6 +45,9 @@ func (s *Service) Inventory(request *wire.InventoryRequest, stream grpc.ServerSt
 	if request.KeyCollationsOnly {
 		return s.sendKeyCollations(stream)
 	}
+	if request.HandChangesOnly {
+		return s.sendHandChanges(stream)
+	}
 	select {
 	case s.dumping <- struct{}{}:
 		defer func() { <-s.dumping }()
@@ -69,39 +72,13 @@ func (s *Service) Inventory(request *wire.InventoryRequest, stream grpc.ServerSt
 }
 
 // checkSchemas compares the twins' schemas and roles. If it cannot tell whether they agree, a.uncompared says why.
-//
-// A dump shows the present and not a sync point, so a migration can make the two dumps differ although nothing is wrong. An
-// object is cleared as soon as the twins agree on it in any round. It is reported only if they disagree in every round, and if
-// in two rounds no schema change fell between the two dumps.
 func (a *audit) checkSchemas(ctx context.Context) error {
-	var suspects map[object]string // nil until a round has succeeded
-	var obstacle error
-	quietRounds := 0
-	for round := 0; round < schemaRounds && quietRounds < 2 && obstacle != errBehind; round++ {
-		if quietRounds > 0 && supervise.Pause(ctx, confirmAfter) != nil {
-			return context.Cause(ctx)
-		}
-		differences, unsettled, err := a.compareSchemas(ctx)
-		obstacle = cmp.Or(err, unsettled, obstacle)
-		if err != nil {
-			continue
-		}
-		if suspects != nil {
-			maps.DeleteFunc(differences, func(o object, _ string) bool { return suspects[o] == "" })
-		}
-		suspects = differences
-		if len(suspects) == 0 {
-			return nil
-		}
-		if unsettled == nil {
-			quietRounds++
-		}
-	}
+	suspects, obstacle := a.lastingDifferences(ctx)
 	names := slices.SortedFunc(maps.Keys(suspects), func(x, y object) int {
 		// Tables and roles first, since the list is cut short.
 		return cmp.Or(cmp.Compare(kindRank(x.kind), kindRank(y.kind)), cmp.Compare(x.schema, y.schema), cmp.Compare(x.name, y.name), cmp.Compare(x.kind, y.kind))
 	})
-	if quietRounds < 2 {
+	if obstacle != nil {
 		a.uncompared = obstacle.Error()
 		if len(names) > 0 {
 			a.uncompared += fmt.Sprintf("; %d objects never agreed, such as %s", len(names), names[0])
@@ -115,6 +92,41 @@ func (a *audit) checkSchemas(ctx context.Context) error {
 		a.report(Mismatch{In: InSchema, Detail: fmt.Sprintf("%d more objects differ.", len(names)-shownObjects)})
 	}
 	return nil
+}
+
+// lastingDifferences gives the objects on which the twins disagree. With an error they are only suspects.
+//
+// A dump shows the present and not a sync point, so a migration can make the two dumps differ although nothing is wrong. An
+// object is cleared as soon as the twins agree on it in any round. It is reported only if they disagree in every round, and if
+// in two rounds no schema change fell between the two dumps.
+func (a *audit) lastingDifferences(ctx context.Context) (map[object]string, error) {
+	var suspects map[object]string // nil until a round has succeeded
+	var obstacle error
+	quietRounds := 0
+	for round := 0; round < schemaRounds && quietRounds < 2 && obstacle != errBehind; round++ {
+		if quietRounds > 0 && supervise.Pause(ctx, confirmAfter) != nil {
+			return suspects, context.Cause(ctx)
+		}
+		differences, unsettled, err := a.compareSchemas(ctx)
+		obstacle = cmp.Or(err, unsettled, obstacle)
+		if err != nil {
+			continue
+		}
+		if suspects != nil {
+			maps.DeleteFunc(differences, func(o object, _ string) bool { return suspects[o] == "" })
+		}
+		suspects = differences
+		if len(suspects) == 0 {
+			return nil, nil
+		}
+		if unsettled == nil {
+			quietRounds++
+		}
+	}
+	if quietRounds < 2 {
+		return suspects, obstacle
+	}
+	return suspects, nil
 }
 
 func kindRank(kind string) int {
@@ -218,6 +230,7 @@ func (a *audit) primaryInventory(ctx context.Context, request *wire.InventoryReq
 			break
 		}
 		found.from, found.through = fleet.Timestamp(reply.From), fleet.Timestamp(reply.Through)
+		found.handChanges = reply.HandChanges
 		found.ownRoles = append(found.ownRoles, reply.OwnRoles...)
 		for _, o := range reply.Objects {
 			found.digests[object{o.Kind, o.Schema, o.Name}] = fleet.DigestFrom(o.Digest)
@@ -225,6 +238,8 @@ func (a *audit) primaryInventory(ctx context.Context, request *wire.InventoryReq
 	}
 	return found, wire.FromStatus(err)
 }
+
+const onStandbyOnly = "The standby has it, and the primary does not."
 
 // differences says of each object that the two do not agree on what is wrong with it.
 func (primary inventory) differences(standby inventory) map[object]string {
@@ -239,7 +254,7 @@ func (primary inventory) differences(standby inventory) map[object]string {
 	}
 	for o := range theirs {
 		if _, found := ours[o]; !found {
-			differences[o] = "The standby has it, and the primary does not."
+			differences[o] = onStandbyOnly
 		}
 	}
 	return differences

@@ -98,10 +98,10 @@ func TestVerifyComparesSchemasAndRoles(t *testing.T) {
 		DROP MATERIALIZED VIEW totals; CREATE VIEW totals AS SELECT; DROP INDEX by_cents; ALTER TABLE accounts ALTER cents SET DEFAULT 1;
 		GRANT DELETE ON accounts TO clerk; ALTER POLICY p ON t USING (true); CREATE OR REPLACE FUNCTION g() RETURNS text RETURN 'other';
 		CREATE ROLE unlisted LOGIN; ALTER ROLE clerk PASSWORD 'old'; ALTER ROLE readers BYPASSRLS; GRANT pg_read_all_data TO clerk;
-		ALTER ROLE clerk SET work_mem = '1GB'; GRANT SET ON PARAMETER log_statement TO clerk`)
+		ALTER ROLE clerk SET work_mem = '1GB'; GRANT SET ON PARAMETER log_statement TO clerk; REVOKE USAGE ON LANGUAGE sql FROM PUBLIC`)
 	s.expectObjects(
 		"roles: membership clerk in pg_read_all_data", "roles: password clerk", "roles: privilege SET on the parameter log_statement of clerk",
-		"roles: role leaver", "roles: role readers", "roles: role unlisted", "roles: setting work_mem for clerk",
+		"roles: privilege USAGE on the language sql", "roles: role leaver", "roles: role readers", "roles: role unlisted", "roles: setting work_mem for clerk",
 		"schema: accounts", "schema: acl public.TABLE accounts", "schema: extension function public.earth()", "schema: function public.g()", "schema: index public.by_cents",
 		"schema: key triggers public.keyed", "schema: materialized view public.totals", "schema: policy public.t p", "schema: view public.totals")
 

@@ -121,7 +121,10 @@ func (s *Service) Check(request *wire.CheckRequest, stream grpc.ServerStreamingS
 		if digest, tables, err = a.check(ctx, request); err == nil && request.Deep && request.Shard == "" {
 			err = s.record(ctx, a, request.Point.GetNumber())
 		} else if err == nil && request.Schemas && a.uncompared == "" {
-			err = s.recordSchemas(ctx, a)
+			err = s.recordSome(ctx, a, Mismatch.isOfObjects)
+		}
+		if err == nil && request.Deep && request.Shard != "" {
+			err = s.recordShard(ctx, a, request.Shard)
 		}
 		done <- err
 	}()
@@ -199,6 +202,8 @@ func (s *Service) Mend(ctx context.Context, request *wire.MendRequest) (*wire.Ch
 			return nil, err
 		}
 	}
+	// Rows that were misplaced before the mend are counted anew.
+	a.found = slices.DeleteFunc(a.found, func(m Mismatch) bool { return m.In == InPartitions })
 	// Also the tables that are not on the list yet, so that no scan from before the mend can put them there.
 	if _, err := a.examine(ctx, request.Tables); err != nil {
 		return nil, err

@@ -148,7 +148,7 @@ func (t *tally) note(id change.TableID, image change.Image, n int64) {
 	if image == nil {
 		return
 	}
-	if !image.HasLarge() || len(t.sums[id].Binding()) == 0 {
+	if !image.HasLarge() && len(t.waiting) == 0 || len(t.sums[id].Binding()) == 0 {
 		t.noteWhole(id, image, n)
 		return
 	}
@@ -156,7 +156,7 @@ func (t *tally) note(id change.TableID, image change.Image, n int64) {
 	earlier := t.waiting[row]
 	delete(t.waiting, row)
 	for _, c := range append(earlier, counted{bytes.Clone(image), n}) {
-		if c.image = c.image.Filled(image); c.image.Omits() {
+		if c.image = filledAsStored(c.image, image); c.image.Omits() {
 			t.waiting[row] = append(t.waiting[row], c)
 		} else {
 			t.noteWhole(id, c.image, c.times)
@@ -176,6 +176,9 @@ func (t *tally) noteWhole(id change.TableID, image change.Image, n int64) {
 		if part := steadyPart(binding, image); len(part) < len(image) {
 			keys = append(keys, t.keyFor(append(part, 0))) // no image ends so
 		}
+	}
+	if len(t.sketch) == 0 && len(t.sums[id].Binding()) > 0 {
+		keys = append(keys, t.keyForRow(id, image))
 	}
 	met := false
 	for _, key := range keys {

@@ -49,3 +49,14 @@ func TestASketchTakesALargeValueOfATableWithNoBinding(t *testing.T) {
 		t.Errorf("the sketch lists %v", rows)
 	}
 }
+
+func TestARowThatIsFoundWholeAndMovedIsMendedOnce(t *testing.T) {
+	tally := newTally(&wire.ScanRequest{Tables: []int64{1}, Salt: []byte("salt"), Bindings: map[int64]*wire.Binding{1: {Columns: []uint64{1}}}})
+	row := func(key, n string) change.Image {
+		return change.Image{}.AppendText(1, []byte(key)).AppendText(2, []byte(n))
+	}
+	left := tally.withoutRowsOf(1, []change.Pair{{Old: row("1", "cut"), New: row("1", "0")}}, []change.Pair{{New: row("1", "1")}, {New: row("2", "1")}})
+	if len(left) != 1 || !bytes.Equal(left[0].New, row("2", "1")) {
+		t.Errorf("the moved rows are %v", left)
+	}
+}

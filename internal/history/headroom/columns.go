@@ -19,6 +19,8 @@ type place struct {
 	*uses
 	columnID
 	value value
+	// authors are the roles that have had a say in the value before it came here.
+	authors []uint32
 	// inherits says that the column of the table's parent is a place too, and speaks for all that the two have in common.
 	inherits bool
 	// onlyOwns says that nothing but OWNED BY shows the values to go there.
@@ -63,6 +65,10 @@ var fillers = []filler{
 // mostHops bounds the way of a value, which a foreign key to a generated column could lead round in a circle.
 const mostHops = 16
 
+// mostValues bounds the different values that are followed through one column. A trigger that inserts several rows into its own table
+// would otherwise multiply them at each hop.
+const mostValues = 8
+
 // followColumns follows each sequence's values from column to column, and notes what limits them there.
 func followColumns(ctx context.Context, q database.Querier, all []*uses) error {
 	c := catalog{columns: map[columnID]*column{}}
@@ -80,14 +86,23 @@ func followColumns(ctx context.Context, q database.Querier, all []*uses) error {
 		value string
 	}
 	seen := map[identity]*place{}
+	values := map[identity]int{} // with no value
 	var next []*place
 	reach := func(p *place) *place {
 		id := identity{p.uses, p.columnID, p.value(withNull)}
-		if seen[id] == nil {
-			seen[id] = p
-			next = append(next, p)
+		if seen[id] != nil {
+			return seen[id]
 		}
-		return seen[id]
+		at := identity{uses: p.uses, columnID: p.columnID}
+		if values[at]++; values[at] > mostValues {
+			p.hidden = true
+			return p
+		}
+		if id.value == plainValue {
+			p.authors = nil
+		}
+		seen[id], next = p, append(next, p)
+		return p
 	}
 	for _, p := range newIndex(all).entrances(sources) {
 		reach(p)
@@ -99,23 +114,30 @@ func followColumns(ctx context.Context, q database.Querier, all []*uses) error {
 		places := slices.DeleteFunc(next, func(p *place) bool { return !p.takesValues(c.columns[p.columnID]) })
 		next = nil
 		for _, p := range places {
-			for _, child := range c.columns[p.columnID].Children {
-				reach(&place{uses: p.uses, columnID: child, value: p.value}).inherits = true
+			col := c.columns[p.columnID]
+			for _, child := range col.Children {
+				reach(&place{uses: p.uses, columnID: child, value: p.value, authors: p.authorsAt(col)}).inherits = true
 			}
 		}
 		for _, p := range places {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
 			col := c.columns[p.columnID]
-			onward := p.examine(col)
+			passOn := func(onward []*place, authors ...uint32) {
+				for _, to := range onward {
+					to.authors = joined(p.authorsAt(col), authors...)
+					reach(to)
+				}
+			}
+			passOn(p.examine(col))
 			for _, t := range col.Triggers {
 				if c.code == nil {
 					if c.code, err = readProgram(ctx, q); err != nil {
 						return err
 					}
 				}
-				onward = append(onward, p.followTrigger(col, t, c.code)...)
-			}
-			for _, to := range onward {
-				reach(to)
+				passOn(p.followTrigger(col, t, c.code), t.Owner)
 			}
 		}
 	}
@@ -219,7 +241,7 @@ func (p *place) over(col *column, sql string, columns []int16) value {
 // askAll adds a trial of some conditions, each of them with each filler. A condition that gives NULL has shown nothing. With the sample, it
 // must hold for some row, and fail for none.
 func (p *place) askAll(col *column, mayBeOver bool, conditions ...value) {
-	t := trial{owner: col.Owner, mayBeOver: mayBeOver}
+	t := trial{authors: p.authorsAt(col), upstream: p.authors, mayBeOver: mayBeOver}
 	for _, condition := range conditions {
 		for _, f := range fillers {
 			query := "SELECT WHERE " + condition(f)

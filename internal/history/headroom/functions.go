@@ -50,7 +50,7 @@ func followFunctions(ctx context.Context, q database.Querier, all []*uses) error
 func (u *uses) addDraw(d draw) {
 	switch {
 	case len(d.Types) > 0:
-		t := trial{owner: d.Owner, speculative: !d.Certain}
+		t := trial{authors: []uint32{d.Owner}, speculative: !d.Certain}
 		for _, name := range d.Types {
 			query := fmt.Sprintf(`SELECT FROM (SELECT (SELECT %s)) t (made), cast(made::%s AS text) kept WHERE length(kept) >= length(rtrim(made::text))`,
 				d.Expression, name)
@@ -79,7 +79,7 @@ func (u *uses) addDraw(d draw) {
 const functionDraws = `
 	WITH bodies AS NOT MATERIALIZED (
 		SELECT oid, proname, proowner, pronargs, prorettype, coalesce(pg_get_function_sqlbody(oid), prosrc) AS body
-		FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'tidemark'::regnamespace
+		FROM ` + applicationFunctions + `
 	), named AS MATERIALIZED (
 		SELECT oid AS function, lower(found[1]) AS name, found[2] IS NOT NULL AND regexp_count(body, 'nextval|currval|lastval|last_value', 1, 'i') = 1 AS wraps,
 		       lower(CASE WHEN regexp_count(body, 'nextval', 1, 'i') = 1 THEN substring(body FROM '(?i)nextval\s*[(]\s*''"?([\w$]+)"?[.]"?[\w$]+"?''\s*[):]') END) AS schema
@@ -103,6 +103,9 @@ const functionDraws = `
 		LEFT JOIN pg_attribute ON attrelid = coalesce(tgrelid, adrelid) AND CASE
 			WHEN assigned_to IS NOT NULL THEN lower(assigned_to) = attname OR assigned_to = '"' || attname || '"'
 			WHEN attnum = adnum AND attgenerated = '' THEN pg_get_expr(adbin, 0) = function::regprocedure::text END
+		WHERE NOT EXISTS (SELECT FROM pg_depend whole WHERE (whole.classid, whole.objid) = (pg_depend.classid, pg_depend.objid) AND (
+			whole.refclassid = 'pg_class'::regclass AND whole.refobjid IN ` + temporaryRelations + ` OR
+			whole.refclassid = 'pg_namespace'::regclass AND whole.refobjid IN ` + temporarySchemas + `))
 	), stored AS MATERIALIZED (
 		TABLE takers
 		UNION
@@ -121,7 +124,7 @@ const functionDraws = `
 		SELECT function, type, modifier, false
 		FROM simple JOIN pg_type result ON result.oid = prorettype JOIN (
 			SELECT DISTINCT coalesce(nullif(typbasetype, 0), atttypid), greatest(atttypmod, typtypmod), typcategory
-			FROM pg_attribute JOIN pg_class c ON c.oid = attrelid AND relkind = 'r' JOIN pg_type y ON y.oid = atttypid
+			FROM pg_attribute JOIN pg_class c ON c.oid = attrelid AND relkind = 'r' AND relpersistence <> 't' JOIN pg_type y ON y.oid = atttypid
 			WHERE attrelid >= 16384 AND attnum > 0 AND relnamespace <> 'tidemark'::regnamespace AND EXISTS (TABLE simple)
 		) anywhere (type, modifier, category) ON category = result.typcategory
 		WHERE function NOT IN (SELECT function FROM stored)

@@ -11,6 +11,7 @@ package headroom
 
 import (
 	"context"
+	"crypto/sha256"
 	"math"
 
 	"github.com/tidemark-db/tidemark/internal/database"
@@ -63,6 +64,7 @@ type uses struct {
 	Sequence
 	steps  uint64 // up to the nearest limit so far
 	trials []trial
+	asked  map[[sha256.Size]byte]bool // the hashes of those
 	// fills says that some column or domain takes its values, and fillsNumbers that one of them is a number.
 	fills, fillsNumbers bool
 	hidden              bool
@@ -73,7 +75,7 @@ type uses struct {
 
 func newUses(s Sequence) *uses {
 	steps, _ := s.stepsTo(s.End)
-	return &uses{Sequence: s, steps: steps}
+	return &uses{Sequence: s, steps: steps, asked: map[[sha256.Size]byte]bool{}}
 }
 
 func (u *uses) guessed() *uses {
@@ -189,6 +191,9 @@ func survey(ctx context.Context, q database.Querier, sequences []Sequence) ([]*u
 				u.ask(t)
 			}
 		}
+	}
+	if err := chooseRunners(ctx, q, all); err != nil {
+		return nil, nil, err
 	}
 	known, err := identifyTrials(ctx, q, all)
 	return all, known, err

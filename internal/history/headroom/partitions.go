@@ -23,13 +23,14 @@ const boundValue = `'(?:[^']|'')*'|[^',() ]+`
 
 var (
 	boundValues = regexp.MustCompile(boundValue)
-	rangeBounds = regexp.MustCompile(`^FOR VALUES FROM \(((?:` + boundValue + `|, )+)\) TO \((.*)\)$`)
+	rangeBounds = regexp.MustCompile(`^FOR VALUES FROM \(((?:` + boundValue + `|, )+)\) TO \(((?:` + boundValue + `|, )+)\)$`)
 )
 
-// ranges gives the lower and the upper bounds, each as the list of values that is printed.
+// ranges gives the lower and the upper bounds, each as the list of values that is printed. It leaves out those that it cannot read.
 func (p partitioning) ranges() (lower, upper []string) {
 	for _, bounds := range p.Bounds {
-		if match := rangeBounds.FindStringSubmatch(bounds); match != nil {
+		if match := rangeBounds.FindStringSubmatch(bounds); match != nil &&
+			len(boundValues.FindAllString(match[1], -1)) == len(p.Key) && len(boundValues.FindAllString(match[2], -1)) == len(p.Key) {
 			lower, upper = append(lower, match[1]), append(upper, match[2])
 		}
 	}
@@ -43,6 +44,8 @@ func (p *place) findLastPartition(col *column, plain bool) {
 	position := slices.Index(parts.Key, p.Number)
 	switch {
 	case len(parts.Bounds) == 0: // it takes no row in any case
+	case !parts.List && len(lower) != len(parts.Bounds):
+		p.hidden = true
 	case plain && position >= 0 && !parts.List && !slices.Contains(parts.Columns, p.Number):
 		ends, starts, excluded := upper, lower, int64(1)
 		if p.Step < 0 {

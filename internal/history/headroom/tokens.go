@@ -9,7 +9,7 @@ import (
 // tokens is some SQL or PL/pgSQL without its spaces and comments.
 type tokens []string
 
-var token = regexp.MustCompile(`--.*|/\*(?s:.*?)\*/|\b[Ee]'(?:[^'\\]|''|\\.)*'|'(?:[^']|'')*'|"(?:[^"]|"")*"|\d+\.\d+|[\pL\w$]+|:[:=]|[<>=!|&~@#?^%+*/-]+|\S`)
+var token = regexp.MustCompile(`--.*|/\*(?s:.*?)\*/|\b[Ee]'(?:[^'\\]|''|\\(?s:.))*'|'(?:[^']|'')*'|"(?:[^"]|"")*"|\d+\.\d+|[\pL\w$]+|:[:=]|[<>=!|&~@#?^%+*/-]+|\S`)
 
 func tokenize(text string) tokens {
 	return slices.DeleteFunc(token.FindAllString(text, -1), func(t string) bool { return strings.HasPrefix(t, "--") || strings.HasPrefix(t, "/*") })

@@ -16,7 +16,10 @@ import (
 
 // trial asks how far something that the application has written takes a sequence's values.
 type trial struct {
-	owner uint32 // the role as which it runs
+	// authors are the roles that have written its parts, with the table's owner first. upstream are those of them that have had a say in the
+	// value before it came to that table. runner is the role as which it runs: see authors.go.
+	authors, upstream []uint32
+	runner            uint32
 	// Each query gives a row if the value $1 passes. They differ in what they assume, such as the other columns of the row. One that does
 	// not take the next value has assumed wrongly, and is passed over. The trial fails if all are.
 	queries []string
@@ -31,9 +34,9 @@ type trial struct {
 }
 
 func (u *uses) ask(t trial) {
-	if u.steps > 0 && !slices.ContainsFunc(u.trials, func(asked trial) bool {
-		return slices.Equal(asked.queries, t.queries) && asked.sampled == t.sampled && asked.mayBeOver == t.mayBeOver && asked.speculative == t.speculative
-	}) {
+	question := sha256.Sum256(fmt.Appendf(nil, "%q %d %t %t", t.queries, t.sampled, t.mayBeOver, t.speculative))
+	if u.steps > 0 && !u.asked[question] {
+		u.asked[question] = true
 		u.trials = append(u.trials, t)
 	}
 }
@@ -66,13 +69,12 @@ var callsApplication = regexp.MustCompile(`[\w"]\.[\w"]+\(|OPERATOR\(`)
 func identifyTrials(ctx context.Context, q database.Querier, all []*uses) (outcomes, error) {
 	var bodies string
 	if err := q.QueryRow(ctx, `
-		SELECT coalesce(sum(hashtextextended(concat(prosrc, prosqlbody), oid::bigint)), 0)::text FROM pg_proc
-		WHERE oid >= 16384 AND pronamespace <> 'tidemark'::regnamespace AND pronamespace::regnamespace::text NOT LIKE 'pg\_temp%'`).Scan(&bodies); err != nil {
+		SELECT coalesce(sum(hashtextextended(concat(prosrc, prosqlbody), oid::bigint)), 0)::text FROM `+applicationFunctions).Scan(&bodies); err != nil {
 		return nil, err
 	}
 	for _, u := range all {
 		for i, t := range u.trials {
-			text := fmt.Sprintf("%d %d %d %d %d %d %q", trialFormat, u.Relid, u.Step, u.End, t.owner, t.sampled, t.queries)
+			text := fmt.Sprintf("%d %d %d %d %d %d %q", trialFormat, u.Relid, u.Step, u.End, t.runner, t.sampled, t.queries)
 			if slices.ContainsFunc(t.queries, callsApplication.MatchString) {
 				text += bodies
 			}
@@ -176,7 +178,7 @@ func (t trial) run(ctx context.Context, conn *pgx.Conn, s Sequence) (outcome, er
 		statements := &pgx.Batch{}
 		// The wait for a lock ends long before a deadlock with apply would be found, in which apply might be the one to give way.
 		statements.Queue(`SELECT set_config('statement_timeout', $1, true), set_config('lock_timeout', '100', true)`, fmt.Sprint(queryTimeout.Milliseconds()))
-		statements.Queue(`SELECT tidemark.steps_passing($1, $2, $3, $4, $5)`, t.owner, query, s.Used, s.Step, own).
+		statements.Queue(`SELECT tidemark.steps_passing($1, $2, $3, $4, $5)`, t.runner, query, s.Used, s.Step, own).
 			QueryRow(func(row pgx.Row) error { return row.Scan(&steps) })
 		err := conn.SendBatch(ctx, statements).Close()
 		switch e := database.ServerError(err); {

@@ -18,7 +18,8 @@ import (
 
 // trigger is a trigger or a rule.
 type trigger struct {
-	Body string
+	Body  string
+	Owner uint32 // of its body
 	// Inserts says that it runs for each inserted row, and Before that it can change that row.
 	Inserts, Before bool
 	// Transition says that it reads the rows from a transition table.
@@ -80,8 +81,8 @@ func readProgram(ctx context.Context, q database.Querier) (*program, error) {
 	var written []string
 	rows, _ := q.Query(ctx, `
 		SELECT proname, oidvectortypes(proargtypes) || ';' || coalesce(pg_get_function_sqlbody(oid), prosrc)
-		FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'tidemark'::regnamespace
-		UNION SELECT '', coalesce(pg_get_ruledef(oid), '') FROM pg_rewrite WHERE oid >= 16384 AND ev_type <> '1'`)
+		FROM `+applicationFunctions+`
+		UNION SELECT '', coalesce(pg_get_ruledef(oid), '') FROM pg_rewrite WHERE oid >= 16384 AND ev_type <> '1' AND ev_class NOT IN `+temporaryRelations)
 	if _, err := pgx.ForEachRow(rows, []any{&name, &text}, func() error {
 		body := withStrings(tokenize(text))
 		p.bodies[name] = append(p.bodies[name], body)
@@ -97,7 +98,7 @@ func readProgram(ctx context.Context, q database.Querier) (*program, error) {
 		SELECT min(c.oid), relname, names, numbers FROM pg_class c, LATERAL (
 			SELECT array_agg(attname ORDER BY attnum), array_agg(attnum ORDER BY attnum), array_agg((atttypid, atttypmod)::text ORDER BY attnum)
 			FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped) a (names, numbers, types)
-		WHERE relname = ANY ($1) AND c.oid >= 16384 AND relkind IN ('r', 'p', 'v', 'f') AND relnamespace <> 'tidemark'::regnamespace
+		WHERE relname = ANY ($1) AND c.oid >= 16384 AND relkind IN ('r', 'p', 'v', 'f') AND relpersistence <> 't' AND relnamespace <> 'tidemark'::regnamespace
 		GROUP BY relname, names, numbers, types, CASE WHEN relhassubclass THEN c.oid END,
 		         ARRAY(SELECT pg_get_expr(conbin, conrelid) FROM pg_constraint WHERE conrelid = c.oid AND contype = 'c' ORDER BY 1)
 		ORDER BY 1`, written)

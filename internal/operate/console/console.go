@@ -45,6 +45,8 @@ type state struct {
 	// StaleMillis is how long ago the report was finished.
 	StaleMillis int64 `json:"stale_ms"`
 	finished    time.Time
+	// Overtaken says that the report is healthy, and sync points have stopped since. A look at a region that has just died takes a whole lease.
+	Overtaken   bool  `json:"overtaken"`
 	LeaseMillis int64 `json:"lease_ms"`
 	LateMillis  int64 `json:"late_ms"`
 	// Rates has the row changes a second that each node applied, in the order of its shards.
@@ -76,6 +78,7 @@ func (c *Console) Run(ctx context.Context) error {
 		redactSurvey(survey)
 		next := c.state() // the ledger and the handoffs stay on the page while etcd is away
 		next.Report = status.Diagnose(survey)
+		redactReport(next.Report)
 		next.Culprits = nil
 		for _, holdup := range next.Report.HoldingBack {
 			next.Culprits = append(next.Culprits, holdup.Who())
@@ -154,6 +157,7 @@ func (c *Console) Handler(localOnly bool) http.Handler {
 	mux.Handle("GET /", http.FileServerFS(files))
 	mux.HandleFunc("GET /state.json", func(w http.ResponseWriter, _ *http.Request) {
 		s := c.state()
+		s.Overtaken = s.Report != nil && s.Report.Verdict == status.Healthy && c.ages.silence().Milliseconds() > s.LateMillis
 		s.Ages, s.StaleMillis = c.ages.series(), time.Since(s.finished).Milliseconds()
 		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(s)

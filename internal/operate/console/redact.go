@@ -1,15 +1,11 @@
 package console
 
 import (
+	"reflect"
 	"regexp"
-
-	"google.golang.org/protobuf/reflect/protopath"
-	"google.golang.org/protobuf/reflect/protorange"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/operate/status"
-	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // The console has no login, and PostgreSQL's messages can quote the value of a row. Wherever one is passed on, its SQLSTATE goes
@@ -17,8 +13,11 @@ import (
 
 var sqlState = regexp.MustCompile(`\(SQLSTATE \w{5}\)`)
 
+// redacted matches what redact gives, which a sentence of the report may since have taken in.
+var redacted = regexp.MustCompile(`PostgreSQL gave an error ` + sqlState.String())
+
 func redact(text string) string {
-	state := sqlState.FindString(text)
+	state := sqlState.FindString(redacted.ReplaceAllString(text, ""))
 	if state == "" {
 		return text
 	}
@@ -27,36 +26,46 @@ func redact(text string) string {
 
 func redactSurvey(survey *status.Survey) {
 	for _, answer := range survey.Agents {
-		redactStatus(answer.Status)
+		redactAll(reflect.ValueOf(answer.Status))
 	}
 	for _, answer := range survey.Coordinators {
-		redactStatus(answer.Status)
+		redactAll(reflect.ValueOf(answer.Status))
 	}
 }
 
-func redactStatus(process *wire.ProcessStatus) {
-	if process == nil {
-		return
-	}
-	process.LastError = redact(process.LastError)
-	_ = protorange.Range(process.ProtoReflect(), func(path protopath.Values) error { // which fails only if this function does
-		message, isMessage := path.Index(-1).Value.Interface().(protoreflect.Message)
-		if !isMessage {
-			return nil
-		}
-		if failure, isFailure := message.Interface().(*wire.Failure); isFailure {
-			failure.Fact = redact(failure.Fact)
-		}
-		return nil
-	})
-}
+// redactReport comes after the report is made, since a process sends some of its grounds inside JSON.
+func redactReport(r *status.Report) { redactAll(reflect.ValueOf(r)) }
 
 func redactHandoffs(handoffs []fleet.Handoff) []fleet.Handoff {
-	for i := range handoffs {
-		handoffs[i].Reason = redact(handoffs[i].Reason)
-		for j, entry := range handoffs[i].Timeline {
-			handoffs[i].Timeline[j].Note = redact(entry.Note)
+	redactAll(reflect.ValueOf(handoffs))
+	return handoffs
+}
+
+// redactAll redacts every string that exported fields lead to, so that a new field is covered too. It reports whether it has changed any.
+func redactAll(v reflect.Value) (changed bool) {
+	switch v.Kind() {
+	case reflect.String:
+		if changed = v.CanSet() && redact(v.String()) != v.String(); changed {
+			v.SetString(redact(v.String()))
+		}
+	case reflect.Pointer, reflect.Interface:
+		return redactAll(v.Elem())
+	case reflect.Struct:
+		for i := range v.NumField() {
+			changed = v.Type().Field(i).IsExported() && redactAll(v.Field(i)) || changed
+		}
+	case reflect.Slice:
+		for i := 0; v.Type().Elem().Kind() != reflect.Uint8 && i < v.Len(); i++ {
+			changed = redactAll(v.Index(i)) || changed
+		}
+	case reflect.Map:
+		for _, key := range v.MapKeys() {
+			entry := reflect.New(v.Type().Elem()).Elem()
+			if entry.Set(v.MapIndex(key)); redactAll(entry) {
+				v.SetMapIndex(key, entry)
+				changed = true
+			}
 		}
 	}
-	return handoffs
+	return changed
 }

@@ -97,6 +97,24 @@ func (r *Report) checkEtcd(cfg *config.Config, all *facts) {
 	}
 }
 
+// checkRole finds where the deployment's record in etcd differs from what the file, or this release, would have one expect.
+func (r *Report) checkRole(cfg *config.Config, role fleet.Role) {
+	if role.Epoch == 0 {
+		return
+	}
+	const fix = `Put that back in the file. It is fixed by "tidemark init", and can be changed only after "tidemark remove".`
+	if role.Lease != cfg.Lease {
+		r.add(Settings, Failure, cfg.Path, fmt.Sprintf("the deployment goes by lease: %v, and not by the file", role.Lease), fix)
+	}
+	if interval := time.Duration(role.Grid); interval != cfg.Interval {
+		r.add(Settings, Failure, cfg.Path, fmt.Sprintf("the deployment goes by interval: %v, and not by the file", interval), fix)
+	}
+	if !role.Upgraded() {
+		r.add(Processes, Warning, cfg.Deployment, "the deployment has the former release's format, so some of this release's safeguards are not in force",
+			`Follow docs/runbooks/upgrade.md, which ends with "tidemark upgrade".`)
+	}
+}
+
 func (r *Report) checkProcesses(cfg *config.Config, all *facts) {
 	if cfg.Archive.URL == "" {
 		level := Failure
@@ -114,6 +132,7 @@ func (r *Report) checkProcesses(cfg *config.Config, all *facts) {
 	if all.fleet == nil {
 		return
 	}
+	r.checkRole(cfg, all.fleet.Role)
 	if role := all.fleet.Role; role.Paused() {
 		r.add(Processes, Warning, string(role.Standby), "the standby is paused, so its spools and the primary's slots are filling", `Run "tidemark resume".`)
 	}

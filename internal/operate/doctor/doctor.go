@@ -78,6 +78,7 @@ func Examine(ctx context.Context, cfg *config.Config, t *transport.Transport, ca
 	r.checkProcesses(cfg, s)
 	r.checkServers(cfg, s)
 	r.checkFailover(s)
+	r.checkFenceHook(cfg)
 	order, levels := areas(), []Level{Failure, Warning, Note}
 	slices.SortStableFunc(r.Findings, func(a, b Finding) int {
 		return cmp.Or(cmp.Compare(slices.Index(order, a.Area), slices.Index(order, b.Area)), cmp.Compare(slices.Index(levels, a.Level), slices.Index(levels, b.Level)))

@@ -10,9 +10,9 @@ import (
 func (c serverCheck) checkEnrolment(all *facts) {
 	required := c.Settings["tidemark.require_enrolment"] == "on"
 	switch {
-	case !c.enrolled() && required && all.fleet != nil && slices.Contains(all.fleet.Role.Nodes, c.server.Node):
+	case c.unenrolled() && required && all.fleet != nil && slices.Contains(all.fleet.Role.Nodes, c.server.Node):
 		c.fail(Extension, "the server has lost its enrolment, and so refuses writes", "Follow docs/runbooks/lost-enrolment.md.")
-	case !c.enrolled() && required:
+	case c.unenrolled() && required:
 		c.warn(Settings, "the server is not enrolled yet and has no waiver, so it refuses writes",
 			"If applications use it now: "+set("tidemark.require_enrolment", "off", "reload"))
 	case !required && c.scope != nil && c.scope.Armed:
@@ -27,7 +27,7 @@ func (c serverCheck) checkSafeguards() {
 		if s.Waiver == config.NarrowRoles {
 			area = Privileges
 		}
-		if c.cfg.Waives(s.Waiver) || s.Waiver != "" && c.enrolled() {
+		if c.cfg.Waives(s.Waiver) || s.Waiver != "" && !c.unenrolled() {
 			c.warn(area, s.Fact, s.Fix)
 		} else {
 			c.fail(area, s.Fact, s.Fix)

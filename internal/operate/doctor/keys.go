@@ -55,9 +55,14 @@ func (r *Report) checkKeys(cfg *config.Config, heard *status.Survey, inUse keysB
 	if cfg.Archive.URL == "" {
 		return
 	}
+	// Each agent goes by its own copy of the file, as that was when it started.
+	for _, name := range slices.Sorted(maps.Keys(heard.Agents)) {
+		if heard.Agents[name].Status.GetUnencryptedArchive() {
+			r.warnOfPlainText(string(name))
+		}
+	}
 	if cfg.UnencryptedArchive {
-		r.add(Security, Warning, cfg.Path, "the archive is not encrypted, so whoever can read it can read every row",
-			`Run "tidemark certs", and hand out what it writes. Then delete unencrypted_archive from every copy of the configuration, and restart the agents.`)
+		r.warnOfPlainText(cfg.Path)
 		return
 	}
 	all := slices.Concat(slices.Collect(maps.Values(inUse))...)
@@ -73,6 +78,11 @@ func (r *Report) checkKeys(cfg *config.Config, heard *status.Survey, inUse keysB
 				`Run "tidemark certs" where ca.key is, and copy your NAME.pem here. Without TLS, copy an agent's keys.pem.`)
 		}
 	}
+}
+
+func (r *Report) warnOfPlainText(subject string) {
+	r.add(Security, Warning, subject, "the archive is not encrypted, so whoever can read it can read every row",
+		`Run "tidemark certs", and hand out what it writes. Then delete unencrypted_archive from every copy of the configuration, and restart the agents.`)
 }
 
 func lacksAny(held, needed []string) bool {

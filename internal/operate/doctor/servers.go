@@ -40,6 +40,8 @@ func (r *Report) checkServers(cfg *config.Config, all *facts) {
 			switch c := (serverCheck{all.servers[server.Name], r, cfg, server}); {
 			case database.ServerError(c.err).Code == "55P03": // the survey's lock timeout
 				c.fail(Extension, "a session holds a lock on one of Tidemark's tables or on a catalog", `"tidemark status" or pg_locks names it. End its transaction.`)
+			case problem.Has(c.err, problem.WrongFormat):
+				c.failFormat(problem.From(c.err))
 			case c.err != nil:
 				c.fail(Privileges, "could not connect: "+cmp.Or(database.ServerError(c.err).Message, status.Reason(c.err)),
 					"Start the server, and check its conninfo, its pg_hba.conf and the password file.")
@@ -79,7 +81,8 @@ func (r *Report) checkServers(cfg *config.Config, all *facts) {
 	}
 }
 
-func (c serverCheck) enrolled() bool { return c.identity == nil }
+// unenrolled is true only if that is known. A server of another format, or that is another node, holds data all the same.
+func (c serverCheck) unenrolled() bool { return problem.Has(c.identity, database.NotEnrolled) }
 
 func (c serverCheck) number(setting string) int {
 	n, _ := strconv.Atoi(c.Settings[setting])
@@ -100,6 +103,10 @@ func (c serverCheck) extend(setting, then string) string {
 	return set(setting, "'"+strings.Join(append(c.list(setting), "tidemark"), "', '")+"'", then)
 }
 
+func (c serverCheck) failFormat(other *problem.Error) {
+	c.fail(Extension, other.Error()+". "+other.Detail, other.Hint)
+}
+
 func (c serverCheck) checkExtension() {
 	switch major := c.Version / 10000; {
 	case major < 15:
@@ -117,7 +124,7 @@ func (c serverCheck) checkExtension() {
 		c.fail(Extension, "the library is not loaded", c.extend("shared_preload_libraries", "restart"))
 	}
 	if other := problem.From(c.formats.Check(c.server)); other != nil {
-		c.fail(Extension, other.Error()+". "+other.Detail, other.Hint)
+		c.failFormat(other)
 	} else if len(c.missing) > 0 {
 		c.fail(Extension, "the extension is from another build: it lacks "+strings.Join(c.missing, ", "),
 			"Run the programs of the build that created it. See docs/runbooks/upgrade.md.")
@@ -129,7 +136,7 @@ func (c serverCheck) checkExtension() {
 	if _, limited := c.Settings["output_plugin_libraries"]; limited && !slices.Contains(c.list("output_plugin_libraries"), "tidemark") {
 		c.fail(Extension, "the output plugin is not allowed", c.extend("output_plugin_libraries", "reload"))
 	}
-	if p := problem.From(c.identity); p != nil && p.Code != database.NotEnrolled {
+	if p := problem.From(c.identity); p != nil && p.Code != database.NotEnrolled && c.formats.Check(c.server) == nil {
 		c.fail(Extension, p.Detail, p.Hint)
 	}
 	if c.writeStall != "" {
@@ -158,6 +165,10 @@ func (c serverCheck) checkScope() {
 }
 
 func (c serverCheck) checkSettings() {
+	if len(c.Asynchronous) > 0 {
+		c.warn(Settings, "an enrolled primary's commits wait for the disk and any replica, although synchronous_commit is set lower for "+some(c.Asynchronous, 3),
+			"Have the programs that rely on it commit in larger batches.")
+	}
 	if have := c.Settings["wal_level"]; have != "logical" {
 		c.fail(Settings, fmt.Sprintf("wal_level is %s, so changes cannot be decoded", have), set("wal_level", "logical", "restart"))
 	}
@@ -190,7 +201,7 @@ func (c serverCheck) checkSettings() {
 func (c serverCheck) checkReplicas() {
 	standbys := c.Settings["synchronous_standby_names"]
 	if strings.Contains(standbys, "*") {
-		c.warn(Settings, "synchronous_standby_names has *, so a subscriber or a backup tool can count as the synchronous replica", "Name each replica in it; then reload.")
+		c.warn(Settings, "synchronous_standby_names has *, so a server that is no part of the node can count as the synchronous replica", "Name each replica in it; then reload.")
 	}
 	if len(c.cfg.Cluster(c.server.Cluster).Node(c.server.Node).Servers) == 1 {
 		return
@@ -258,10 +269,13 @@ func (c serverCheck) checkAsStandbyOf(twin serverCheck, all *facts) {
 		c.fail(Tables, fmt.Sprintf("the database has %s, but its twin's has %s", c.Locale, twin.Locale),
 			"Create the standby's database with the primary's encoding and locale.")
 	}
+	if own, other := c.Version/10000, twin.Version/10000; own != other && c.server.Cluster == c.cfg.Clusters[1].Name {
+		c.fail(Extension, fmt.Sprintf("the server runs PostgreSQL %d, but its twin runs %d", own, other), "Give both the same major version.")
+	}
 	if missing := slices.DeleteFunc(slices.Clone(twin.Extensions), func(e string) bool { return slices.Contains(c.Installable, e) }); len(missing) > 0 {
 		c.fail(Extension, "the twin uses extensions that are not installed here: "+some(missing, 5), "Install their packages.")
 	}
-	if c.enrolled() || twin.Tables == 0 {
+	if !c.unenrolled() || twin.Tables == 0 {
 		return
 	}
 	if c.Tables > 0 && c.server.Cluster == c.cfg.Clusters[1].Name {

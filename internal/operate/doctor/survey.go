@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"sync"
@@ -57,6 +58,7 @@ type serverFacts struct {
 	Keyless       []string          `json:"keyless"`
 	ColumnLists   []string          `json:"column_lists"` // each as "table in publication"
 	Unreadable    []string          `json:"unreadable"`   // columns whose type has no input function
+	Asynchronous  []string          `json:"asynchronous"` // where synchronous_commit is set below on
 	Views         []string          `json:"views"`
 	Prepared      []string          `json:"prepared"`
 	Databases     []string          `json:"databases"`
@@ -130,6 +132,12 @@ SELECT json_build_object(
                         WHERE relkind = 'r' AND atttypid = ANY ('{pg_node_tree,pg_ndistinct,pg_dependencies,pg_mcv_list,gtsvector}'::regtype[]) ORDER BY 1),
     'transactions', ARRAY(SELECT format('%s.%I', c.oid::regclass, attname) FROM replicated c JOIN pg_attribute ON attrelid = c.oid
                           WHERE relkind = 'r' AND attnum > 0 AND atttypid = 'xid'::regtype ORDER BY 1),
+    'asynchronous', ARRAY(SELECT DISTINCT place FROM (
+                              SELECT coalesce('role ' || nullif(setrole, 0)::regrole, 'the database'), split_part(line, '=', 2)
+                              FROM pg_db_role_setting, unnest(setconfig) line
+                              WHERE starts_with(line, 'synchronous_commit=') AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+                              UNION ALL SELECT 'the server', setting FROM pg_file_settings WHERE lower(name) = 'synchronous_commit' AND applied
+                          ) given (place, value) WHERE lower(value) NOT IN ('on', 'true', 'yes', '1', 'remote_apply') ORDER BY 1),
     'views', ARRAY(SELECT oid::regclass::text FROM replicated WHERE relkind = 'm' ORDER BY 1),
     'excluded', ARRAY(SELECT nspname FROM pg_namespace WHERE nspname = ANY ($1::text[]) ORDER BY 1),
     'tablespaces', ARRAY(SELECT spcname FROM pg_tablespace WHERE spcname !~ '^pg_' ORDER BY 1),
@@ -196,7 +204,7 @@ func (f *serverFacts) gather(ctx context.Context, cfg *config.Config, server con
 	}
 	if f.Superuser {
 		if err := f.gatherLibrary(ctx, conn); err != nil {
-			return err
+			return cmp.Or(database.RequireFormats(ctx, conn, server), err) // the library runs nothing on a catalog that it does not know
 		}
 		if f.shortfalls, err = database.Shortfalls(ctx, conn, cfg.Cluster(server.Cluster).Node(server.Node)); err != nil {
 			return err

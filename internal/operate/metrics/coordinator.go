@@ -73,9 +73,10 @@ func (s scrape) deployment(r *status.Report) {
 		}
 	}
 	for _, w := range r.Slowest[:min(len(r.Slowest), maxHoldups)] {
-		cause := []string{"node", string(w.Node), "stage", string(w.Stage)}
-		s.gauge("tidemark_slowest_points", "How many of the slowest 1% of the last two minutes' sync points waited for a node and a stage.", float64(w.Points), cause...)
-		s.gauge("tidemark_slowest_age_seconds", "The highest age that the standby reached by that wait.", float64(w.AgeMillis)/1000, cause...)
+		s.gauge("tidemark_slowest_points", "How many of the slowest 1% of the last two minutes' sync points waited for a node and a stage.", float64(w.Points),
+			"node", string(w.Node), "stage", string(w.Stage))
+		s.gauge("tidemark_slowest_age_seconds", "The highest age that the standby reached by that wait.", float64(w.AgeMillis)/1000,
+			"node", string(w.Node), "stage", string(w.Stage))
 	}
 	warnings := map[string]int{}
 	for _, w := range r.Warnings {

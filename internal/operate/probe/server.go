@@ -2,11 +2,13 @@ package probe
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -22,6 +24,8 @@ const (
 	freshFor = 200 * time.Millisecond
 	// giveUpAfter replaces a connection whose server has vanished in silence.
 	giveUpAfter = 10 * time.Second
+	// A look that follows an unanswered one within unbrokenWithin, as the console's do, continues the same silence.
+	unbrokenWithin = 3 * time.Second
 )
 
 // NoReplica is the code for a leader whose commits wait for a synchronous replica.
@@ -43,7 +47,11 @@ type Server struct {
 }
 
 type look struct {
-	began  time.Time
+	began time.Time
+	// asked is when the first of the looks began that have gone unanswered without a break, up to this one.
+	asked time.Time
+	// gaveUp is when this one ran out of time, if it did.
+	gaveUp time.Time
 	done   chan struct{}
 	result *wire.Database // set before done is closed
 	// alone is set as soon as the server has said that it needs a synchronous replica and has none.
@@ -75,7 +83,7 @@ func (s *Server) Describe(ctx context.Context, status *wire.ProcessStatus) {
 				WithHint("%s", HintNoReplica))}
 	} else if status.Database == nil {
 		status.Database = &wire.Database{Shards: shards, Failure: Failure(
-			problem.New(problem.Unreachable, "server %q has not answered for %v", s.server.Name, time.Since(l.began).Round(100*time.Millisecond)).
+			problem.New(problem.Unreachable, "server %q has not answered for at least %v", s.server.Name, time.Since(l.asked).Truncate(100*time.Millisecond)).
 				WithHint("Check whether it is paused or overloaded, or its disk is stuck."))}
 	}
 	status.DataDisk = MeasureDisk(dataDir)
@@ -89,6 +97,9 @@ func (s *Server) join() *look {
 		return l
 	}
 	l := &look{began: time.Now(), done: make(chan struct{})}
+	if l.asked = l.began; s.newest != nil && l.began.Sub(s.newest.gaveUp) < unbrokenWithin {
+		l.asked = s.newest.asked
+	}
 	s.newest = l
 	go func() {
 		defer close(l.done)
@@ -103,6 +114,9 @@ func (s *Server) join() *look {
 		if err != nil {
 			result = &wire.Database{Shards: s.shards, Failure: Failure(err), Writable: result.GetWritable(), Epoch: result.GetEpoch(), LeaseMs: result.GetLeaseMs()}
 		}
+		if pgconn.Timeout(err) || errors.Is(err, context.DeadlineExceeded) {
+			l.gaveUp = time.Now()
+		}
 		if dataDir != "" {
 			s.dataDir = dataDir
 		}
@@ -115,7 +129,7 @@ func (s *Server) join() *look {
 // clock's first ceiling, and tidemark.state() waits for that longer than patience. It must not be taken for a server that is down.
 const aloneSQL = `
 SELECT current_setting('synchronous_standby_names') <> '' AND NOT pg_is_in_recovery()
-   AND NOT EXISTS (SELECT FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum'))`
+   AND NOT EXISTS (SELECT FROM ` + database.SynchronousSQL + `)`
 
 // describeSQL gives a wire.Database. It reads pg_locks, which is costly, only when something has been waiting.
 const describeSQL = `
@@ -130,7 +144,7 @@ SELECT json_build_object(
         FROM tidemark.pins LEFT JOIN tidemark.node n ON n.side = 'primary' AND n.epoch >= n.reign) p),
     'writable', s.writable AND NOT pg_is_in_recovery(), 'epoch', s.epoch, 'lease_ms', s.lease_ms, 'clock', s.clock, 'resolved', s.resolved,
     'lease_in_doubt', s.lease_ms > 0 AND tidemark.lease_wall_ms() = 0,
-    'partner', (SELECT partner FROM tidemark.hearing() WHERE s.writable AND s.lease_ms > 0 AND NOT has_replica),
+    'partner', (SELECT partner FROM tidemark.hearing() WHERE s.writable AND s.lease_ms > 0),
     'sealed', s.sealed_epoch >= s.epoch AND s.epoch > 0,
     'max_loss', (SELECT row_to_json(m) FROM tidemark.max_loss_state() m WHERE s.side = 'primary'),
     'write_stall', tidemark.write_stall(), 'mark_stall', tidemark.mark_stall(),
@@ -149,9 +163,9 @@ SELECT json_build_object(
     'retained_wal_limit', greatest(0, pg_size_bytes(current_setting('max_slot_wal_keep_size'))),
     'undecoded_wal_bytes', greatest(0, flushed - (SELECT sent_lsn FROM pg_stat_replication WHERE pid = slot.active_pid)),
     'lacks_replica', (current_setting('synchronous_standby_names') <> '' OR current_setting('tidemark.require_replica')::boolean) AND NOT pg_is_in_recovery() AND (
-        NOT EXISTS (SELECT FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum'))
+        NOT EXISTS (SELECT FROM ` + database.SynchronousSQL + `)
         OR EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND xact_start < now() - interval '0.5 s')
-           AND NOT EXISTS (SELECT FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum') AND flush_lsn >= flushed)),
+           AND NOT EXISTS (SELECT FROM ` + database.SynchronousSQL + ` WHERE flush_lsn >= flushed)),
     'prepared', (
         SELECT json_build_object('name', gid, 'age_ms', (extract(epoch FROM now() - prepared) * 1000)::bigint, 'shards', ARRAY(
             WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE pid IS NULL)

@@ -1,8 +1,11 @@
 package probe
 
 import (
+	"fmt"
+	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -69,5 +72,20 @@ func TestALockedServerStillSaysWhetherItTakesWrites(t *testing.T) {
 		server.Describe(t.Context(), &status)
 		db := status.Database
 		return db.GetFailure().GetCode() == string(TableLocked) && db.Epoch == 1 && !db.Writable
+	})
+}
+
+func TestASilenceIsCountedAcrossLooks(t *testing.T) {
+	t.Parallel()
+	paused, err := net.Listen("tcp", "127.0.0.1:0") // it takes connections, and never answers
+	pgtest.Must(t, err)
+	defer paused.Close()
+	server := NewServer(config.Server{Name: "a", Conninfo: fmt.Sprintf("host=127.0.0.1 port=%d user=postgres", paused.Addr().(*net.TCPAddr).Port)})
+	pgtest.Eventually(t, "the silence is longer than one look", func() bool {
+		var status wire.ProcessStatus
+		server.Describe(t.Context(), &status)
+		_, text, _ := strings.Cut(status.Database.GetFailure().GetFact(), "has not answered for at least ")
+		silence, _ := time.ParseDuration(text)
+		return silence > giveUpAfter+time.Second
 	})
 }

@@ -44,10 +44,14 @@ func (d *diagnosis) describeAutomatic() {
 // printAutomatic is silent unless there is a reason to act, or all is set.
 func (r *Report) printAutomatic(w io.Writer, all bool) {
 	a := r.Automatic
-	if len(a.Withheld) > 0 {
+	switch due := r.PrimaryState == PrimaryLost && r.Phase != fleet.Revoked; {
+	case len(a.Withheld) > 0:
 		fmt.Fprintln(w, "The automatic failover has not begun:")
 		printObjections(w, a.Withheld)
-	} else if a.Enabled && (all || r.PrimaryState == PrimaryLost && r.Phase != fleet.Revoked) {
+	case !a.Enabled || a.Forbidden || !all && !due: // a warning says that it is forbidden
+	case r.Paused:
+		fmt.Fprintln(w, "The automatic failover does not begin while the standby is paused")
+	default:
 		fmt.Fprintf(w, "The automatic failover begins after %s without a renewal, if it loses at most %s\n", span(millis(a.AfterMillis)), span(millis(a.MaxLossMillis)))
 	}
 }

@@ -78,6 +78,10 @@ func Diagnose(s *Survey) *Report {
 	d.checkRetired()
 	d.completeHints()
 	r.Verdict, r.Summary = d.conclude()
+	if r.At = r.At.Add(s.stoodStill); r.Point != 0 {
+		r.AgeMillis += s.stoodStill.Milliseconds()
+		r.SecuredAgeMillis += s.stoodStill.Milliseconds()
+	}
 	return r
 }
 
@@ -210,6 +214,13 @@ func (h Holdup) vagueness() int {
 
 func (d *diagnosis) awaitsRejoin() bool { return d.Role.AwaitsRejoin(d.Head) }
 
+// justSwitched reports whether a switchover has opened the new primary a moment ago, and its first sync point is still to come. The
+// streams and the election of a coordinator all start anew then, so nobody is at fault yet. Nor is the standby in step.
+func (d *diagnosis) justSwitched() bool {
+	return d.Role.Phase == fleet.Open && !d.Role.Diverged && d.Head.Number != 0 && d.Head.Number == d.Role.Base.Number &&
+		d.At.Sub(d.Head.Time) <= LateAfter(d.Role)+streamsStartWithin
+}
+
 // standbyFollows reports whether a rejoin has made every node of the old primary a standby. All that is missing then is the first sync
 // point, and what holds that back is found as for any other.
 func (d *diagnosis) standbyFollows() bool {
@@ -249,6 +260,8 @@ func (d *diagnosis) commonHoldup() (Holdup, bool) {
 				`If the node is gone for good, see "The failover is stuck" in docs/runbooks/region-loss.md.`, d.Role.Standby))
 	case d.awaitsRejoin() && !d.standbyFollows():
 		return publish("", "awaiting_rejoin", fmt.Sprintf("%s has not rejoined since the failover", d.Role.Standby), `When it is back, run "tidemark rejoin".`)
+	case d.justSwitched():
+		return publish("", "handoff", fmt.Sprintf("%s is starting to follow %s", d.Role.Standby, d.Role.Primary), "Wait a few seconds.")
 	case d.report.Coordinator == "":
 		return publish(d.Config.Cluster(d.Role.Standby).Coordinators[0].Name, "no_coordinator", fmt.Sprintf("no coordinator of %s is publishing", d.Role.Standby),
 			"Start one, and check that it can reach a quorum of etcd. An election takes about 2s.")
@@ -337,6 +350,8 @@ func (d *diagnosis) conclude() (Verdict, string) {
 		return LinkCut, fmt.Sprintf("%s is alive and takes writes, but %s does not hear it", d.Role.Primary, d.Role.Standby)
 	case d.Role.Paused():
 		return Paused, d.describePause()
+	case d.justSwitched() && !slices.ContainsFunc(r.HoldingBack, func(h Holdup) bool { return h.Code != "handoff" }):
+		return HandingOver, fmt.Sprintf("%s has taken over, and has no sync point yet", d.Role.Primary)
 	case d.isLate() && d.At.Sub(d.Head.Time) > LateAfter(d.Role):
 		return Stalled, "sync points are held back by " + d.culprits()
 	case d.isLate():
@@ -375,6 +390,8 @@ func (h Holdup) Who() string {
 		return h.Server
 	case h.Server != "":
 		return "the coordinator"
+	case h.Code == "awaiting_rejoin":
+		return "the former primary"
 	}
 	return "a handoff"
 }

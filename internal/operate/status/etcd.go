@@ -107,7 +107,9 @@ func (d *diagnosis) recordsHoldup() (Holdup, bool) {
 	for _, node := range d.Role.Nodes {
 		for _, server := range d.Config.Cluster(d.Role.Primary).Node(node).Servers {
 			said := d.Agents[server.Name].Status
-			if f := said.GetLeaseFailure(); f.GetCode() == codeLapsed && !said.GetDatabase().GetWritable() {
+			// An agent learns that a lapse is over only by a renewal, and makes none while its server is down.
+			isDown := said.GetDatabase().GetFailure().GetCode() == string(problem.Unreachable)
+			if f := said.GetLeaseFailure(); f.GetCode() == codeLapsed && !said.GetDatabase().GetWritable() && !isDown {
 				h.Code, h.Cause, h.Hint = f.Code, f.Fact, f.Hint
 				return h, true
 			}

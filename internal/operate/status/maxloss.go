@@ -14,10 +14,16 @@ func (d *diagnosis) describeMaxLoss() {
 			`That ends by itself once commits are secured again. "tidemark max-loss enforce" ends it now.`)
 		return
 	}
+	cause := "the secured watermark is too old"
+	for _, p := range d.pairs {
+		if why := p.progress().GetSecuredAlone(); why != "" {
+			cause = fmt.Sprintf("only one machine of the standby has the commits of %s: %s", p.name, why)
+		}
+	}
 	for _, p := range d.pairs {
 		db := d.Agents[p.primary.server].Status.GetDatabase()
 		if db.GetWritable() && db.GetMaxLoss().GetRefusing() {
-			d.warn("max_loss_refusing", string(p.primary.server), "commits with tidemark.max_loss are being refused, because the secured watermark is too old",
+			d.warn("max_loss_refusing", string(p.primary.server), "commits with tidemark.max_loss are being refused, because "+cause,
 				`Mend what holds it back. To go on without that protection, run "tidemark max-loss suspend".`)
 		}
 	}

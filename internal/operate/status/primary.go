@@ -56,7 +56,8 @@ func (s *Survey) watchLeases(ctx context.Context, from *store.Store, role fleet.
 	}
 	pulse, err := lease.Watch(ctx, from, role, 0, func(p lease.Pulse) bool {
 		// The clocks only shorten the watch, and only after one round of renewals has been missed too.
-		longGone := time.Since(p.Last.Ceiling.Time()) > role.Lease
+		// A renewal whose time is not known was made before etcd was rebuilt.
+		longGone := time.Since(max(p.Last.Ceiling, role.Identity.At).Time()) > role.Lease
 		return len(p.Renewing) == len(role.Nodes) || p.Watched >= patience && (p.Alive() || longGone)
 	})
 	if err == nil || pulse.Alive() {
@@ -95,7 +96,7 @@ func (s *Survey) primaryState() PrimaryState {
 		return PrimaryUnknown
 	case s.Role.Phase == fleet.Revoked:
 		// A primary that has not heard of the failover commits until its last lease ends.
-		if s.FinalRenewal == nil || s.At.Sub(s.FinalRenewal.Ceiling.Time()) <= s.Role.Lease {
+		if s.FinalRenewal == nil || s.At.Sub(max(s.FinalRenewal.Ceiling, s.Role.Identity.At).Time()) <= s.Role.Lease {
 			return PrimaryUnknown
 		}
 		return PrimaryLost
@@ -195,8 +196,7 @@ func (d *diagnosis) regionHoldup() (Holdup, bool) {
 
 // unrenewedFor is the time watched, or longer if the clocks say so.
 func (d *diagnosis) unrenewedFor() time.Duration {
-	// A rebuild stores a ceiling that is no time at all for a node whose last renewal it does not know.
-	if d.Pulse.Last.Ceiling <= 1 {
+	if !d.Pulse.Last.HasTime() {
 		return d.Pulse.Watched
 	}
 	return max(d.Pulse.Watched, d.At.Sub(d.Pulse.Last.Ceiling.Time()))

@@ -48,3 +48,13 @@ func TestARetiredNodeThatCannotArchiveIsNamedAfterARebuild(t *testing.T) {
 		}
 	}
 }
+
+func TestADeadServersLastLapseDoesNotHideIt(t *testing.T) {
+	s := dense(0)
+	agent := s.Agents["east-n3"].Status
+	agent.LeaseFailure = &wire.Failure{Code: codeLapsed, Fact: "every lease has lapsed"}
+	agent.Database = &wire.Database{Failure: &wire.Failure{Code: "unreachable", Fact: "could not connect"}}
+	if holdups := Diagnose(s).HoldingBack; slices.ContainsFunc(holdups, func(h Holdup) bool { return h.Code == codeLapsed }) {
+		t.Errorf("the holdups are %+v", holdups)
+	}
+}

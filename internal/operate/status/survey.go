@@ -9,6 +9,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -62,6 +63,8 @@ type Survey struct {
 	At      time.Time
 	EtcdErr error
 	took    time.Duration // from the questions to the processes until At
+	// stoodStill is for how long after At the overview is known to have stayed the same.
+	stoodStill time.Duration
 	// OwnClockError is how far this machine's clock is ahead, if it is far off. The survey's times are corrected for it.
 	OwnClockError time.Duration
 	// Contradiction says how a server knows more than etcd does, if one does.
@@ -137,6 +140,7 @@ func Take(ctx context.Context, from Sources, patience time.Duration) *Survey {
 		reading.Go(func() { s.HookRuns, _ = from.Store.HookRuns(ctx, role.Epoch) })
 		watcher.Go(func() { s.watchLeases(watching, from.Store, role, patience) })
 	})
+	read := s.At
 	<-heard
 	if s.EtcdErr != nil {
 		s.recall()
@@ -155,7 +159,21 @@ func Take(ctx context.Context, from Sources, patience time.Duration) *Survey {
 	}
 	s.checkVigil(watching, from.Store, patience)
 	s.askFencedAgain(caller, from.Transport, patience)
+	s.noteStandstill(caller, from.Store, read, patience)
 	return s
+}
+
+// noteStandstill is for a survey that has watched a lost primary's leases run out. The ages would otherwise be those of when it began.
+func (s *Survey) noteStandstill(ctx context.Context, from *store.Store, read time.Time, patience time.Duration) {
+	since := time.Since(read)
+	if s.EtcdErr != nil || since < patience {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if now, err := from.Overview(ctx); err == nil && now.Head.Number == s.Head.Number && now.Secured == s.Secured {
+		s.stoodStill = since
+	}
 }
 
 // askAgainAfter is well above the time for which an agent serves one look at its server to all callers.
@@ -288,6 +306,17 @@ func (s *Survey) recall() {
 			s.Secured = max(s.Secured, fleet.Timestamp(a.Status.GetSecured()))
 		}
 	}
+	// The primary's processes remember only the sync points from when they were the standby's.
+	if s.Role.Publishes() && !s.hears(s.Role.Standby) {
+		s.Head, s.Secured = fleet.Marker{}, 0
+	}
+}
+
+// hears reports whether any process of a cluster has answered.
+func (s *Survey) hears(name fleet.ClusterName) bool {
+	cluster := s.Config.Cluster(name)
+	return slices.ContainsFunc(cluster.Servers(), func(server config.Server) bool { return s.Agents[server.Name].Status != nil }) ||
+		slices.ContainsFunc(cluster.Coordinators, func(c config.Coordinator) bool { return s.Coordinators[c.Name].Status != nil })
 }
 
 func ask(ctx context.Context, t *transport.Transport, address string) (a Answer) {

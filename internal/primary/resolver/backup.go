@@ -59,7 +59,8 @@ func (env Env) sweep(ctx context.Context) error {
 		h.close()
 		failures = append(failures, err)
 		for _, d := range decisions {
-			failures = append(failures, finish(ctx, local, d, env.Log))
+			_, err := finish(ctx, local, d, env.Log)
+			failures = append(failures, err)
 		}
 	}
 	return errors.Join(failures...)

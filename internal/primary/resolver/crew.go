@@ -42,7 +42,7 @@ type crew struct {
 
 func startCrew(ctx context.Context, env Env) (*crew, error) {
 	local, err := puddle.NewPool(&puddle.Config[*pgx.Conn]{
-		Constructor: func(ctx context.Context) (*pgx.Conn, error) { return database.Connect(ctx, env.Server, "resolver") },
+		Constructor: func(ctx context.Context) (*pgx.Conn, error) { return connectToFinish(ctx, env.Server) },
 		Destructor:  database.Close,
 		MaxSize:     localConnections,
 	})
@@ -147,7 +147,8 @@ func (c *crew) pass(ctx context.Context, h *home, gids []string) error {
 		}
 		return local.SendBatch(ctx, &batch).Close()
 	})
-	if err := errors.Join(err, c.finishAll(ctx, committed)); err != nil || len(doomed) == 0 {
+	_, unfinished := c.finishAll(ctx, committed)
+	if err := errors.Join(err, unfinished); err != nil || len(doomed) == 0 {
 		return err
 	}
 	// Before a part is rolled back, the home must agree to keep its decision for good.
@@ -167,21 +168,29 @@ func (c *crew) resolve(ctx context.Context, name fleet.NodeName, h *home, gids [
 	if err != nil {
 		return err
 	}
-	if err := c.finishAll(ctx, decisions); err != nil || c.Draining {
+	ended, err := c.finishAll(ctx, decisions)
+	if err != nil || c.Draining {
 		return err
 	}
-	for _, d := range decisions {
+	for _, d := range ended {
 		c.Log.Info("finished an abandoned transaction", "gid", d.GID, "decided", d.Timestamp != nil)
 	}
 	return nil
 }
 
-func (c *crew) finishAll(ctx context.Context, decisions []decision) error {
+// finishAll gives those that it has ended itself.
+func (c *crew) finishAll(ctx context.Context, decisions []decision) (ended []decision, err error) {
 	var failures []error
 	for _, d := range decisions {
-		failures = append(failures, c.withLocal(ctx, func(local *pgx.Conn) error { return finish(ctx, local, d, c.Log) }))
+		failures = append(failures, c.withLocal(ctx, func(local *pgx.Conn) error {
+			won, err := finish(ctx, local, d, c.Log)
+			if won {
+				ended = append(ended, d)
+			}
+			return err
+		}))
 	}
-	return errors.Join(failures...)
+	return ended, errors.Join(failures...)
 }
 
 func (c *crew) closeIdle() {

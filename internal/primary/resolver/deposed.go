@@ -39,7 +39,7 @@ func FinishDeposed(ctx context.Context, local *pgx.Conn, cluster config.Cluster,
 		if d.Timestamp == nil {
 			err = rollBack(ctx, local, p.GID, known, log)
 		} else {
-			err = finish(ctx, local, d, log)
+			_, err = finish(ctx, local, d, log)
 		}
 		if err != nil {
 			return err
@@ -58,7 +58,8 @@ func rollBack(ctx context.Context, local *pgx.Conn, gid string, known int64, log
 	if noted.RowsAffected() > 0 {
 		log.Warn("rolling back a prepared transaction whose outcome is unknown; the report of lost writes will not list it", "gid", gid)
 	}
-	return finish(ctx, local, decision{GID: gid}, log)
+	_, err = finish(ctx, local, decision{GID: gid}, log)
+	return err
 }
 
 // settleTimeout is how long a home may take to make its answer durable. One whose replica is down never does.

@@ -10,22 +10,37 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
+// connectToFinish opens a session that races clients for their prepared transactions. The loser of such a race gets an error,
+// which is no news for the server's log. The agent gets every error of the session, and reports those that matter.
+func connectToFinish(ctx context.Context, server config.Server) (*pgx.Conn, error) {
+	conn, err := database.Connect(ctx, server, "resolver")
+	if err != nil {
+		return nil, err
+	}
+	if _, err := conn.Exec(ctx, `SET log_min_messages = log`); err != nil {
+		database.Close(conn)
+		return nil, err
+	}
+	return conn, nil
+}
+
 // finish ends a prepared transaction as its home decided. It is the only place where Tidemark ends an application's.
 //
 // A part is committed only if the decision names it, and only at the decision's timestamp. Any other is rolled back, so a client
-// that has broken the protocol cannot hold back the sync points of the whole fleet.
-func finish(ctx context.Context, local *pgx.Conn, d decision, log *slog.Logger) error {
-	err := end(ctx, local, d, log)
+// that has broken the protocol cannot hold back the sync points of the whole fleet. ended is false if its client got there first.
+func finish(ctx context.Context, local *pgx.Conn, d decision, log *slog.Logger) (ended bool, err error) {
+	err = end(ctx, local, d, log)
 	const gone, busy = "42704", "55000"
 	if code := database.ServerError(err).Code; err == nil || code == gone || code == busy || errors.Is(err, pgx.ErrNoRows) {
-		return nil // unless we ended it, its client got there first
+		return err == nil, nil
 	}
-	return fmt.Errorf("could not finish %q: %w", d.GID, err)
+	return false, fmt.Errorf("could not finish %q: %w", d.GID, err)
 }
 
 func end(ctx context.Context, local *pgx.Conn, d decision, log *slog.Logger) error {

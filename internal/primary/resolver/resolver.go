@@ -113,7 +113,8 @@ func (c *crew) refuseStrays(ctx context.Context, gids []string) error {
 			refusals = append(refusals, decision{GID: gid})
 		}
 	}
-	return c.finishAll(ctx, refusals)
+	_, err = c.finishAll(ctx, refusals)
+	return err
 }
 
 // list gives the prepared transactions, sorted by their identifiers.

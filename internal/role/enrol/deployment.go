@@ -28,7 +28,7 @@ func Deployment(ctx context.Context, cfg *config.Config, s *store.Store, primary
 	if role, added, err = Plan(ctx, cfg, s, primary); err != nil || len(added) == 0 {
 		return role, nil, err
 	}
-	if err := checkLocales(ctx, cfg, role, added); err != nil {
+	if err := checkTwinsAlike(ctx, cfg, role, added); err != nil {
 		return role, nil, err
 	}
 	if err := checkSafeguards(ctx, cfg, added); err != nil {
@@ -78,9 +78,14 @@ func Deployment(ctx context.Context, cfg *config.Config, s *store.Store, primary
 		stored, err := s.Install(ctx, 0, contents)
 		return stored, added, err
 	}
-	if err := each(added, func(_ int, node fleet.NodeName) error { return arm(ctx, cfg.Cluster(role.Primary).Node(node)) }); err != nil {
+	clocks := make([]fleet.Timestamp, len(added))
+	if err := each(added, func(i int, node fleet.NodeName) (err error) {
+		clocks[i], err = arm(ctx, cfg.Cluster(role.Primary).Node(node))
+		return err
+	}); err != nil {
 		return role, nil, err
 	}
+	role = role.NoteJoining(added, clocks)
 	stored, err := s.SwapRole(ctx, role)
 	if err == nil && (stored.Primary != role.Primary || !slices.Equal(stored.Nodes, role.Nodes)) {
 		err = problem.New(problem.Superseded, "could not record the nodes: the role record changed meanwhile").WithHint(`Run "tidemark init" again.`)
@@ -90,26 +95,31 @@ func Deployment(ctx context.Context, cfg *config.Config, s *store.Store, primary
 
 // arm makes a node that joins a running deployment need a lease from now on. A failover can do without such a node, and stops the old
 // primary only by letting its leases run out. The first nodes need no such step, since no failover comes before their first sync point.
-func arm(ctx context.Context, node config.Node) error {
+// It gives the node's clock, which every later commit of the node is above.
+func arm(ctx context.Context, node config.Node) (fleet.Timestamp, error) {
 	conn, _, err := database.ConnectLeader(ctx, node, "init")
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer database.Close(conn)
-	_, err = conn.Exec(ctx, `UPDATE tidemark.node SET armed = true WHERE NOT armed`)
-	return err
+	if _, err = conn.Exec(ctx, `UPDATE tidemark.node SET armed = true WHERE NOT armed`); err != nil {
+		return 0, err
+	}
+	state, err := database.ReadState(ctx, conn)
+	return state.Clock, err
 }
 
-// checkLocales refuses a pair of twins that differ in encoding or locale. The copy would too, but by then the primary needs leases.
-func checkLocales(ctx context.Context, cfg *config.Config, role fleet.Role, nodes []fleet.NodeName) error {
+// checkTwinsAlike refuses a pair of twins that differ in encoding, locale or major version. The copy would too, but by then the primary needs leases.
+func checkTwinsAlike(ctx context.Context, cfg *config.Config, role fleet.Role, nodes []fleet.NodeName) error {
 	return each(nodes, func(_ int, node fleet.NodeName) error {
 		primary, _, err := database.ConnectLeader(ctx, cfg.Cluster(role.Primary).Node(node), "init")
 		if err != nil {
 			return err
 		}
 		defer database.Close(primary)
-		wanted, err := database.ReadLocale(ctx, primary)
-		if err != nil {
+		var major int32
+		var wanted database.Locale
+		if err := primary.QueryRow(ctx, `SELECT `+database.MajorSQL+`, `+database.LocaleSQL).Scan(&major, &wanted); err != nil {
 			return err
 		}
 		standby, server, err := database.ConnectLeader(ctx, cfg.Cluster(role.Standby).Node(node), "init")
@@ -117,7 +127,7 @@ func checkLocales(ctx context.Context, cfg *config.Config, role fleet.Role, node
 			return err
 		}
 		defer database.Close(standby)
-		return database.RequireLocale(ctx, standby, server.Name, wanted)
+		return cmp.Or(database.RequireMajor(ctx, standby, server.Name, major), database.RequireLocale(ctx, standby, server.Name, wanted))
 	})
 }
 
@@ -171,7 +181,7 @@ func firstRole(ctx context.Context, cfg *config.Config, s *store.Store, primary 
 		Epoch: epoch, Reign: epoch, Phase: fleet.Open, Primary: primary, Standby: cfg.Clusters[1-i].Name,
 		Grid: fleet.Grid(cfg.Interval), Lease: cfg.Lease, Identity: fleet.NewIdentity(epoch, time.Now()),
 		FirstEpoch: epoch, Base: removed.Head, FirstNumber: removed.Role.FirstNumber, Retired: removed.Role.Retired,
-	}, checkNeverRan(ctx, cfg, removed)
+	}.Upgrade(), checkNeverRan(ctx, cfg, removed)
 }
 
 // checkNeverRan keeps a new deployment from being laid over one whose etcd was lost. That would give the first cluster its

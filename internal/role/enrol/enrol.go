@@ -30,10 +30,17 @@ func Server(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server conf
 
 // Emptied is Server for a member that has lost its disk. The server remembers that it has.
 func Emptied(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server config.Server, role fleet.Role) error {
-	return enrolServer(ctx, conn, cfg, server, role, role.Epoch)
+	emptiedIn := role.Epoch
+	if role.CatchingUp {
+		emptiedIn++ // etcd may have been restored from amid this failover, and the lost disk have seen the epoch that follows
+	}
+	return enrolServer(ctx, conn, cfg, server, role, emptiedIn)
 }
 
 func enrolServer(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server config.Server, role fleet.Role, emptiedIn fleet.Epoch) error {
+	if err := database.RequireFormatOf(ctx, conn, server, role); err != nil {
+		return err
+	}
 	err := database.CheckIdentity(ctx, conn, cfg.Deployment, server)
 	if problem.Has(err, database.NotEnrolled) {
 		err = introduce(ctx, conn, cfg, server, role, emptiedIn)
@@ -71,7 +78,7 @@ func introduce(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server c
 	if err := check(ctx, conn, cfg, server); err != nil {
 		return err
 	}
-	if _, err := conn.Exec(ctx, `CREATE EXTENSION IF NOT EXISTS tidemark`); err != nil {
+	if err := database.CreateExtension(ctx, conn, role); err != nil {
 		return problem.New(problem.BadConfig, "cannot create the extension on %q: %w", server.Name, err).
 			WithHint(`Run "tidemark doctor", which checks what the server needs.`)
 	}

@@ -92,7 +92,7 @@ func (r *Removal) askStandby(ctx context.Context) error {
 		var followed bool
 		err = conn.QueryRow(ctx, `
 			SELECT current_setting('synchronous_standby_names') = ''
-			    OR EXISTS (SELECT FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum') AND state = 'streaming')`).Scan(&followed)
+			    OR EXISTS (SELECT FROM `+database.SynchronousSQL+` WHERE state = 'streaming')`).Scan(&followed)
 		if err == nil && !followed {
 			return fmt.Errorf("server %q has no synchronous replica, so it may have been replaced", server.Name)
 		}

@@ -13,7 +13,7 @@ import (
 
 // Rehearse says what Deployment would do for a Plan, or why it would be refused. It changes nothing.
 func Rehearse(ctx context.Context, cfg *config.Config, role fleet.Role, added []fleet.NodeName, acceptDifferences bool) ([]string, error) {
-	if err := checkLocales(ctx, cfg, role, added); err != nil {
+	if err := checkTwinsAlike(ctx, cfg, role, added); err != nil {
 		return nil, err
 	}
 	steps := []string{}

@@ -280,6 +280,31 @@ func (r *Removal) retire(ctx context.Context, node config.Node, head fleet.Marke
 	if err := database.CheckIdentity(ctx, conn, r.config.Deployment, server); err != nil {
 		return err
 	}
+	return r.retireOn(ctx, conn, server, head)
+}
+
+// FinishRemoval does for a leader of the standby what "tidemark remove" could not, because it was away. Until then it refuses plain reads.
+// It leaves alone a server that knows more than this record, or that lacks its last sync point.
+func FinishRemoval(ctx context.Context, conn *pgx.Conn, cfg *config.Config, s *store.Store, server config.Server, removed store.Removal) error {
+	if err := database.CheckIdentity(ctx, conn, cfg.Deployment, server); problem.Has(err, database.NotEnrolled) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var due bool
+	if err := conn.QueryRow(ctx, `
+		SELECT follows_ledger AND (EXISTS (SELECT FROM tidemark.batches WHERE u = $1) OR EXISTS (SELECT FROM pg_prepared_xacts WHERE gid = $2))
+		FROM tidemark.pins`, int64(removed.Head.U), history.HeldName(removed.Head.U)).Scan(&due); err != nil || !due {
+		return err
+	}
+	pins, err := database.ReadPins(ctx, conn)
+	if err != nil || pins.Check(removed.Role, removed.Head) != nil || removed.Role.AwaitsRejoin(removed.Head) {
+		return err
+	}
+	return (&Removal{Role: removed.Role, config: cfg, store: s}).retireOn(ctx, conn, server, removed.Head)
+}
+
+func (r *Removal) retireOn(ctx context.Context, conn *pgx.Conn, server config.Server, head fleet.Marker) error {
 	if err := database.PinRole(ctx, conn, r.emptied()); err != nil {
 		return fmt.Errorf("%s: %w", server.Name, err)
 	}

@@ -38,7 +38,7 @@ func checkOldRows(ctx context.Context, conn *pgx.Conn, server config.Server) err
 			}
 		}
 	}
-	return admit(ctx, conn, server, "Replace that function", `SELECT tidemark.admit_bodies()`)
+	return admit(ctx, conn, server, "Replace that definition", `SELECT tidemark.admit_bodies()`)
 }
 
 // admit runs one of the extension's checks, and words its refusal.

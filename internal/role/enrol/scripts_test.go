@@ -37,11 +37,15 @@ func TestAnExtensionThatWasChangedBeforeEnrollingIsRefused(t *testing.T) {
 	const recast = `UPDATE pg_cast SET castcontext = 'i' WHERE (castsource, casttarget) = ('text'::regtype, 's.citext'::regtype)`
 	// What the twin has already is not what a copy makes.
 	twin.Exec(`CREATE SCHEMA s; CREATE EXTENSION earthdistance SCHEMA s CASCADE;` + replace)
+	renamed := "s.other"
+	if pgtest.Major(t) >= 18 { // The refusal names a function whose parsed body calls the renamed one.
+		renamed = "s.earth_distance"
+	}
 	for sql, want := range map[string]string{
 		replace: "s.earth() is not as the extension's script makes it",
 		`ALTER DOMAIN s.earth DROP CONSTRAINT not_point`: "type s.earth",
 		recast: "extension cast",
-		`ALTER FUNCTION s.sec_to_gc RENAME TO other`:                                "s.other",
+		`ALTER FUNCTION s.sec_to_gc RENAME TO other`:                                renamed,
 		`CREATE TABLE s.rates (rate int); ALTER EXTENSION cube ADD TABLE s.rates`:   "s.rates",
 		`ALTER EXTENSION earthdistance DROP FUNCTION s.latitude`:                    "s.latitude(s.earth) is missing",
 		`UPDATE pg_extension SET extversion = 'withdrawn' WHERE extname = 'citext'`: `extension "citext" cannot be created`,

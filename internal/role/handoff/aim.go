@@ -11,10 +11,25 @@ import (
 // changes the role record, so the coordinator and every session start again under the new fleet.Aim. Neither lets the second
 // fence close any lower: keptAll alone decides that.
 
+// beforeJoining is a line up to which these latecomers have had no share in any transaction, and which is above all that was secured
+// without them. As a rule that is the watermark. If that was lost with etcd it cannot rise again while they are being copied, so the
+// time at which they joined takes its place.
+func (s situation) beforeJoining(latecomers []fleet.NodeName) fleet.Timestamp {
+	if !s.watermarkLost() || len(latecomers) == 0 {
+		return s.Secured.Through
+	}
+	joined := s.Role.AddedAt[latecomers[0]]
+	for _, node := range latecomers {
+		joined = min(joined, s.Role.AddedAt[node])
+	}
+	return max(s.Secured.Through, s.Role.Grid.Floor(joined))
+}
+
 // heldByLatecomers: the watermark is ahead of the ledger, and a node that joined after it cannot take part in a sync point, as a
 // rule because its first copy is not complete. A latecomer that can take part is left in, since more is kept that way.
 func heldByLatecomers(s situation) (bool, string) {
-	if s.Secured.Under < s.Role.Revision || len(s.Role.Aim.Without) > 0 || s.Head.U >= s.Secured.Through {
+	goal := s.beforeJoining(s.Latecomers())
+	if s.Secured.Under < s.Role.Revision || len(s.Role.Aim.Without) > 0 || s.Head.U >= goal {
 		return false, ""
 	}
 	return slices.ContainsFunc(s.Latecomers(), func(node fleet.NodeName) bool {
@@ -22,14 +37,14 @@ func heldByLatecomers(s situation) (bool, string) {
 		if !reported {
 			return s.leaseOver() || s.pastDeadline()
 		}
-		return report.Stuck != "" || s.reach() < s.Secured.Through
+		return report.Stuck != "" || s.reach() < goal
 	}), ""
 }
 
 // leaveOut has the others catch up to the watermark, and no further. The latecomers stay members until the swap retires them.
 func leaveOut(s situation, m *store.Move) {
 	m.AtHead = s.Head.Number // a newer sync point would cover them
-	m.Role.Aim = fleet.Aim{Through: s.Secured.Through, Without: s.Latecomers()}
+	m.Role.Aim = fleet.Aim{Through: s.beforeJoining(s.Latecomers()), Without: s.Latecomers()}
 	note(m, "it goes on without "+NameNodes(m.Role.Aim.Without)+", which joined after the secured watermark")
 }
 
@@ -62,7 +77,7 @@ func (s situation) nearer() fleet.Aim {
 		aim.Through = s.Role.Grid.Floor(s.Head.U + (aim.FailsAt-s.Head.U)/2)
 	}
 	if len(aim.Without) > 0 {
-		aim.Through = min(aim.Through, s.Secured.Through)
+		aim.Through = min(aim.Through, s.beforeJoining(aim.Without))
 	}
 	return aim
 }

@@ -208,7 +208,7 @@ func (a *Automatic) now() time.Time {
 	return time.Now()
 }
 
-// begin makes the first fence. etcd refuses it if any lease has been renewed since the silence began, however late the request arrives.
+// begin makes the first fence. etcd refuses it if the primary has been heard there since the silence began, however late the request arrives.
 func (a *Automatic) begin(ctx context.Context, s *store.Store, c automaticCase) error {
 	m := Machine{Epoch: c.Role.Epoch, By: a.Name, Request: Request{Kind: fleet.Failover, Deadline: automaticDeadline, FirstNumber: c.firstNumber}}
 	d := m.Step(time.Now(), View{Standing: c.Records.Standing})
@@ -218,7 +218,7 @@ func (a *Automatic) begin(ctx context.Context, s *store.Store, c automaticCase) 
 	cost, _ := c.cost()
 	reason := fmt.Sprintf("no node of %s had renewed its lease for %v, and the secured watermark was %v before the last renewal",
 		c.Role.Primary, c.silence.Watched.Round(100*time.Millisecond), cost.Round(time.Millisecond))
-	d.Move.Handoff.Automatic, d.Move.LastRenewal = true, c.silence.Last.Revision
+	d.Move.Handoff.Automatic, d.Move.SilentAfter = true, max(c.silence.Last.Revision, c.silence.Sign)
 	note(&d.Move, "automatic: "+reason)
 	now, err := s.Advance(ctx, d.Move)
 	if err == nil && now.Handoff.Automatic {

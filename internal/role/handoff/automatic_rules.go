@@ -26,7 +26,10 @@ type automaticCase struct {
 	firstNumber uint64
 }
 
-const decideYourself = `To decide for yourself, look at "tidemark failover --dry-run".`
+const (
+	decideYourself = `To decide for yourself, look at "tidemark failover --dry-run".`
+	mendTheLink    = "Mend the link between the regions. " + decideYourself
+)
 
 // doubtsOfLoss are the reasons for which a span without renewals does not show that the region is lost.
 func doubtsOfLoss(silence lease.Silence, after time.Duration) (doubts Objections) {
@@ -45,6 +48,12 @@ func doubtsOfLoss(silence lease.Silence, after time.Duration) (doubts Objections
 			Reason: "A server of the primary answers, so its region is not lost.",
 			Hint:   "Mend what keeps the primary from renewing its leases. " + decideYourself,
 		})
+	} else if silence.Sign != 0 && silence.SignAge < after {
+		doubts = append(doubts, Objection{
+			Code:   "link_cut",
+			Reason: "An agent of the primary has just told etcd that its server runs, so its region may only be cut off from this one.",
+			Hint:   mendTheLink,
+		})
 	}
 	return doubts
 }
@@ -59,8 +68,8 @@ func (c automaticCase) objections() Objections {
 		all = append(all, Objection{Code: code, Reason: fmt.Sprintf(reason, args...), Hint: hint})
 	}
 	// Leases that have lapsed, as in an outage of etcd, may not resume until the standby answers. The primary is then silent although it is sound.
-	if c.behindCutLink {
-		object("link_cut", "Mend the link between the regions. "+decideYourself, "A coordinator of %s has just been in touch with etcd, so its region may only be cut off from this one.", c.Role.Primary)
+	if c.behindCutLink && !slices.ContainsFunc(all, func(o Objection) bool { return o.Code == "link_cut" }) {
+		object("link_cut", mendTheLink, "A coordinator of %s has just been in touch with etcd, so its region may only be cut off from this one.", c.Role.Primary)
 	}
 	if c.Role.Paused() {
 		object("paused", decideYourself, "An operator holds %s at sync point %d, and a failover would end that.", c.Role.Standby, c.Head.Number)

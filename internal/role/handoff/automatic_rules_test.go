@@ -45,6 +45,8 @@ func TestEachRuleWithholdsAnAutomaticFailoverByItself(t *testing.T) {
 		{"leases are longer than the file says", "no_quorum primary_answers", func(c *automaticCase) { c.Role.Lease = time.Minute }},
 		{"a leader moves", "primary_answers", func(c *automaticCase) { c.silence.Unanswered = time.Second }},
 		{"the leases lapsed behind a cut link", "link_cut", func(c *automaticCase) { c.behindCutLink = true }},
+		{"the same, without coordinators", "link_cut", func(c *automaticCase) { c.silence.Sign, c.silence.SignAge = 6, 6*time.Second }},
+		{"the region was lost after a lapse", "", func(c *automaticCase) { c.silence.Sign, c.silence.SignAge = 6, 7*time.Second }},
 		{"a pause", "paused", func(c *automaticCase) { c.Role.Pause.At = time.Now() }},
 		{"an upgrade", "upgrading", func(c *automaticCase) { c.upgrading = true }},
 		{"the link was cut first", "max_loss", func(c *automaticCase) { c.silence.Last.Ceiling += aSecond }},

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
@@ -171,7 +172,7 @@ func (s *scout) whyNotBack(ctx context.Context, n *scouted, role fleet.Role, inR
 	if role.Course == fleet.Back && (state.Side != fleet.Primary || role.Forked()) {
 		return "the last failover returned from there", nil
 	}
-	server := n.node.Servers[0] // only its cluster and node are used
+	server := n.node.Servers[max(0, slices.IndexFunc(n.node.Servers, func(c config.Server) bool { return c.Name == n.leader }))]
 	intact, why, err := promote.Intact(ctx, lease.Env{Config: s.Config, Server: server, Store: s.Store, Transport: s.Transport}, n.conn, role)
 	switch {
 	case err != nil || intact || why != "":

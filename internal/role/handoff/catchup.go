@@ -36,7 +36,7 @@ func (s situation) reach() fleet.Timestamp {
 		}
 	}
 	if len(s.Role.Aim.Without) > 0 {
-		return min(barrier.Watermark(nodes, held), s.Secured.Through)
+		return min(barrier.Watermark(nodes, held), s.beforeJoining(s.Role.Aim.Without))
 	}
 	return barrier.Watermark(nodes, held)
 }
@@ -146,6 +146,9 @@ func closeLedger(s situation, m *store.Move) {
 	m.Handoff.Secured = max(s.Secured.Through, s.Head.U)
 }
 
+// NeedsConsent is the code for a failover that has begun, and cannot end now without a flag. It is no refusal, since writes have stopped.
+const NeedsConsent problem.Code = "needs_consent"
+
 // fallingShort is the refusal for an operator who has not accepted a loss, once the standby has had its time to catch up. The
 // failover itself goes on, since the leases cannot be given back.
 func (m *Machine) fallingShort(now time.Time, v View, waitingFor string) error {
@@ -156,7 +159,7 @@ func (m *Machine) fallingShort(now time.Time, v View, waitingFor string) error {
 	}
 	s := situation{v, m, now}
 	goal := max(s.owed(), s.reach())
-	return problem.New(problem.Refused, "cannot promote %q without losing changes that it has received: it still waits for %s", v.Role.Standby, waitingFor).
+	return problem.New(NeedsConsent, "cannot promote %q without losing changes that it has received: it still waits for %s", v.Role.Standby, waitingFor).
 		WithDetail("Sync point %d lacks the last %v of them. %s gets no more leases, so no cluster takes writes. The standby goes on "+
 			"catching up, and is promoted as soon as it has.", v.Head.Number, goal.Sub(v.Head.U).Round(time.Millisecond), v.Role.Primary).
 		WithHint(`Mend what holds it up, and run this again to follow it. To promote the newest sync point instead, add --accept-loss; ` +

@@ -113,6 +113,7 @@ var checks = []check{
 	{"fsync_off", flags{FlagClosedNodes}, nil, Facts.findUnsyncedNodes},
 	{codeNoReplica, flags{FlagClosedNodes}, nil, Facts.findLoneLeaders},
 	{"key_missing", flags{FlagClosedNodes}, nil, Facts.findKeylessNodes},
+	{"too_few_locks", flags{FlagClosedNodes}, nil, Facts.findTooFewLocks},
 	{"archive_undecrypted", flags{FlagUnarchived}, nil, Facts.findUndecrypted},
 	{"loss", flags{FlagLoss}, nil, Facts.findLosses},
 	{"short_gaps", flags{FlagShortGaps}, nil, Facts.findGuessedGaps},

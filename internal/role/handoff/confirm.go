@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
 // A plan describes the deployment at one moment, and an operator consents to that plan and to no other. Two things keep a command
@@ -112,11 +113,17 @@ func (plan Plan) requireSame(later Plan) error {
 }
 
 // RequireStillLost refuses a plan whose primary was lost, and has renewed a lease since.
+//
+// A plan is made after half a lease of silence, which a living primary can keep if its renewals are slow. It takes writes
+// until its leases end. So this waits for that, as the failover would have to anyway.
 func (p Planner) RequireStillLost(ctx context.Context, plan Plan) error {
 	if plan.Pulse.Alive() || plan.Pulse.QuietSince.IsZero() {
 		return nil
 	}
-	renewals, err := p.Store.Renewals(ctx, plan.Role, false)
+	if err := supervise.Pause(ctx, time.Until(plan.Pulse.Lapses)); err != nil {
+		return err
+	}
+	renewals, err := p.Store.Renewals(ctx, plan.Role, true)
 	if err != nil || renewals.Newest().Revision <= plan.Pulse.Last.Revision {
 		return err
 	}

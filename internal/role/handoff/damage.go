@@ -108,7 +108,7 @@ func (m *Machine) heldByDamage(v View, waitingFor string) error {
 	if waitingFor != waitsForConsent || m.Request.Kind != fleet.Failover {
 		return nil
 	}
-	return problem.New(problem.Refused, "cannot promote %q: it holds rows that are known to be wrong", v.Role.Standby).
+	return problem.New(NeedsConsent, "cannot promote %q: it holds rows that are known to be wrong", v.Role.Standby).
 		WithDetail("Found since the failover began: %s. %s gets no more leases, so no cluster takes writes.",
 			strings.Join(situation{View: v}.damaged(), ", "), v.Role.Primary).
 		WithHint(`Run this again with --accept-damage. Applications will then see those rows, and "tidemark restore --shard" can give the right ones.`)

@@ -18,7 +18,7 @@ const tick = 20 * time.Millisecond
 
 // Drive makes a machine's moves until its handoff is over or ctx ends, and gives the last view. progress is called with
 // each view and what it waits for. A lost quorum ends it only if the handoff is not known to have begun. It ends
-// with problem.Refused if the machine's own request is a failover that has not caught up by its deadline, and has no consent to fall short.
+// with NeedsConsent if the machine's own request is a failover that has not caught up by its deadline, and has no consent to fall short.
 // It ends with database.StaleEtcd if etcd has been restored from a snapshot, unless it was to close a switchover, which it aborts.
 func Drive(ctx context.Context, s *store.Store, watchDrains DrainWatcher, m *Machine, progress func(v View, waitingFor string)) (v View, err error) {
 	ctx, cancel := context.WithCancel(ctx)

@@ -228,8 +228,8 @@ func (p Planner) feelPulse(ctx context.Context, plan *Plan) error {
 	return nil
 }
 
-// watchPulse watches the leases until the pulse is strong enough. A living primary renews each lease three times in half of one.
-// To wait for more would only leave less time for the question.
+// watchPulse watches the leases until the pulse is strong enough. As a rule, a living primary renews each lease three times in half of one.
+// The other half is left for the checks and the question, and RequireStillLost sees it out before anything is changed.
 func (p Planner) watchPulse(ctx context.Context, plan *Plan, strong func(lease.Pulse) bool) (err error) {
 	role := plan.Role
 	enough := func(pulse lease.Pulse) bool { return strong(pulse) || pulse.Watched >= role.Lease/2 && !p.mayBeRepeat }

@@ -50,7 +50,11 @@ func setOrigin(s situation, m *store.Move) {
 	r.LostUntil = 0
 	if r.Diverged {
 		// This machine's clock may be behind the old primary's, which gave the lost commits their timestamps.
-		lastLeaseEnd := s.renewals.Newest().Time().Time().Add(s.Role.Lease)
+		last := s.renewals.Newest()
+		if last.Revision != 0 && !last.HasTime() { // after a rebuild, only what the standby has shows that clock
+			last.Ceiling = max(s.Head.U, s.Secured.Through)
+		}
+		lastLeaseEnd := last.Time().Time().Add(s.Role.Lease)
 		r.LostUntil = max(fleet.TimestampAt(s.now), fleet.TimestampAt(lastLeaseEnd), s.Role.LostUntil, r.Base.U+1)
 	}
 	// Only the plan of a chosen point or course has shown the operator what these two give up.

@@ -35,7 +35,7 @@ type ShortGap struct {
 	history.ShortGap
 }
 
-// gaps asks the nodes that a planned failover would open. A node that is slow or silent holds it up for twice checkTimeout at most.
+// gaps asks the nodes that a planned failover would open. Each look at a node that is slow or silent takes twice checkTimeout at most.
 // Each node looks again as it opens, and reads the consent from the handoff's record.
 func (p Planner) gaps(ctx context.Context, plan Plan) Gaps {
 	from := plan.Head
@@ -47,15 +47,33 @@ func (p Planner) gaps(ctx context.Context, plan Plan) Gaps {
 		if slices.ContainsFunc(plan.Ways, func(w Way) bool { return w.Node == node.Name && w.silent }) {
 			return nil, false
 		}
-		// A standby's agent has run the trials already, unless it is away or the schema has just changed. Those that do not end in time
-		// stay untried, which is an objection.
-		if plan.Role.Phase != fleet.Revoked {
-			_ = withLeader(ctx, node, history.TrySequences)
-		}
-		// The gap grows until the nodes open. A guess that it is about to pass is asked for now, or that node would stay closed.
-		short, complete := readShortGaps(ctx, node, whole+history.GapOfAMinute)
+		short, complete := lookUntilTried(func() ([]history.ShortGap, bool) {
+			// A standby's agent has run the trials already, unless it is away or the schema has just changed. Those that do not end in time
+			// stay untried, which is an objection.
+			if plan.Role.Phase != fleet.Revoked {
+				_ = withLeader(ctx, node, history.TrySequences)
+			}
+			// The gap grows until the nodes open. A guess that it is about to pass is asked for now, or that node would stay closed.
+			return readShortGaps(ctx, node, whole+history.GapOfAMinute)
+		})
 		return slices.DeleteFunc(short, func(gap history.ShortGap) bool { return gap.Values >= whole && !gap.NeedsConsent() }), complete
 	})
+}
+
+// mostLooks bounds lookUntilTried.
+const mostLooks = 4
+
+// lookUntilTried repeats a look at a node's gaps while it finds one untried. The standby goes on applying migrations as it is asked. One that
+// comes between the trials and the reading of their outcomes asks for new trials, and one that holds a lock puts a trial off. Neither says
+// anything about the sequence's room, so neither should cost an operator's consent.
+func lookUntilTried(look func() (_ []history.ShortGap, complete bool)) ([]history.ShortGap, bool) {
+	short, complete := look()
+	for looks := 1; looks < mostLooks && slices.ContainsFunc(short, history.ShortGap.Untried); looks++ {
+		if again, answered := look(); answered {
+			short = again
+		}
+	}
+	return short, complete
 }
 
 // Untried lists the sequences that a failover has moved by no gap, with consent, because their trials did not end in time.

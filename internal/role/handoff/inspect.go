@@ -82,11 +82,15 @@ func (s *scout) inspect(ctx context.Context, plan *Plan) error {
 	defer cancel()
 	plan.inspected = make([]inspected, len(s.nodes))
 	failures := make([]error, len(s.nodes))
+	course := plan.Course
+	if course == fleet.Across && plan.Head.Epoch < plan.Role.Reign {
+		course = fleet.Back // any return raises the transaction ids as far
+	}
 	var asking sync.WaitGroup
 	for i, n := range s.nodes {
 		plan.inspected[i].name = n.node.Name
 		if n.conn != nil {
-			asking.Go(func() { plan.inspected[i].Findings, failures[i] = inspect(ctx, n.conn, s.head.U, plan.Course) })
+			asking.Go(func() { plan.inspected[i].Findings, failures[i] = inspect(ctx, n.conn, s.head.U, course) })
 		}
 	}
 	asking.Wait()

@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/sealing"
+	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // A failover needs keys only for a node that comes from the archive. The planner must read what the archive has of it, and its agent the rows
@@ -25,18 +26,33 @@ func (p Planner) findLackingKeys(ctx context.Context, ways Ways, cluster config.
 	}
 	statuses := p.askAgents(ctx, refilled)
 	for i, w := range ways {
-		for _, server := range refilled.Node(w.Node).Servers {
-			status := statuses[server.Name]
-			if status != nil && slices.ContainsFunc(w.keysNeeded, func(id string) bool { return !slices.Contains(status.NodeKeys, id) }) {
-				ways[i].LacksKey = append(ways[i].LacksKey, server.Name)
-				ways[i].leaderLacksKey = ways[i].leaderLacksKey || !status.GetDatabase().GetReplica()
-			}
+		if len(w.keysNeeded) > 0 {
+			ways[i].noteKeys(refilled.Node(w.Node), statuses)
 		}
 	}
 }
 
+// noteKeys takes in what a node's agents have said. One that is silent may lack a key as well as any.
+func (w *Way) noteKeys(node config.Node, statuses map[fleet.ServerName]*wire.ProcessStatus) {
+	var leaderAnswered, anySilent bool
+	for _, server := range node.Servers {
+		status := statuses[server.Name]
+		if status == nil {
+			anySilent = true
+			continue
+		}
+		db := status.GetDatabase()
+		leaderAnswered = leaderAnswered || !db.GetReplica() && db.GetFailure().GetCode() != string(problem.Unreachable)
+		if slices.ContainsFunc(w.keysNeeded, func(id string) bool { return !slices.Contains(status.NodeKeys, id) }) {
+			w.LacksKey = append(w.LacksKey, server.Name)
+			w.leaderLacksKey = w.leaderLacksKey || !db.GetReplica()
+		}
+	}
+	w.keysUnknown = anySilent && !leaderAnswered
+}
+
 func (ws Ways) keyless() []fleet.NodeName {
-	return ws.nodesWhere(func(w Way) bool { return w.leaderLacksKey })
+	return ws.nodesWhere(func(w Way) bool { return w.leaderLacksKey || w.keysUnknown })
 }
 
 // undecrypted says why the planner could not read the archive of a node that has no other way. It is nil if no key was lacking.
@@ -51,6 +67,9 @@ func (ws Ways) undecrypted() *problem.Error {
 
 func (ws Ways) describeLackingKeys() (lines []string) {
 	for _, w := range ws {
+		if w.keysUnknown {
+			lines = append(lines, fmt.Sprintf("The agent of %s does not answer, so nothing shows that it has the keys to refill it from the archive.", w.Node))
+		}
 		for _, server := range w.LacksKey {
 			lines = append(lines, fmt.Sprintf(`The agent of %s lacks a key to the archive of %s, and cannot refill it. Run "tidemark certs", and copy %[1]s.pem to its machine.`,
 				server, w.Node))
@@ -63,6 +82,11 @@ func (f Facts) findKeylessNodes() *problem.Error {
 	nodes := f.ways.keyless()
 	if len(nodes) == 0 {
 		return nil
+	}
+	if !slices.ContainsFunc(f.ways, func(w Way) bool { return w.leaderLacksKey }) {
+		return refusal("cannot fail over: %s would stay closed if its agent lacks a key", NameNodes(nodes)).
+			WithDetail("%s", strings.Join(f.ways.describeLackingKeys(), " ")).
+			WithHint("Start that agent, and run this again. To open the other nodes first, pass --accept-closed-nodes.")
 	}
 	return refusal("cannot fail over: %s would stay closed until its agent has a key", NameNodes(nodes)).
 		WithDetail("%s", strings.Join(f.ways.describeLackingKeys(), " ")).

@@ -14,12 +14,6 @@ import (
 // lookoutTimeout is short, since without an answer a command only has to watch the leases itself.
 const lookoutTimeout = 500 * time.Millisecond
 
-// A coordinator is at the command's own site if one of nearTries answers comes within nearWithin.
-const (
-	nearTries  = 3
-	nearWithin = 10 * time.Millisecond
-)
-
 // askLookouts begins to ask the standby's coordinators what they have seen of the primary, and gives what waits for the first answer.
 //
 // That only spares a command its own watch. It never shortens the command's wait for the last lease: a coordinator drives the
@@ -42,8 +36,7 @@ func (p Planner) askLookouts(ctx context.Context, role fleet.Role) func() lease.
 	})
 }
 
-// askLookout gives the zero Silence if there is no answer. That a coordinator cannot reach the primary says nothing about a command
-// at another site, so for that Unanswered is 0.
+// askLookout gives the zero Silence if there is no answer.
 func (p Planner) askLookout(ctx context.Context, address string) (seen lease.Silence) {
 	conn, err := p.Transport.Shared(address)
 	if err != nil {
@@ -53,17 +46,5 @@ func (p Planner) askLookout(ctx context.Context, address string) (seen lease.Sil
 	if status, _ := coordinator.Describe(ctx, &wire.StatusRequest{}); json.Unmarshal(status.GetSilence(), &seen) != nil {
 		return lease.Silence{}
 	}
-	if seen.Unanswered >= checkTimeout && !isNear(ctx, coordinator) {
-		seen.Unanswered = 0
-	}
 	return seen
-}
-
-func isNear(ctx context.Context, coordinator wire.StatusClient) (near bool) {
-	for tries := 0; tries < nearTries && !near; tries++ {
-		asked := time.Now()
-		_, err := coordinator.Describe(ctx, &wire.StatusRequest{})
-		near = err == nil && time.Since(asked) < nearWithin
-	}
-	return near
 }

@@ -310,6 +310,7 @@ func swap(s situation, m *store.Move) {
 	}
 	r.Base, r.Diverged, r.EarlierLoss = s.Head.Marker, s.Handoff.Kind == fleet.Failover, s.Role.LastLoss()
 	r.LostWatermark = 0
+	r.Reversals = s.Role.ReversalsAfter(s.Head.Marker, s.Handoff.Course)
 	setOrigin(s, m)
 	// A node that was still joining has no state at the base. It could never open, and would hold up every sync point.
 	for _, node := range s.Role.Uncovered(s.Head.Marker, s.Head.Under) {

@@ -80,6 +80,9 @@ func TestTranscripts(t *testing.T) {
 				case "add":
 					etcd.Role = etcd.Role.Add(fleet.NodeName(node))
 					etcd.Role.Revision = revision
+					if joined := int64(0); event.MaybeScanArgs(t, "joined", &joined) {
+						etcd.Role.AddedAt = map[fleet.NodeName]fleet.Timestamp{etcd.Role.Added[0]: fleet.Timestamp(joined)}
+					}
 				case "rebuilt":
 					etcd.Role.LostWatermark = fleet.Timestamp(number)
 				case "holding":

@@ -141,5 +141,5 @@ func (h Hearing) unfit() error {
 // Cost is the span of commits that a failover loses: from the secured watermark to the primary's last renewal of a lease. A primary that dies
 // commits for up to a sixth of a lease more, and one that is only cut off for up to a whole one. known is false if etcd has no time of a renewal, as after a rebuild.
 func Cost(last store.LastRenewal, secured fleet.Timestamp) (cost time.Duration, known bool) {
-	return max(last.Time().Sub(secured), 0), last.Ceiling > 1
+	return max(last.Time().Sub(secured), 0), last.HasTime()
 }

@@ -103,9 +103,9 @@ type Plan struct {
 // Unfit reports whether a switchover cannot be made at all.
 func (plan Plan) Unfit() bool { return plan.unfit != nil }
 
-// Cost is that of a failover that catches up, if the primary is lost.
+// Cost is that of a failover that catches up, if the primary is lost. After a long outage, or a restore, etcd may lack its last renewals.
 func (plan Plan) Cost() (cost time.Duration, known bool) {
-	if plan.Forecast == nil || plan.Pulse.Alive() {
+	if plan.Forecast == nil || plan.Pulse.Alive() || plan.unwatched {
 		return 0, false
 	}
 	return Cost(plan.Pulse.Last, plan.Forecast.Secured)

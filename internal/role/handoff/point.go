@@ -105,6 +105,11 @@ func (p Planner) choosePoint(ctx context.Context, plan *Plan, wish Wish, cluster
 		return err
 	}
 	p.findLackingKeys(ctx, plan.Ways, p.Config.Cluster(cluster))
+	if wish.namesPoint() {
+		if err := s.countLocks(ctx, plan.Ways, point.Number); err != nil {
+			return err
+		}
+	}
 	if wish.namesPoint() || point.Number < s.head.Number {
 		plan.Ways.noteEarlierSecrets()
 	}

@@ -84,7 +84,10 @@ type Way struct {
 	// keysNeeded are those of its rows and secrets in the archive. archiveErr says why those could not be looked up.
 	keysNeeded     []string
 	leaderLacksKey bool
+	keysUnknown    bool // the agent of its leader did not answer
 	archiveErr     error
+	// locksWanted is the max_locks_per_transaction that its refill needs, if its server has less.
+	locksWanted int
 }
 
 // Ways has a Way for each node.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/archive/archiver"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
@@ -59,6 +60,11 @@ func (p Planner) replacingObstacle(ctx context.Context, q database.Querier, lead
 	unbasedFrom, err := archiver.UnbasedFrom(ctx, q, role)
 	if err != nil {
 		return unreadable + err.Error()
+	}
+	// The copy destroys the replicas' history too, and only the twin of a node without replicas fetches what the archive lacks.
+	failure := problem.Code(archiveChore(status).GetFailure().GetCode())
+	if len(p.Config.Cluster(leader.Cluster).Node(leader.Node).Servers) > 1 && first.Number != 0 && (failure == archive.Unavailable || failure == archiver.Behind) {
+		return "The archive lacks its last sync points, which only its leader's state_dir would then have"
 	}
 	return endedByCopy(historyStart{first: first.Number, unbasedFrom: unbasedFrom}, salvaging, status, role)
 }

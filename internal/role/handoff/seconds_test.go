@@ -8,7 +8,11 @@ import (
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/operate/status"
+	"github.com/tidemark-db/tidemark/internal/standby/second"
+	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/wire"
 	"github.com/tidemark-db/tidemark/lab/objectstore"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
@@ -37,6 +41,34 @@ func (o unarchivedSite) secondSpoolFiles(pattern string) []string {
 	files, err := filepath.Glob(filepath.Join(o.Dir, "state", "west-*", "second", "n0", pattern))
 	pgtest.Must(o.t, err)
 	return files
+}
+
+// keptBy asks a coordinator for its second spool of n0. It gives the zero value if that does not answer.
+func (o operator) keptBy(coordinator string) second.Kept {
+	cfg, err := config.Load(o.ConfigPath())
+	pgtest.Must(o.t, err)
+	network, err := transport.New(cfg, "")
+	pgtest.Must(o.t, err)
+	keeper, err := cfg.Coordinator(coordinator)
+	pgtest.Must(o.t, err)
+	conn, err := network.Dial(keeper.Address)
+	pgtest.Must(o.t, err)
+	defer conn.Close()
+	described, _ := wire.NewStatusClient(conn).Describe(o.t.Context(), &wire.StatusRequest{})
+	for _, kept := range described.GetSecondSpools() {
+		if kept.Node == "n0" {
+			return second.KeptOf(kept)
+		}
+	}
+	return second.Kept{}
+}
+
+// awaitDeputy waits until a coordinator could stand in for n0, and has synced its commits up to u.
+func (o operator) awaitDeputy(coordinator string, u fleet.Timestamp) {
+	pgtest.Eventually(o.t, coordinator+" has synced the frames, and knows that the archive has a base", func() bool {
+		kept := o.keptBy(coordinator)
+		return kept.Grounded && kept.Starts < kept.Durable && kept.Durable >= u
+	})
 }
 
 func (o unarchivedSite) awaitCompleteArchive() {
@@ -94,6 +126,9 @@ func TestANodeThatIsPromotedWithoutItsMachineOpensAtAPointThatTheArchiveLacks(t 
 	pgtest.Must(t, os.RemoveAll(filepath.Join(o.Dir, "state", "west-c0", "second")))
 	o.payAndSecure()
 	o.awaitPoint("east")
+	head, err := o.store.Head(ctx)
+	pgtest.Must(t, err)
+	o.awaitDeputy("west-c1", head.U)
 
 	pgtest.Must(t, o.Kill(ctx, "west-n0"))
 	o.payAndSecure()
@@ -149,4 +184,20 @@ func TestAnAgentThatHasLostItsSpoolReceivesWithoutACoordinator(t *testing.T) {
 		out, _ := o.Tidemark(ctx, "status", "--json").Output()
 		return json.Unmarshal(out, &report) == nil && len(report.Nodes) == 1 && int64(report.Nodes[0].Secured) > clock
 	})
+}
+
+func TestUnappliedIsNotContentWithOneOfANodesReports(t *testing.T) {
+	o := startAlone(t, rig.Options{Nodes: 1, Shards: 1, Replicas: 1})
+	o.awaitPoint("east")
+	pgtest.Must(t, o.Kill(t.Context(), "east"))
+	o.expect("west", 2, "failover --yes --to west --accept-loss --accept-unarchived --deadline 2m")
+	report := filepath.Join(t.TempDir(), "unapplied")
+	pgtest.Eventually(t, "there is a report", func() bool {
+		_, err := o.Output(t.Context(), "unapplied", "--out", report)
+		return err == nil
+	})
+	pgtest.Must(t, o.Kill(t.Context(), "agent:west-n0-b"))
+	if _, err := o.Output(t.Context(), "unapplied", "--out", report); err == nil || !strings.Contains(err.Error(), "west-n0-b") {
+		t.Errorf("without an agent that may have received more, it gave %v", err)
+	}
 }

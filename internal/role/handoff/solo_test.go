@@ -2,6 +2,7 @@ package handoff_test
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/trial"
 )
 
 func TestASwitchoverIsAbortedIfAReplicaIsLostAfterItsChecks(t *testing.T) {
@@ -30,4 +32,28 @@ func TestASwitchoverIsAbortedIfAReplicaIsLostAfterItsChecks(t *testing.T) {
 	if v.Handoff.Step() != fleet.Aborted || !takesWrites(t, o.Lab, "east") {
 		t.Fatalf("the switchover is %s (%v), and %s is the primary", v.Handoff.Step(), err, v.Role.Primary)
 	}
+}
+
+func TestAForcedFailoverOpensTheNodesThatHaveTheirReplicas(t *testing.T) {
+	o := start(t, rig.Options{Nodes: 2, Shards: 2, Replicas: 1, Tune: shortLease})
+	ctx := t.Context()
+	o.awaitPoint("east")
+	pgtest.Must(t, o.Kill(ctx, "west-n1-b"))
+	o.awaitPoint("east")
+	pgtest.Must(t, o.Kill(ctx, "east", "witness"))
+	// The command cannot end well, since one node stays closed. On a busy machine it may also pass its deadline before it has begun.
+	failOver := func() {
+		said, _ := o.Tidemark(ctx, strings.Fields("failover --to west --force --yes --accept-closed-nodes --accept-loss --accept-unarchived --deadline 5s")...).CombinedOutput()
+		t.Logf("%s", said)
+	}
+	opens := func() bool {
+		return trial.Exec(ctx, o.Leaders("west")[0].Conninfo, "CREATE TABLE IF NOT EXISTS public.probe ()", "INSERT INTO public.probe DEFAULT VALUES") == nil
+	}
+	failOver()
+	pgtest.Eventually(t, "the sound node takes writes", func() bool {
+		if !opens() {
+			failOver()
+		}
+		return opens()
+	})
 }

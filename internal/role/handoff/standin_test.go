@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/archive/restore"
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/lab/objectstore"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
@@ -171,4 +172,42 @@ func TestStatusSaysWhenOneMachineHasAllThatIsSecured(t *testing.T) {
 	pgtest.Must(t, o.EmptyDisk(ctx, "west-n0"))
 	o.expect("west", 2, "failover --yes --to west --deadline 2m")
 	o.expectPaid(1)
+}
+
+func TestARefillDuringAFailoverSealsTheSyncPointsThatEtcdHasTrimmed(t *testing.T) {
+	o := startUnarchivedSite(t, 2)
+	ctx := t.Context()
+	paid := o.head()
+	o.payAndSecure()
+	o.awaitPoint("east")
+	pgtest.Must(t, o.Kill(ctx, "agent:west-n0", "east"))
+	pgtest.Must(t, o.EmptyDisk(ctx, "server:west-n0"))
+	o.bucket.Set(objectstore.Well)
+	pgtest.Must(t, o.store.TrimMarkers(ctx, paid.Number+1))
+	ended := make(chan error, 1)
+	go func() {
+		_, err := o.Output(ctx, "failover", "--yes", "--to", "west", "--accept-closed-nodes", "--deadline", "10m") // for the silent agent
+		ended <- err
+	}()
+	pgtest.Eventually(t, "the failover has begun", func() bool { return o.role().Phase != fleet.Open || len(ended) > 0 })
+	pgtest.Must(t, o.Start(ctx, "agent:west-n0"))
+	pgtest.Must(t, <-ended)
+	cfg, err := config.Load(o.ConfigPath())
+	pgtest.Must(t, err)
+	pgtest.Eventually(t, "the sync point can be restored", func() bool {
+		_, _, err := restore.Reach(ctx, cfg, "n0", paid)
+		return err == nil
+	})
+}
+
+func TestACopyOfANodeWithReplicasWaitsForAnArchiveThatIsAway(t *testing.T) {
+	bucket := objectstore.Start(t)
+	o := unarchivedSite{startAlone(t, rig.Options{Nodes: 1, Shards: 1, Replicas: 1, Tune: func(c *config.Config) { c.Archive.URL = bucket.URL }}), bucket}
+	o.awaitPoint("east")
+	o.awaitCompleteArchive()
+	bucket.Set(objectstore.ReadOnly)
+	pgtest.Eventually(t, "the copy is refused", func() bool {
+		out, err := o.Tidemark(t.Context(), "recopy", "--node", "n0", "--dry-run").CombinedOutput()
+		return err != nil && strings.Contains(string(out), "only its leader's state_dir")
+	})
 }

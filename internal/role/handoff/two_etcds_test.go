@@ -10,8 +10,11 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/role/rebuild"
+	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
 	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/truetime"
 	"github.com/tidemark-db/tidemark/internal/wire"
 	"github.com/tidemark-db/tidemark/lab/labtest"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
@@ -66,6 +69,43 @@ func rebuildWithoutWest(t *testing.T, lab *rig.Lab) {
 	t.Helper()
 	if said, err := commandAt(t, lab, "east", "rebuild", "--yes", "--without", "west").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, said)
+	}
+}
+
+// The rebuild has heard from both sides, and stalls. West is then cut off and promoted by force while east's node is down, and that returns.
+func TestARebuildThatStalledGivesADeposedPrimaryNoLease(t *testing.T) {
+	lab, ctx := startWithShortLeases(t), t.Context()
+	cfg, err := config.Load(lab.SiteConfigPath("east"))
+	pgtest.Must(t, err)
+	network, err := transport.New(cfg, "")
+	pgtest.Must(t, err)
+	etcd, err := store.Open(cfg, "", network)
+	pgtest.Must(t, err)
+	defer etcd.Close()
+	stalled := false
+	builder := rebuild.Rebuilder{Config: cfg, Store: etcd, Transport: network, Time: truetime.New(cfg, network), Say: func(step string, _ ...any) {
+		if step != "writing the records" {
+			return
+		}
+		stalled = true
+		pgtest.Must(t, lab.Partition(ctx, "west"))
+		pgtest.Must(t, lab.Kill(ctx, "east-n0"))
+		if said, err := commandAt(t, lab, "west", "failover", "--to", "west", "--force", "--yes", "--accept-loss", "--accept-unarchived").CombinedOutput(); err != nil {
+			t.Fatalf("%v\n%s", err, said)
+		}
+		pgtest.Must(t, lab.Start(ctx, "east-n0"))
+	}}
+	var plan rebuild.Plan
+	pgtest.Eventually(t, "every server answers the survey", func() bool {
+		plan, err = builder.Plan(ctx)
+		return err == nil
+	})
+	result, err := builder.Run(ctx, plan)
+	if !stalled {
+		t.Fatalf("the rebuild ended early: %v", err)
+	}
+	if err == nil && result.Fenced == nil || takesWrites(t, lab, "east") {
+		t.Fatalf("the deposed east was given a lease. West takes writes: %v", takesWrites(t, lab, "west"))
 	}
 }
 
@@ -293,6 +333,10 @@ func TestNoNumberIsRepeatedThoughNobodyRemembersTheLedger(t *testing.T) {
 			return first > 0
 		})
 		pointAfter(t, lab, statement)
+		pgtest.Eventually(t, "a marker says that it follows the copy", func() bool {
+			flagged, _ := trial.Ask[bool](ctx, west, `SELECT bool_or(departs) FROM tidemark.markers WHERE u >= (SELECT ready_at FROM tidemark.copy)`)
+			return flagged
+		})
 		skipped, err := trial.Ask[int64](ctx, west, `SELECT sum(skipped)::bigint FROM tidemark.markers`)
 		pgtest.Must(t, err)
 		return first, skipped

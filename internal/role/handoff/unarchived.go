@@ -14,17 +14,22 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/partner"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/standby/second"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // awaitArchived says why some published sync points might never be restored after a switchover, or a failover to an earlier point. It
-// waits up to patience for that to pass. There are two reasons:
+// waits up to patience for that to pass. There are four reasons:
 //
 //   - A node's newest sync points need a base snapshot, and a primary takes none.
 //   - A failover to an earlier point undoes the later ones, and the archive is failing.
+//   - Their second copy is the primary's log, which a switchover gives up.
+//   - They may rest on a change by hand that no base snapshot has yet.
 func (p Planner) awaitArchived(ctx context.Context, plan Plan, patience time.Duration) (why string, err error) {
 	goesBack := plan.Course == fleet.Across && plan.Target.Number != 0 && plan.Target.Number < plan.Head.Number
 	if !goesBack && plan.Kind != fleet.Switchover {
@@ -254,7 +259,14 @@ func (p Planner) archivingObstacle(ctx context.Context, plan Plan, goesBack bool
 			case err != nil:
 				obstacles[i] = fmt.Sprintf("%s: its history could not be read: %v", node, err)
 			default:
-				if why := unarchived(chore, first, goesBack, plan.Head); why != "" {
+				why := unarchived(chore, first, goesBack, plan.Head)
+				if why == "" && !goesBack && chore.Point < plan.Head.Number && !p.hasSecondHolder(ctx, plan, node) {
+					why = fmt.Sprintf("only its own machine would have the sync points after %d, since neither the archive nor a partner has them", chore.Point)
+				}
+				if why == "" && !goesBack {
+					why = unarchivedHandChange(ctx, standby.Node(node), p.Config.Cluster(plan.Role.Primary).Node(node))
+				}
+				if why != "" {
 					obstacles[i] = fmt.Sprintf("%s: %s", leader, why)
 				}
 			}
@@ -263,6 +275,36 @@ func (p Planner) archivingObstacle(ctx context.Context, plan Plan, goesBack bool
 	}
 	_ = group.Wait() // none fails
 	return cmp.Or(obstacles...)
+}
+
+// unarchivedHandChange is empty unless both twins have been changed by hand, in ways that no base snapshot has.
+func unarchivedHandChange(ctx context.Context, twins ...config.Node) string {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	for _, node := range twins {
+		var hand history.HandChanges
+		conn, _, err := database.ConnectLeader(ctx, node, "handoff")
+		if err == nil {
+			hand, err = history.ReadHandChanges(ctx, conn)
+			database.Close(conn)
+		}
+		if err != nil {
+			return fmt.Sprintf("the notes of changes by hand could not be read: %v", err)
+		} else if len(hand.Pending) == 0 {
+			return ""
+		}
+	}
+	return `both twins were changed by hand, and no base snapshot has that yet; one is taken as soon as they are alike, which "tidemark verify --schemas" checks`
+}
+
+// hasSecondHolder reports whether a second machine of the standby has a node's changes through the plan's head, and takes those that
+// follow. A replica that is away is an objection of its own.
+func (p Planner) hasSecondHolder(ctx context.Context, plan Plan, node fleet.NodeName) bool {
+	if len(p.Config.Cluster(plan.Role.Standby).Node(node).Servers) > 1 {
+		return true
+	}
+	partners := p.askHolders(ctx, partner.Keepers(p.Config, plan.Role, plan.Role.Standby, node), node).Of(plan.Role.Reign)
+	return slices.ContainsFunc(partners, func(s second.Source) bool { return s.Trouble == "" && s.Received >= plan.Head.U })
 }
 
 // firstUnbroken gives a node's leader, and its archiver.FirstUnbroken.

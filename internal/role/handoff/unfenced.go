@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"sync"
-	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
@@ -14,10 +13,8 @@ import (
 // A failover stops the old primary by letting its leases run out. That does nothing to a server which needs none: one that has been
 // released, or has lost its enrolment or the library. So the primary's servers are asked. One that does not answer holds nothing up
 // beyond checkTimeout, which passes while the leases are watched.
-
-// mutePatience takes its place if a coordinator at this site has tried in vain for that long. It covers the case that only this machine
-// can reach the primary, and is several round trips across an ocean.
-const mutePatience = 400 * time.Millisecond
+//
+// Each gets all of that time, even if the coordinators have long tried in vain. This machine may have another way to it, and a slow one.
 
 // askForFences begins to ask the primary's servers. The channel then gives the refusal of a failover, or nil.
 func (p Planner) askForFences(ctx context.Context, role fleet.Role) <-chan error {
@@ -27,16 +24,12 @@ func (p Planner) askForFences(ctx context.Context, role fleet.Role) <-chan error
 	}
 	verdict := make(chan error, 1)
 	go func() {
-		patience := checkTimeout
-		if p.lookouts().Unanswered >= checkTimeout {
-			patience = mutePatience
-		}
 		ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 		defer cancel()
 		refusals := make([]error, len(servers))
 		var asking sync.WaitGroup
 		for i, server := range servers {
-			asking.Go(func() { refusals[i] = p.requireFence(ctx, server, patience) })
+			asking.Go(func() { refusals[i] = p.requireFence(ctx, server) })
 		}
 		asking.Wait()
 		verdict <- cmp.Or(refusals...)
@@ -44,9 +37,10 @@ func (p Planner) askForFences(ctx context.Context, role fleet.Role) <-chan error
 	return verdict
 }
 
-// requireFence fails only for a server that answers, and says that it has no fence.
-func (p Planner) requireFence(ctx context.Context, server config.Server, patience time.Duration) error {
-	conn, err := database.ConnectUnlessMute(ctx, server, "failover", patience)
+// requireFence fails only for a server that answers, and says that it has no fence. A failover exists to get past servers that are
+// lost or hang, so it cannot wait for one that does not say (N73e).
+func (p Planner) requireFence(ctx context.Context, server config.Server) error {
+	conn, err := database.Connect(ctx, server, "failover")
 	if err != nil {
 		return nil
 	}

@@ -55,22 +55,21 @@ func plannerBeside(t *testing.T, coordinator wire.StatusServer, primary string) 
 	return Planner{Config: cfg, Transport: dialler}
 }
 
-func TestOnlyACommandBesideACoordinatorTakesItsWordThatThePrimaryIsOutOfReach(t *testing.T) {
+func TestASlowServerWithNoFenceStopsAFailoverThoughNoCoordinatorReachesIt(t *testing.T) {
 	t.Parallel()
 	released, ctx := pgtest.Start(t), t.Context()
 	released.Exec(`CREATE TABLE payments ()`)
-
-	near := plannerAt(t, 0, "")
-	pgtest.Eventually(t, "a command in the standby's region takes the word", func() bool { return near.askLookouts(ctx, eastIsPrimary)().Unanswered == time.Minute })
-
-	// The server's first byte comes as late as after one lost packet.
-	far := plannerAt(t, 40*time.Millisecond, released.Conninfo(pgserver.Superuser))
-	far.lookouts = far.askLookouts(ctx, eastIsPrimary)
-	released.Signal(syscall.SIGSTOP)
-	refusal := far.askForFences(ctx, eastIsPrimary)
-	time.Sleep(time.Second)
-	released.Signal(syscall.SIGCONT)
-	if <-refusal == nil {
-		t.Error("a server that takes writes with no lease did not stop the failover")
+	for _, toCoordinator := range []time.Duration{0, 40 * time.Millisecond} {
+		p := plannerAt(t, toCoordinator, released.Conninfo(pgserver.Superuser))
+		pgtest.Eventually(t, "the coordinator says that it reaches nobody", func() bool { return p.askLookouts(ctx, eastIsPrimary)().Unanswered == time.Minute })
+		p.lookouts = p.askLookouts(ctx, eastIsPrimary)
+		// The server's first byte comes as late as after one lost packet.
+		released.Signal(syscall.SIGSTOP)
+		refusal := p.askForFences(ctx, eastIsPrimary)
+		time.Sleep(time.Second)
+		released.Signal(syscall.SIGCONT)
+		if <-refusal == nil {
+			t.Errorf("%v from a coordinator, a server that takes writes with no lease did not stop the failover", toCoordinator)
+		}
 	}
 }

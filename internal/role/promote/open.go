@@ -193,14 +193,19 @@ func storeLastMarkers(ctx context.Context, env lease.Env, conn *pgx.Conn, base f
 	return history.SaveMarkers(ctx, conn, slices.DeleteFunc(missed, func(m fleet.Marker) bool { return m.Number > base.Number }))
 }
 
+// mostGaps leaves a sequence half of its room, since a gap takes a sixteenth at most.
+const mostGaps = 8
+
 // moveSequences sets the sequences of a node that holds these contents, which are those of the reign's base.
 func moveSequences(ctx context.Context, env lease.Env, conn *pgx.Conn, term history.Term, role fleet.Role, contents history.Contents) error {
 	if !role.Diverged {
 		return contents.MoveSequences(ctx, conn, term, history.Move{Exact: true})
 	}
+	// Each primary in between has begun one gap further on, and has given out values from the next.
+	gaps := min(1+role.Unsampled(), mostGaps)
 	contents.NarrowSequences(role.Base.U)
 	short, err := skipGaps(ctx, env, func(tell func(history.ShortGap)) error {
-		return contents.MoveSequences(ctx, conn, term, history.Move{Gap: gapSince(env, role, role.Origin()), Gaps: 1, Short: tell})
+		return contents.MoveSequences(ctx, conn, term, history.Move{Gap: gapSince(env, role, role.Origin()), Gaps: gaps, Short: tell})
 	})
 	if err != nil {
 		return err
@@ -212,7 +217,7 @@ func moveSequences(ctx context.Context, env lease.Env, conn *pgx.Conn, term hist
 			return err
 		}
 		abandoned.NarrowSequences(role.Origin().U)
-		if err := abandoned.MoveSequences(ctx, conn, term, history.Move{Gap: gapSince(env, role, role.Fork.From), Gaps: 1, OnlyForward: true}); err != nil {
+		if err := abandoned.MoveSequences(ctx, conn, term, history.Move{Gap: gapSince(env, role, role.Fork.From), Gaps: gaps, OnlyForward: true}); err != nil {
 			return err
 		}
 	}

@@ -65,13 +65,16 @@ func RefreshViews(ctx context.Context, env lease.Env, role fleet.Role) error {
 	// and is tried again as long as a round gets any further.
 	for lastRound := false; len(views) > 0; {
 		var early []uint32
+		var shortage error
 		for _, view := range views {
 			failure := refresh(ctx, env, view)
 			switch code := database.ServerError(failure).Code; {
 			case failure == nil:
 				_, err = own.Exec(ctx, `DELETE FROM tidemark.unrefreshed_views WHERE relid = $1`, view)
-			case code == notPopulated && !lastRound:
+			case code == notPopulated && (!lastRound || shortage != nil):
 				early = append(early, view)
+			case slices.Contains(shortages, code):
+				shortage = failure // the other views may need less
 			case isPassing(failure):
 				err = failure
 			default:
@@ -82,6 +85,9 @@ func RefreshViews(ctx context.Context, env lease.Env, role fleet.Role) error {
 				return err
 			}
 		}
+		if shortage != nil {
+			return shortage
+		}
 		lastRound = len(early) == len(views)
 		views = early
 	}
@@ -90,6 +96,9 @@ func RefreshViews(ctx context.Context, env lease.Env, role fleet.Role) error {
 
 // notPopulated is the SQLSTATE of a read of a materialized view that has not been refreshed.
 const notPopulated = "55000"
+
+// shortages are the SQLSTATEs for what a server may lack for a while: files, disk, memory, connections, a working disk, and a lock.
+var shortages = []string{"53000", "53100", "53200", "53300", "58030", "55P03"}
 
 // isPassing is true if the view's query is not at fault: the connection broke, the server was fenced, or there was a deadlock.
 // An operator who cancels a refresh means it to stop, so that is final.

@@ -16,7 +16,7 @@ import (
 // xidReaderTimeout is how long queries may keep a promotion from raising the transaction ids before their sessions are ended.
 const xidReaderTimeout = 100 * time.Millisecond
 
-// twinsLead is for the way back, when no sample has come from the twin that was the primary in between. That twin kept its ids one
+// twinsLead is for each return to a cluster, when no sample has come from the twin that was the primary in between. That twin kept its ids one
 // epoch above this node's unused one. It may have crossed into the next, so the third is the first that it cannot have reached.
 const twinsLead = 3
 
@@ -31,10 +31,7 @@ func raiseXids(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Ro
 		}
 		epoch = max(epoch, abandoned.UnusedXidEpoch())
 	}
-	if role.Course == fleet.Back {
-		epoch += twinsLead
-	}
-	return insistOnXidEpoch(ctx, env, conn, epoch)
+	return insistOnXidEpoch(ctx, env, conn, epoch+twinsLead*history.XidEpoch(role.Unsampled()))
 }
 
 // resumeXids is raiseXids for a former primary that goes on with what it had. Each attempt raises the ids again, which does no harm.

@@ -35,6 +35,7 @@ func (e evidence) needsNewReign(role fleet.Role, head fleet.Marker) bool {
 
 // beginAnew makes the epoch of a rebuild's record the first of a reign.
 func beginAnew(role *fleet.Role, head fleet.Marker) {
+	role.Reversals = role.ReversalsAfter(head, fleet.Back)
 	role.Reign = role.Epoch
 	role.Course = fleet.Back
 	role.Diverged = true

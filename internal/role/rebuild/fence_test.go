@@ -229,11 +229,11 @@ func TestARebuildThatWasOvertakenUndoesNothing(t *testing.T) {
 		return u
 	}
 
-	err = commitHeld(ctx, leader.Server, first, 100)
+	err = commitHeld(ctx, leader, first, 100)
 	if !problem.Has(err, problem.Superseded) || newest() != 200 {
 		t.Fatalf("the rebuild that was overtaken has left the node at %d, and said: %v", newest(), err)
 	}
-	pgtest.Must(t, commitHeld(ctx, leader.Server, second, 100))
+	pgtest.Must(t, commitHeld(ctx, leader, second, 100))
 	if newest() != 100 {
 		t.Errorf("the rebuild that the server knows last has left it at %d", newest())
 	}

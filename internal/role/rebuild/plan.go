@@ -26,6 +26,9 @@ const (
 	// The failover that follows then outranks it, and it rejoins as any deposed primary does. Safety does not rest on this number:
 	// see fleet.Led.
 	unheardPrimaryEpochs = 499
+	// unheardSuccessorEpochs are passed over if the primary is forced back while its standby is silent. That one may have been promoted
+	// by force, and hooks refuse an epoch below the last that they have seen.
+	unheardSuccessorEpochs = unheardPrimaryEpochs + 250
 	// spareNumbers are skipped beyond the most that can have been published.
 	spareNumbers = 1000
 )
@@ -81,9 +84,14 @@ func (e evidence) plan(without []string) (Plan, error) {
 	if p.Unheard, err = e.unheard(newest, without); err != nil {
 		return p, err
 	}
+	isSilent := func(cluster fleet.ClusterName) bool {
+		return !slices.ContainsFunc(e.servers, func(r record) bool { return r.Cluster == cluster && r.leader })
+	}
 	switch {
-	case !slices.ContainsFunc(e.servers, func(r record) bool { return r.Cluster == newest.Primary && r.leader }):
+	case isSilent(newest.Primary):
 		highest += unheardPrimaryEpochs
+	case isSilent(newest.Standby) && e.promote == newest.Primary:
+		highest += unheardSuccessorEpochs
 	case len(p.Unheard) > 0:
 		highest += unheardEpochs
 	}
@@ -456,12 +464,15 @@ func (e evidence) contents(role fleet.Role) store.Contents {
 	}
 	if u, nodes := e.furthestCommon(role, head); u != 0 {
 		var parts, links []checksum.Part
+		var departs bool
 		for _, r := range nodes {
+			departs = departs || slices.Max(append([]fleet.Timestamp{r.readyAt}, r.mended...)) > head.U
 			parts = append(parts, checksum.Part{Name: string(r.Node), Digest: r.sealed[u]})
 			links = append(links, checksum.Part{Name: string(r.Node), Digest: r.links[u]})
 		}
 		head = role.MarkerAfter(head, u, len(nodes), checksum.RollUp(checksum.Fleet, parts), checksum.RollUp(checksum.Chain, links), e.now).
 			NumberedFrom(c.Role.FirstNumber)
+		head.Departs = departs && role.Upgraded()
 		c.Markers = append(c.Markers, head)
 	}
 	for _, node := range role.Nodes {

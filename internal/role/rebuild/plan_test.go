@@ -551,3 +551,17 @@ func TestTheLastPointsBeforeAHandoffAreTakenFromTheCoordinators(t *testing.T) {
 		t.Fatalf("the ledger has %d of the %d sync points", len(chain), len(all))
 	}
 }
+
+func TestTheWayBackOutranksAForcedFailoverThatItNeverHeardOf(t *testing.T) {
+	west := lost()
+	west.silence(0)
+	west.silence(1)
+	opened := mustPlan(t, west, "east").Role.Epoch + 1
+	east := lost()
+	east.silence(2)
+	east.silence(3)
+	east.promote = "east"
+	if back := mustPlan(t, east, "west").Role.Epoch; back <= opened {
+		t.Errorf("west has opened in epoch %d, and east returns in %d", opened, back)
+	}
+}

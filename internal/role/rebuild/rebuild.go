@@ -56,6 +56,8 @@ type Rebuilder struct {
 	// Promote is the cluster that a forced failover is to make the primary. If its servers say that it is the primary already, they
 	// have missed the handoff that the operator knows of.
 	Promote fleet.ClusterName
+	// AcceptClosedNodes is a forced failover's consent to nodes that cannot open, as one whose replicas are down cannot.
+	AcceptClosedNodes bool
 	// Say is told each step as it begins.
 	Say func(format string, args ...any)
 }
@@ -104,15 +106,8 @@ func (b Rebuilder) Run(ctx context.Context, shown Plan) (Result, error) {
 	}
 	role := plan.Role
 
-	// Once one server is fenced the primary has lost a lease, so first make sure that all of them can be.
-	err = eachLeader(before, role, func(r record) error { return tryFence(ctx, r, role) })
-	if errors.Is(err, errOvertaken) {
-		return Result{}, problem.New(problem.Superseded, "could not rebuild: %w", err).
-			WithDetail("A handoff or another rebuild has come in between. Nothing was changed.").WithHint(`Look at "tidemark status" before you run this again.`)
-	}
-	if err != nil {
-		return Result{}, problem.New(problem.Unreachable, "cannot rebuild: a leader cannot make a commit durable: %w", err).
-			WithDetail("Nothing was changed.").WithHint("Start a synchronous replica of that node, and run this again.")
+	if err := tryFences(ctx, before, role); err != nil {
+		return Result{}, err
 	}
 	b.Say("fencing the servers against every earlier etcd")
 	err = eachLeader(before, role, func(r record) error { return fence(ctx, r, role) })
@@ -163,7 +158,12 @@ func (b Rebuilder) Run(ctx context.Context, shown Plan) (Result, error) {
 			answering = append(answering, r.Server)
 		}
 	}
-	env := lease.Env{Config: b.Config, Store: etcd, Transport: b.Transport, Time: b.Time}
+	// The hook has stopped only those. A standby that has fallen silent since the survey may have been promoted.
+	stopped := slices.ContainsFunc(role.Nodes, func(node fleet.NodeName) bool {
+		_, answered := after.leaderOf(role.Standby, node)
+		return !answered
+	})
+	env := lease.Env{Config: b.Config, Store: etcd, Transport: b.Transport, Time: b.Time, ByOperator: stopped}
 	result.Fenced = Unfence(ctx, env, result.Role, answering)
 	if result.Fenced != nil && role.Reign == role.Epoch {
 		result.Fenced = Unfence(ctx, env, result.Role, answering) // in a new reign their agents have to find this etcd, and open them first
@@ -178,6 +178,9 @@ func (b Rebuilder) Run(ctx context.Context, shown Plan) (Result, error) {
 func (b Rebuilder) Rehearse(ctx context.Context, plan Plan, scratch *store.Store) error {
 	e, err := b.gather(ctx, false)
 	if err != nil {
+		return err
+	}
+	if err := tryFences(ctx, e, plan.Role); err != nil {
 		return err
 	}
 	e.readArchiveIfNeeded(ctx, b.Config, plan.Role)
@@ -226,11 +229,58 @@ func eachLeader(e evidence, role fleet.Role, work func(record) error) error {
 	return errors.Join(failures...)
 }
 
+// tryFences comes before the first fence, since the primary loses a lease with that.
+func tryFences(ctx context.Context, e evidence, role fleet.Role) error {
+	err := eachLeader(e, role, func(r record) error { return tryFence(ctx, r, role) })
+	if errors.Is(err, errOvertaken) {
+		return problem.New(problem.Superseded, "could not rebuild: %w", err).
+			WithDetail("A handoff or another rebuild has come in between. Nothing was changed.").WithHint(`Look at "tidemark status" before you run this again.`)
+	}
+	if err != nil {
+		return problem.New(problem.Unreachable, "cannot rebuild: a leader cannot make a commit durable: %w", err).WithDetail("Nothing was changed.").
+			WithHint("Start a synchronous replica of that node, and run this again. If the node is the standby's and its replicas are down, " +
+				`name them in "tidemark rebuild --without", or give a forced failover --accept-closed-nodes.`)
+	}
+	return nil
+}
+
+// Check fails where Run would before its first fence. It changes nothing.
+func (b Rebuilder) Check(ctx context.Context, plan Plan) error {
+	e, err := b.gather(ctx, false)
+	if err != nil {
+		return err
+	}
+	return tryFences(ctx, e, plan.Role)
+}
+
+// goesSolo reports whether a leader of the standby is fenced on its own disk alone, because the operator does without all its replicas.
+// They get the fence with its log. One that is promoted first is like a node of --without that has come back.
+func (b Rebuilder) goesSolo(e evidence, leader record) bool {
+	replicas := slices.DeleteFunc(slices.Clone(e.servers), func(r record) bool {
+		return r.Cluster != leader.Cluster || r.Node != leader.Node || r.Name == leader.Name
+	})
+	counts := func(r record) bool {
+		return r.err == nil || !b.AcceptClosedNodes && !slices.Contains(b.Without, string(r.Name))
+	}
+	return leader.state.Side == fleet.Standby && len(replicas) > 0 && !slices.ContainsFunc(replicas, counts)
+}
+
+// connectToWrite gives a connection whose commits wait for the node's replica, unless the leader is solo.
+func (r record) connectToWrite(ctx context.Context) (*pgx.Conn, error) {
+	conn, err := database.Connect(ctx, r.Server, "rebuild")
+	if err == nil && r.solo {
+		if err = database.CommitLocally(ctx, conn); err != nil {
+			database.Close(conn)
+		}
+	}
+	return conn, err
+}
+
 // tryFence finds out whether fence would succeed.
 func tryFence(ctx context.Context, r record, role fleet.Role) error {
 	ctx, cancel := context.WithTimeout(ctx, serverTimeout)
 	defer cancel()
-	conn, err := database.Connect(ctx, r.Server, "rebuild")
+	conn, err := r.connectToWrite(ctx)
 	if err != nil {
 		return err
 	}
@@ -261,7 +311,7 @@ func requireUnchanged(ctx context.Context, q database.Querier, surveyed record, 
 
 const fenceAttempts = 5
 
-// fence is durable, on the node's replica too, before it returns. It compares and swaps: r is what the plan was made from.
+// fence is durable before it returns, and on the node's replica too unless the leader is solo. It compares and swaps: r is what the plan was made from.
 // The server's agent may end its session, as when both reach for the term, and it then starts again.
 func fence(ctx context.Context, r record, role fleet.Role) (err error) {
 	for range fenceAttempts {
@@ -278,7 +328,7 @@ func fence(ctx context.Context, r record, role fleet.Role) (err error) {
 func fenceOnce(ctx context.Context, r record, role fleet.Role) (ended bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, serverTimeout)
 	defer cancel()
-	conn, err := database.Connect(ctx, r.Server, "rebuild")
+	conn, err := r.connectToWrite(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -339,7 +389,7 @@ func (b Rebuilder) settle(ctx context.Context, role fleet.Role) (evidence, error
 	for _, r := range nodes {
 		if slices.Contains(r.held, u) {
 			i := slices.IndexFunc(e.servers, func(other record) bool { return other.Name == r.Name })
-			if err := errors.Join(commitHeld(ctx, r.Server, role, u), e.servers[i].read(ctx, b.Config)); err != nil {
+			if err := errors.Join(commitHeld(ctx, r, role, u), e.servers[i].read(ctx, b.Config)); err != nil {
 				return e, err
 			}
 		}
@@ -349,8 +399,8 @@ func (b Rebuilder) settle(ctx context.Context, role fleet.Role) (evidence, error
 
 // commitHeld commits the prepared batch u, and undoes all that the server holds above it. role is the record that this rebuild has
 // fenced the server with. If the command was frozen meanwhile, another rebuild may have finished, and what lies above u is then published.
-func commitHeld(ctx context.Context, server config.Server, role fleet.Role, u fleet.Timestamp) error {
-	conn, err := database.Connect(ctx, server, "rebuild")
+func commitHeld(ctx context.Context, r record, role fleet.Role, u fleet.Timestamp) error {
+	conn, err := r.connectToWrite(ctx)
 	if err != nil {
 		return err
 	}

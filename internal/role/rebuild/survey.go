@@ -83,10 +83,12 @@ type record struct {
 
 	// These are a leader's.
 	state   lease.Observation
+	solo    bool                             // see goesSolo
 	readyAt fleet.Timestamp                  // its batches below this are of a copy that was not whole yet
 	sealed  map[fleet.Timestamp]fleet.Digest // its newest batches
 	links   map[fleet.Timestamp]fleet.Digest // of the chain of commits, at those
 	noted   []fleet.Marker                   // proposals that it stored before they were sent to etcd, if they were
+	mended  []fleet.Timestamp                // batches with a repair
 	held    []fleet.Timestamp                // batches with a schema change, which are prepared until they are published
 }
 
@@ -105,10 +107,11 @@ func (b Rebuilder) gather(ctx context.Context, askEtcd bool) (evidence, error) {
 	all.Go(func() { e.coordinators = b.askCoordinators(ctx) })
 	all.Go(func() { e.agents = b.askAgents(ctx) })
 	all.Wait()
-	for _, r := range e.servers {
+	for i, r := range e.servers {
 		if problem.Has(r.err, problem.WrongPeer) {
 			return e, r.err
 		}
+		e.servers[i].solo = b.goesSolo(e, r)
 	}
 	// After the servers, so that an etcd which is well is never behind them.
 	if askEtcd {
@@ -220,7 +223,7 @@ func (r *record) readEnrolled(ctx context.Context, conn *pgx.Conn) (err error) {
 	}
 	r.markers = dropStrays(r.markers, r.pins.Point)
 	rows, _ := conn.Query(ctx, `
-		SELECT $1::text, q.shard, q.name, q.found, false FROM tidemark.quarantine q JOIN tidemark.node n USING (reign)
+		SELECT $1::text, q.shard, q.name, q.found, false, 0::bigint FROM tidemark.quarantine q JOIN tidemark.node n USING (reign)
 		WHERE q.damaged = $2 AND n.side = 'standby'`, r.Node, verify.InStandby)
 	if r.damaged, err = pgx.CollectRows(rows, pgx.RowToStructByPos[store.DamagedTable]); err != nil {
 		return err
@@ -233,8 +236,9 @@ func (r *record) readEnrolled(ctx context.Context, conn *pgx.Conn) (err error) {
 	}
 	if err := conn.QueryRow(ctx, `
 		SELECT coalesce((SELECT ready_at FROM tidemark.copy), 0), ARRAY(
-			SELECT split_part(gid, ':', 2)::bigint FROM pg_prepared_xacts WHERE gid LIKE 'tidemark-apply:%' AND database = current_database())`).
-		Scan(&r.readyAt, &r.held); err != nil {
+			SELECT split_part(gid, ':', 2)::bigint FROM pg_prepared_xacts WHERE gid LIKE 'tidemark-apply:%' AND database = current_database()),
+			ARRAY(SELECT u FROM tidemark.mends WHERE u IS NOT NULL)`).
+		Scan(&r.readyAt, &r.held, &r.mended); err != nil {
 		return err
 	}
 	if r.noted, err = history.Proposals(ctx, conn); err != nil {

@@ -18,19 +18,26 @@ import (
 // describeStep gives the changes in one step of a fork's abandoned history. definitions follows the schema changes.
 func describeStep(a promote.Abandoned, definitions map[change.TableID]change.Definition) (changes []Change, err error) {
 	if a.Table == 0 {
-		lost, err := describeSchemaChange(a.Delta, definitions)
-		return []Change{lost}, err
+		return describeSchemaChange(a.Delta, definitions)
 	}
 	err = change.Delta(a.Delta).Each(func(p change.Pair) { changes = append(changes, describe(a.Table, definitions[a.Table], p)) })
 	return changes, err
 }
 
-func describeSchemaChange(text []byte, definitions map[change.TableID]change.Definition) (Change, error) {
+func describeSchemaChange(text []byte, definitions map[change.TableID]change.Definition) ([]Change, error) {
 	statement, err := change.ParseSchemaChange(text)
 	for _, d := range statement.Defined {
 		definitions[d.ID] = d
 	}
-	return Change{Operation: "schema", SQL: statement.SQL}, err
+	return statementsOf(statement), err
+}
+
+// statementsOf gives a change for each statement. The first alone can mislead: that of a new user mapping drops any old one.
+func statementsOf(s change.SchemaChange) (changes []Change) {
+	for _, sql := range append([]string{s.SQL}, s.Then...) {
+		changes = append(changes, Change{Operation: "schema", SQL: sql})
+	}
+	return changes
 }
 
 // WriteAbandoned writes, node by node, the published changes that the primary's nodes undid when they went back to an earlier

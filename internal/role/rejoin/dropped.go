@@ -93,11 +93,11 @@ func (s *saver) list(ctx context.Context, r *change.Record, long io.Reader) (err
 			return err
 		}
 	}
-	var lost Change
+	var lost []Change
 	if r.Kind != change.KindSchema {
-		lost = describe(r.Table, s.definitions[r.Table], r.Row)
+		lost = []Change{describe(r.Table, s.definitions[r.Table], r.Row)}
 	} else if lost, err = describeSchemaChange(r.Schema, s.definitions); err != nil {
 		return err
 	}
-	return s.note(lost, r.Commit)
+	return s.note(r.Commit, lost...)
 }

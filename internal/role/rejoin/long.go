@@ -82,7 +82,7 @@ func (s *saver) noteStored(ctx context.Context, table change.TableID, commit cha
 	if err != nil {
 		return err
 	}
-	if err := s.note(describe(table, s.definitions[table], change.Pair{Old: old, New: current}), commit); err != nil || s.size < storeAt {
+	if err := s.note(commit, describe(table, s.definitions[table], change.Pair{Old: old, New: current})); err != nil || s.size < storeAt {
 		return err
 	}
 	return s.store(ctx)

@@ -31,7 +31,7 @@ func outline(whole []byte) []byte {
 		}
 	}
 	text, _ := json.Marshal(map[string]any{
-		"format": release.Format, "discarded": s.Discarded, "truncates": strconv.FormatBool(s.Truncates), "unlogged_drops": drops, "schemas": s.Schemas,
+		"format": release.FileFormat, "discarded": s.Discarded, "truncates": strconv.FormatBool(s.Truncates), "unlogged_drops": drops, "schemas": s.Schemas,
 	})
 	return text // none of those can fail to encode
 }

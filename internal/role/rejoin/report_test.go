@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/role/promote"
 )
 
 // The report may be the only record of a lost write, so it must not drop a value that it has no name for.
@@ -68,5 +69,12 @@ func TestAChangeThatIsTooLongToHoldReadsLikeAnyOther(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestEveryStatementOfALostSchemaChangeIsListed(t *testing.T) {
+	lost, err := describeStep(promote.Abandoned{Delta: []byte(`{"sql": "DROP USER MAPPING", "then": [{"sql": "CREATE USER MAPPING", "secret_sql": "hunter2"}]}`)}, nil)
+	if err != nil || len(lost) != 2 || lost[1].SQL != "CREATE USER MAPPING" {
+		t.Errorf("it is listed as %+v, error %v", lost, err)
 	}
 }

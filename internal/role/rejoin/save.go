@@ -172,7 +172,7 @@ func (s *saver) addAbandoned(ctx context.Context, a promote.Abandoned) error {
 		return err
 	}
 	for _, c := range changes {
-		if err := s.note(c, change.Commit{Timestamp: a.U}); err != nil {
+		if err := s.note(change.Commit{Timestamp: a.U}, c); err != nil {
 			return err
 		}
 	}
@@ -226,10 +226,10 @@ func (s *saver) add(ctx context.Context, r *change.Record) error {
 		s.schemaChanged = true
 		s.step++
 		s.steps = append(s.steps, []any{int64(s.u), s.step, 0, outline(r.Schema)})
-		return s.note(lost, r.Commit)
+		return s.note(r.Commit, lost...)
 	}
 	s.pairs[r.Table] = append(s.pairs[r.Table], change.Pair{Old: bytes.Clone(r.Row.Old), New: bytes.Clone(r.Row.New)})
-	return s.note(describe(r.Table, s.definitions[r.Table], r.Row), r.Commit)
+	return s.note(r.Commit, describe(r.Table, s.definitions[r.Table], r.Row))
 }
 
 // addLongRow makes a step of its own for a change to one row. The record lacks the row, which delta gives as one pair.
@@ -243,14 +243,16 @@ func (s *saver) addLongRow(ctx context.Context, r *change.Record, delta io.Reade
 }
 
 // note adds a row to the report.
-func (s *saver) note(lost Change, commit change.Commit) error {
-	text, err := json.Marshal(lost)
-	if err != nil {
-		return err
+func (s *saver) note(commit change.Commit, changes ...Change) error {
+	for _, lost := range changes {
+		text, err := json.Marshal(lost)
+		if err != nil {
+			return err
+		}
+		s.position++
+		s.report = append(s.report, []any{int64(s.reign), s.position, int64(commit.Timestamp), int64(commit.LSN), int64(commit.XID), text})
+		s.size += len(text) + changeOverhead
 	}
-	s.position++
-	s.report = append(s.report, []any{int64(s.reign), s.position, int64(commit.Timestamp), int64(commit.LSN), int64(commit.XID), text})
-	s.size += len(text) + changeOverhead
 	return nil
 }
 

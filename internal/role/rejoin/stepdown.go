@@ -54,8 +54,9 @@ func (f *follower) stepDown(ctx context.Context) error {
 		statements.Queue(`
 			INSERT INTO tidemark.quarantine (table_id, reign, below_u, damaged, shard, name)
 			SELECT t.id, $1, $2, 'standby', nspname, relname
-			FROM tidemark.tables t JOIN pg_class c ON c.oid = t.relid JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = $3 AND relname = $4
-			ON CONFLICT (table_id, damaged) DO UPDATE SET reign = excluded.reign`, int64(f.role.Reign), int64(math.MaxInt64), table.Shard, table.Table)
+			FROM tidemark.tables t JOIN pg_class c ON c.oid = t.relid JOIN pg_namespace n ON n.oid = relnamespace
+			WHERE nspname = $3 AND relname = $4 OR t.id = $5
+			ON CONFLICT (table_id, damaged) DO UPDATE SET reign = excluded.reign`, int64(f.role.Reign), int64(math.MaxInt64), table.Shard, table.Table, table.ID)
 	}
 	statements.Queue(`INSERT INTO tidemark.reigns (reign, base_u, todo, recopy, incomplete, untouched)
 		SELECT $1, $2, $3, nullif($4, ''), $5 OR guessed_in = $7, $6 FROM tidemark.node`,
@@ -116,7 +117,9 @@ func (f *follower) olderDisk(ctx context.Context, o lease.Observation) (string, 
 	if err != nil {
 		return "", err
 	}
-	return lease.FormerPrimaryLacks(ctx, f.Env, f.conn, own, o, incumbent)
+	env := f.Env
+	env.TakeDisk = f.consent.Discard
+	return lease.FormerPrimaryLacks(ctx, env, f.conn, own, o, incumbent)
 }
 
 // silence makes sure that the old primary's log has all that it will ever commit, and gives the stage that follows.

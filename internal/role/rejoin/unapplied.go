@@ -196,7 +196,9 @@ func (w *unappliedWriter) addMessage(message []byte, f *wire.Frame) error {
 				return err
 			}
 			w.contents.Redefine(s)
-			w.add(r.Commit, Change{Operation: "schema", SQL: s.SQL})
+			for _, statement := range statementsOf(s) {
+				w.add(r.Commit, statement)
+			}
 		}
 		return nil
 	})

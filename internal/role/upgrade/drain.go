@@ -70,7 +70,7 @@ func (d *Drain) check(ctx context.Context) (err error) {
 	if d.past {
 		return nil
 	}
-	if err := d.requireRest(ctx); err != nil {
+	if err := d.requireRest(ctx, d.now); err != nil {
 		return err
 	}
 	if d.standbys, err = d.connectLeaders(ctx, role.Standby); err != nil {
@@ -79,48 +79,10 @@ func (d *Drain) check(ctx context.Context) (err error) {
 	return each(ctx, d.servers(role, true), func(ctx context.Context, _ int, server config.Server) error { return d.requireReady(ctx, server) })
 }
 
-// requireRest refuses while the former release has work to finish.
-func (d *Drain) requireRest(ctx context.Context) error {
-	role, head := d.now.Role, d.now.Head
-	last, err := d.Store.Handoffs(ctx, 1)
-	if err != nil {
-		return err
-	}
-	var why, next string
-	switch {
-	case role.Removed():
-		why, next = "Tidemark is being removed", "remove"
-	case role.Phase != fleet.Open || len(last) > 0 && !last[0].Over():
-		why, next = "a handoff has not ended", "status"
-	case role.Paused():
-		why, next = "the standby is paused", "resume"
-	case role.AwaitsRejoin(head.Marker):
-		why, next = fmt.Sprintf("%s has not rejoined since the failover", role.Standby), "rejoin"
-	case head.Number == 0 || len(role.Uncovered(head.Marker, head.Under)) > 0:
-		why, next = "a node is still being copied", "init --wait"
-	default:
-		return nil
-	}
-	return problem.New(problem.Refused, "cannot upgrade yet: %s", why).WithDetail("Nothing was changed.").
-		WithHint(`See that through with "tidemark %s" of the release that is running, and then run this again.`, next)
-}
-
-// connectLeaders takes the servers that etcd has admitted. A deposed one may still be running.
 func (d *Drain) connectLeaders(ctx context.Context, cluster fleet.ClusterName) ([]*pgx.Conn, error) {
 	conns := make([]*pgx.Conn, len(d.now.Role.Nodes))
-	return conns, each(ctx, d.now.Role.Nodes, func(ctx context.Context, i int, name fleet.NodeName) error {
-		node := d.Config.Cluster(cluster).Node(name)
-		if node.Name == "" {
-			return unlisted(d.Config, name)
-		}
-		leader, err := d.Store.Leader(ctx, cluster, name)
-		if err != nil {
-			return err
-		}
-		if admitted, err := d.Config.Server(leader.Server); err == nil {
-			node.Servers = []config.Server{admitted}
-		}
-		conns[i], _, err = database.ConnectLeader(ctx, node, "upgrade")
+	return conns, each(ctx, d.now.Role.Nodes, func(ctx context.Context, i int, name fleet.NodeName) (err error) {
+		conns[i], err = d.connectLeader(ctx, cluster, name)
 		return err
 	})
 }
@@ -147,19 +109,19 @@ func (d *Drain) requireReady(ctx context.Context, server config.Server) error {
 	}
 	var installed bool
 	if err := conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_extension_update_paths('tidemark') WHERE source = $1 AND target = $2 AND path IS NOT NULL)`,
-		database.FormerExtensionVersion, database.ExtensionVersion).Scan(&installed); err != nil {
+		database.FirstExtensionVersion, database.ExtensionVersion).Scan(&installed); err != nil {
 		return fmt.Errorf("server %q: %w", server.Name, err)
 	}
 	switch {
 	case !installed:
 		return problem.New(problem.Refused, "cannot upgrade yet: the machine of server %q lacks version %s of the extension", server.Name, database.ExtensionVersion).
 			WithDetail("Nothing was changed.").WithHint("Install this release's package on every server, and restart nothing.")
-	case f.Catalog != database.FormerExtensionVersion, f.Library != 1 && leads:
+	case f.Catalog != database.FirstExtensionVersion, f.Library != 1 && leads:
 		return problem.New(problem.Refused, "cannot drain the deployment: server %q does not run the former release", server.Name).
 			WithDetail("Its library has format %d, and its extension has version %q. Nothing was changed.", f.Library, f.Catalog).
 			WithHint("If it was restarted too early, restart it once more with the former package, and then install this one again.")
 	}
-	return nil
+	return requireNoDependants(ctx, conn, server)
 }
 
 // requireSafeguards asks for those that cannot be waived. Without some of them, this release would never open the server again.
@@ -180,7 +142,7 @@ func (d *Drain) Run(ctx context.Context) error {
 		}
 	}
 	d.Say("raising the format in etcd")
-	return d.Store.RaiseFormat(context.WithoutCancel(ctx), d.now.Role)
+	return d.Store.RaiseFormat(context.WithoutCancel(ctx), d.now)
 }
 
 func (d *Drain) drain(ctx context.Context) error {

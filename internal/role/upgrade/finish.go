@@ -69,8 +69,10 @@ func (u *Upgrade) Finish(ctx context.Context, now store.Upgrading) (updated []fl
 		failures = append(failures, u.Store.Reopen(ctx, now))
 	}
 	// After the opening, since a member that is silent takes time, and an old one is no reason to keep writes stopped.
-	for _, name := range u.Store.FormerMembers(ctx) {
-		failures = append(failures, fmt.Errorf("etcd member %q %w", name, ErrAwaitsRestart))
+	for _, answer := range u.Store.AskMembersIfRestarted(ctx) {
+		if errors.Is(answer, store.ErrAwaitsRestart) {
+			failures = append(failures, answer)
+		}
 	}
 	return updated, errors.Join(failures...)
 }
@@ -92,24 +94,34 @@ func (u *Upgrade) update(ctx context.Context, server config.Server, role fleet.R
 	switch {
 	case err != nil:
 		o.err = fmt.Errorf("server %q: %w", server.Name, err)
-	case f.Library == 1:
-		o.err = fmt.Errorf("server %q %w", server.Name, ErrAwaitsRestart)
-	case f.Library != release.Format || f.Catalog != database.FormerExtensionVersion:
+	case f.Library != 0 && f.Library < release.Format:
+		o.err = fmt.Errorf("server %q %w", server.Name, store.ErrAwaitsRestart)
+	case f.Library != release.Format || f.Catalog != database.FirstExtensionVersion && f.Catalog != database.FormerExtensionVersion:
 		o.err = f.Check(server)
 	case o.leads: // a replica follows its leader
-		o.err = u.updateLeader(ctx, conn, server, role)
+		o.err = u.updateLeader(ctx, conn, server, role, f)
 		o.updated = o.err == nil
 	}
 	return o
 }
 
-// ErrAwaitsRestart is the cause for a server that still has the former release's library loaded, or a member of etcd that still runs its program.
-var ErrAwaitsRestart = errors.New("has not been restarted")
-
-func (u *Upgrade) updateLeader(ctx context.Context, conn *pgx.Conn, server config.Server, role fleet.Role) error {
+func (u *Upgrade) updateLeader(ctx context.Context, conn *pgx.Conn, server config.Server, role fleet.Role, f database.Formats) error {
 	if err := requireOurs(ctx, conn, u.Config, server); err != nil {
 		return err
 	}
+	if f.Catalog == database.FirstExtensionVersion {
+		if err := requireDrained(ctx, conn, server, role); err != nil {
+			return err
+		}
+	}
+	if err := database.UpdateExtension(ctx, conn); err != nil {
+		return fmt.Errorf("could not update the extension of server %q: %w", server.Name, err)
+	}
+	return nil
+}
+
+// requireDrained refuses a server of format 1 that has work under way, which this release would judge by other rules.
+func requireDrained(ctx context.Context, conn *pgx.Conn, server config.Server, role fleet.Role) error {
 	var prepared *string
 	var open bool
 	if err := conn.QueryRow(ctx, `
@@ -125,9 +137,6 @@ func (u *Upgrade) updateLeader(ctx context.Context, conn *pgx.Conn, server confi
 	if open && role.Epoch == 0 {
 		return problem.New(problem.Refused, "cannot update server %q: it has not been drained, and etcd does not have the deployment", server.Name).
 			WithHint(`Run "tidemark rebuild" of the former release first.`)
-	}
-	if _, err := conn.Exec(ctx, `ALTER EXTENSION tidemark UPDATE TO '`+database.ExtensionVersion+`'`); err != nil {
-		return fmt.Errorf("could not update the extension of server %q: %w", server.Name, err)
 	}
 	return nil
 }

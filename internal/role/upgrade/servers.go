@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -30,4 +32,21 @@ func requireOurs(ctx context.Context, q database.Querier, cfg *config.Config, se
 		return err
 	}
 	return database.RequireIdentity(is, cfg.Deployment, server)
+}
+
+// connectLeader takes the server that etcd has admitted. A deposed one may still be running.
+func (u *Upgrade) connectLeader(ctx context.Context, cluster fleet.ClusterName, name fleet.NodeName) (*pgx.Conn, error) {
+	node := u.Config.Cluster(cluster).Node(name)
+	if node.Name == "" {
+		return nil, unlisted(u.Config, name)
+	}
+	leader, err := u.Store.Leader(ctx, cluster, name)
+	if err != nil {
+		return nil, err
+	}
+	if admitted, err := u.Config.Server(leader.Server); err == nil {
+		node.Servers = []config.Server{admitted}
+	}
+	conn, _, err := database.ConnectLeader(ctx, node, "upgrade")
+	return conn, err
 }

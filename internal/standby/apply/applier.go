@@ -42,6 +42,9 @@ type Limits struct {
 
 // Applier belongs to one session and, apart from ApplyEarly, to one goroutine.
 type Applier struct {
+	// BeforeHolding, if set, is called in the transaction of each batch that will be Held, when that is complete. It began above after.
+	BeforeHolding func(ctx context.Context, conn *pgx.Conn, after, u fleet.Timestamp) error
+
 	server       config.Server
 	limits       Limits
 	nodeKeys     func() (sealing.Ring, error) // read for each schema change that has a secret
@@ -106,6 +109,8 @@ type Sealed struct {
 	Word    *wire.Word       // the primary's, that it has sent everything up to U
 	// Held says that the batch changed the schema and is only prepared. Release must come before the next batch.
 	Held bool
+	// Repaired says that a repair has changed the checksums in it.
+	Repaired bool
 }
 
 // Through applies and seals everything up to u. approve is nil unless u has been published already. It may refuse the node's digest, or doubt its link.
@@ -148,7 +153,7 @@ func (b *batch) mend(ctx context.Context, published bool) error {
 	mends, err := history.ApplyMends(ctx, b.conn, b.term, b.state.U, b.end.U, published)
 	for _, m := range mends {
 		b.roller, b.fullSummary = nil, 0 // the seal then looks at every table
-		b.log.keeps = false
+		b.log.keeps, b.repaired = false, true
 		sum := b.state.Sum(m.Table)
 		if err := sum.Apply(m.Delta); err != nil {
 			return err

@@ -44,6 +44,7 @@ type batch struct {
 	// rewritten has the tables whose next rows a schema change has logged.
 	rewritten map[change.TableID]bool
 	renewed   map[change.TableID]bool // those that have been given new files
+	repaired  bool
 }
 
 type flight struct {

@@ -20,7 +20,7 @@ import (
 //
 // Early apply is a guess. Nothing that it does can be seen before the adoption, and the spool keeps every piece. So on any error,
 // and whenever it is in somebody's way, it is rolled back, and the batch applies the pieces as it would any other frames. The extension
-// checks every old and new row as always, so a guess that ends without an error is right.
+// checks every old and new row as always, so a guess that ends without an error has the right rows. See earlycode.go for their indexes.
 
 // OpenTransaction is a transaction whose pieces are arriving. A spool has such.
 type OpenTransaction interface {
@@ -74,6 +74,8 @@ type guess struct {
 	lanes  []*earlyLane
 	log    commitLog // its records have no B, which the batch adds
 	giveUp context.CancelCauseFunc
+	// reliesOn is the schema under which it first wrote to one of codedTables, or nil.
+	reliesOn *earlySchema
 
 	adopter   *batch        // set before reached is closed; it then stands still until ended is
 	reached   chan struct{} // closed once all that precedes the commit has been applied
@@ -91,7 +93,7 @@ func (a *Applier) ApplyEarly(ctx context.Context, source OpenTransaction) error 
 	g.log.keeps = a.limits.KeepsCommits
 	defer close(g.ended)
 	for range a.limits.Lanes {
-		lane := newEarlyLane()
+		lane := newEarlyLane(chunksOfSums * a.limits.ChunkBytes / a.limits.Lanes)
 		defer lane.close()
 		g.lanes = append(g.lanes, lane)
 	}
@@ -136,6 +138,9 @@ func (g *guess) prepare(ctx context.Context) error {
 	case <-g.reached:
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+	if err := g.checkCode(); err != nil {
+		return err
 	}
 	b := g.adopter
 	for _, lane := range g.lanes {

@@ -28,8 +28,9 @@ type dealer struct {
 	schema *earlySchema
 	// ordered has the tables whose rows must keep their place among those of other tables, which lanes cannot see to. See addRow.
 	ordered map[change.TableID]bool
-	hands   [][]dealtRow // for each lane
-	bytes   int          // of the messages that those point into
+	coded   map[change.TableID]bool // see codedTables
+	hands   [][]dealtRow            // for each lane
+	bytes   int                     // of the messages that those point into
 }
 
 type dealtRow struct {
@@ -92,7 +93,7 @@ func (d *dealer) next(ctx context.Context, i int) (*wire.Frame, error) {
 		return nil, err
 	}
 	d.schema = schema
-	if err := d.findOrdered(ctx); err != nil {
+	if err := d.classifyTables(ctx); err != nil {
 		return nil, fmt.Errorf("could not read the catalogs: %v", err) // not %w, since io.EOF has a meaning
 	}
 	return frame, nil
@@ -128,13 +129,16 @@ func (g *guess) await(ctx context.Context, i int, patience time.Duration) (*wire
 	}
 }
 
-func (d *dealer) findOrdered(ctx context.Context) error {
+func (d *dealer) classifyTables(ctx context.Context) error {
 	conn, err := database.Connect(ctx, d.server, "early apply")
 	if err != nil {
 		return err
 	}
 	defer database.Close(conn)
 	if d.ordered, err = findTables(ctx, conn, readerTables); err != nil {
+		return err
+	}
+	if d.coded, err = findTables(ctx, conn, codedTables); err != nil {
 		return err
 	}
 	lookups, err := findTables(ctx, conn, lookupTables)
@@ -161,6 +165,7 @@ func (d *dealer) dealMessage(ctx context.Context, message []byte) error {
 			if _, isOrdered := d.ordered[r.Table]; isOrdered || table.ID != r.Table {
 				return errors.New("it writes a table that is new, or whose rows depend on those of another")
 			}
+			d.noteTable(r.Table)
 		}
 		d.log.add(r.Raw)
 		switch p := r.Row; {

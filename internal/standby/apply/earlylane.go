@@ -25,7 +25,12 @@ const (
 	watchWaitsEvery = 50 * time.Millisecond
 	// mostWaits is at how many looks in a row a lane may be waiting for a lock. Vacuum holds some for a moment.
 	mostWaits = 10
+
+	// chunksOfSums is how much memory a guess may take for the checksums of its tables, as a multiple of Limits.ChunkBytes.
+	chunksOfSums = 4
 )
+
+var errTooManyColumns = errors.New("the checksums of its tables would take too much memory")
 
 // earlyLane is one open transaction of a guess.
 type earlyLane struct {
@@ -36,6 +41,7 @@ type earlyLane struct {
 	steps   int32
 	effects checksum.Effects
 	rows    map[change.TableID]int64 // before folding
+	room    int                      // for more effects, in bytes
 }
 
 // earlyStep has changes in log order, not yet folded.
@@ -45,8 +51,8 @@ type earlyStep struct {
 	schema *earlySchema
 }
 
-func newEarlyLane() *earlyLane {
-	return &earlyLane{work: make(chan earlyStep, 1), effects: checksum.Effects{}, rows: map[change.TableID]int64{}}
+func newEarlyLane(room int) *earlyLane {
+	return &earlyLane{room: room, work: make(chan earlyStep, 1), effects: checksum.Effects{}, rows: map[change.TableID]int64{}}
 }
 
 // run applies steps until there are no more.
@@ -71,7 +77,11 @@ func (l *earlyLane) apply(ctx context.Context, server config.Server, term histor
 	for _, row := range step.rows {
 		effect := l.effects[row.table]
 		if effect == nil {
-			effect = &checksum.Effect{Table: checksum.NewTableByColumn(step.schema.definitions[row.table].Binding)}
+			table := step.schema.definitions[row.table]
+			if l.room -= (1 + len(table.Columns)) * checksum.SumSize; l.room < 0 {
+				return errTooManyColumns
+			}
+			effect = &checksum.Effect{Table: checksum.NewTableByColumn(table.Binding)}
 			l.effects[row.table] = effect
 		}
 		effect.Tag = effect.Tag.Plus(c.add(row.table, row.Pair))

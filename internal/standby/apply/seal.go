@@ -40,6 +40,7 @@ func (b *batch) seal(ctx context.Context, approve func(*history.Batch) error) (S
 		return Sealed{}, err
 	}
 	row := b.summarise()
+	row.Repaired = b.repaired
 	if approve != nil {
 		if err := approve(&row); err != nil {
 			return Sealed{}, err
@@ -50,13 +51,18 @@ func (b *batch) seal(ctx context.Context, approve func(*history.Batch) error) (S
 	if err := b.conn.SendBatch(ctx, statements).Close(); err != nil {
 		return Sealed{}, err
 	}
+	if b.inTransaction && b.BeforeHolding != nil {
+		if err := b.BeforeHolding(ctx, b.conn, b.state.U, b.end.U); err != nil {
+			return Sealed{}, err
+		}
+	}
 	if b.inTransaction {
 		if _, err := b.conn.Exec(ctx, "PREPARE TRANSACTION '"+history.HeldName(b.end.U)+"'"); err != nil {
 			return Sealed{}, err
 		}
 	}
 	b.state.Position, b.state.Link = b.end, row.Link
-	return Sealed{Position: b.end, Digest: row.Digest, Link: row.Link, Word: b.word, Changes: b.changes, Held: b.inTransaction}, nil
+	return Sealed{Position: b.end, Digest: row.Digest, Link: row.Link, Word: b.word, Changes: b.changes, Held: b.inTransaction, Repaired: b.repaired}, nil
 }
 
 // reconcile moves the node's checksums on by what the batch changed, and compares them with the primary's.

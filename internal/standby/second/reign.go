@@ -39,7 +39,7 @@ func recallReign(path string) *reignMemory {
 	m := &reignMemory{path: path}
 	var stored storedReign
 	text, _ := os.ReadFile(path) // a new disk has no spool to continue either
-	if json.Unmarshal(text, &stored) == nil && stored.Format == release.Format {
+	if json.Unmarshal(text, &stored) == nil && stored.Format == release.FileFormat {
 		m.newest = stored
 	}
 	return m
@@ -56,7 +56,7 @@ func (m *reignMemory) note(role fleet.Role) error {
 	if last := m.newest.Identity; last != "" && last != role.Identity.ID {
 		former = append(former, last)
 	}
-	m.newest = storedReign{Format: release.Format, Identity: role.Identity.ID, Reign: role.Reign, Former: former}
+	m.newest = storedReign{Format: release.FileFormat, Identity: role.Identity.ID, Reign: role.Reign, Former: former}
 	text, err := json.Marshal(m.newest)
 	if err != nil {
 		return err

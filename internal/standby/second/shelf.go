@@ -53,7 +53,7 @@ func openShelf(dir string, node fleet.NodeName, limit int64) (*shelf, error) {
 	s := &shelf{node: node, dir: dir, frames: frames}
 	var stored ground
 	text, _ := os.ReadFile(s.groundFile()) // without it, the spool only waits for its leader's word
-	if json.Unmarshal(text, &stored) == nil && stored.Format == release.Format && stored.Reign == frames.Holding().Reign {
+	if json.Unmarshal(text, &stored) == nil && stored.Format == release.FileFormat && stored.Reign == frames.Holding().Reign {
 		s.ground = &stored
 	}
 	frames.CloseHoles()
@@ -109,7 +109,7 @@ func (s *shelf) trim(reign fleet.Epoch, starts fleet.Timestamp, need Need) error
 	if !grounded || s.ground != nil && (need.Restore == 0 || (need.Restore-s.ground.Restore).Abs() <= max(time.Second, need.Restore/10)) {
 		return nil
 	}
-	s.ground = &ground{release.Format, reign, need.Restore}
+	s.ground = &ground{release.FileFormat, reign, need.Restore}
 	if text, err := json.Marshal(s.ground); err == nil && os.MkdirAll(s.dir, 0o700) == nil {
 		_ = os.WriteFile(s.groundFile(), text, 0o600) // to lose it is safe
 	}

@@ -5,16 +5,28 @@ import (
 	"errors"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/standby/apply"
 	"github.com/tidemark-db/tidemark/internal/standby/spool"
+	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // applyAll seals one batch after another: alone at first if need be, then at the coordinator's targets. Before either, a node that has
 // come back with an older disk seals one at each sync point that it has missed, since the archive may not have them yet.
 func (s *session) applyAll(ctx context.Context, applier *apply.Applier, frames *spool.Reader, seat *seat, books *books, missed []fleet.Marker) error {
+	applier.BeforeHolding = func(ctx context.Context, conn *pgx.Conn, after, u fleet.Timestamp) error {
+		if !s.role.CatchingUp {
+			if err := s.Archive.RequireHandChangesKept(ctx, conn); err != nil {
+				return err
+			}
+		}
+		return s.Archive.OutlineBatch(ctx, conn, s.role, after, u)
+	}
 	for m, approve := range s.withChecks(ctx, missed) {
 		if err := frames.WaitBeyond(ctx, applier.Position().U); err != nil {
 			return err
@@ -53,7 +65,7 @@ func (s *session) applyAll(ctx context.Context, applier *apply.Applier, frames *
 		return err
 	}
 	seat.tell(func(r *wire.Report) { r.Copied, r.Earliest, r.LacksHead = true, int64(earliest), !remembers })
-	for {
+	for departs := s.head.Number > 0 && (alone != 0 || s.head.U < s.readyAt); ; {
 		var target fleet.Timestamp
 		select {
 		case <-ctx.Done():
@@ -67,17 +79,24 @@ func (s *session) applyAll(ctx context.Context, applier *apply.Applier, frames *
 		if err == nil {
 			err = s.awaitSecondCopy(ctx, target)
 		}
+		if departs = departs || sealed.Repaired; departs && err == nil {
+			err = s.Store.NoteDeparture(ctx, s.Server.Cluster, s.Server.Node, store.Departure{U: target, Digest: sealed.Digest})
+		}
 		if err != nil {
 			return err
 		}
 		books.note(sealed.Position, applier)
 		seat.tell(func(r *wire.Report) {
-			r.Seals = append(r.Seals, &wire.Seal{U: int64(target), Digest: sealed.Digest[:], Link: sealed.Link[:], Word: sealed.Word})
+			r.Seals = append(r.Seals, &wire.Seal{U: int64(target), Digest: sealed.Digest[:], Link: sealed.Link[:], Word: sealed.Word, Departs: departs})
 		})
-		if sealed.Held {
+		// The coordinator passes over a target if every node has sealed a later one.
+		if sealed.Held || departs {
 			if err := books.waitPublished(ctx, target); err != nil {
 				return err
 			}
+			departs = false
+		}
+		if sealed.Held {
 			if err := applier.Release(ctx); err != nil {
 				return err
 			}
@@ -139,11 +158,13 @@ type failure struct {
 	line  fleet.Timestamp // no batch can reach it
 	first bool            // the change that fails lies in the interval that it ends
 	table string          // the one whose rows are not what the primary had, if that is the cause
+
+	ofStatement bool // a schema change fails, and not a row
 }
 
 func locateFailure(err error, target fleet.Timestamp, grid fleet.Grid) failure {
 	if statement, ok := errors.AsType[*apply.FailedStatement](err); ok && statement.Committed != 0 {
-		return failure{line: grid.Ceil(statement.Committed), first: true}
+		return failure{line: grid.Ceil(statement.Committed), first: true, ofStatement: problem.Has(err, apply.SchemaChangeFailed)}
 	}
 	if met, ok := errors.AsType[*apply.Divergence](err); ok && met.Table != "" {
 		return failure{line: target, table: met.Shard + "." + met.Table}

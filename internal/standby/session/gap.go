@@ -107,7 +107,7 @@ func (s *session) isBehindHead(ctx context.Context) (bool, error) {
 
 // requireExpendable fails unless all that was promised on the strength of this node's tables and spools exists elsewhere:
 //
-//  1. The twin has every commit that this node has, as far as anything shows.
+//  1. The twin has every commit that this node has, undamaged, as far as anything shows.
 //  2. Nothing in the spools is secured and not yet published, unless a failover could not reach it anyway.
 //  3. The archive has the node's last sync point, which a failover needs for as long as the copy takes.
 //
@@ -122,6 +122,17 @@ func (s *session) requireExpendable(ctx context.Context, gap error) error {
 		return problem.New(NeedsRecopy, "cannot follow the twin, whose log had forked from the one that this node followed: %v", gap).
 			WithDetail("This node may hold the only copy of some commits, so it is left alone.").
 			WithHint(`To keep them, run "tidemark failover". `+toCopy, s.Server.Node)
+	}
+
+	var damaged *string
+	if err := s.conn.QueryRow(ctx, `
+		SELECT min(concat(m ->> 'shard', '.', m ->> 'table')) FROM tidemark.scans, jsonb_array_elements(mismatches) m
+		WHERE reign = $1 AND m ->> 'in' IN ('primary', 'both') AND EXISTS (SELECT FROM tidemark.batches)`, int64(s.role.Reign)).Scan(&damaged); err != nil {
+		return err
+	} else if damaged != nil {
+		return problem.New(NeedsRecopy, "cannot follow the twin without a new copy, which would take over its damaged table %s: %v", *damaged, gap).
+			WithDetail("This node may hold the only good copy of those rows, so it is left alone.").
+			WithHint("Save them first. "+toCopy, s.Server.Node)
 	}
 
 	s.Receiver.pause()

@@ -63,7 +63,8 @@ func (s *session) readHoldRules(ctx context.Context, q database.Querier) (rules 
 	var replicated bool
 	err = q.QueryRow(ctx, `SELECT pg_size_bytes(current_setting('max_slot_wal_keep_size')), current_setting('synchronous_standby_names') <> ''`).
 		Scan(&rules.keep, &replicated)
-	if replicated {
+	// Where the node has no other server, the setting names a subscriber or an archiver, from which the node cannot be brought back.
+	if replicated && len(s.Config.Cluster(s.Server.Cluster).Node(s.Server.Node).Servers) > 1 {
 		rules.onReplica = s.replica.through
 	}
 	return rules, err

@@ -16,11 +16,12 @@ func (s *session) passLostCopy(ctx context.Context) error {
 	if err != nil || from >= s.keptFrom(s.head) || s.role.CatchingUp {
 		return err // a second spool begins after the last copy, and a failover cannot ask the twin
 	}
-	outline, err := s.Archive.Outline(ctx, s.role)
-	at := fleet.Timestamp(outline.GetBatch().GetU())
-	if err != nil || at <= from || at > s.head.U {
+	outlines, err := s.Archive.Outlines(ctx, s.role)
+	outline := firstOutline(outlines, from+1, s.head.U)
+	if outline == nil {
 		return err
 	}
+	at := positionOf(outline).U
 	if err := s.replayUpTo(ctx, at); err != nil {
 		return err
 	}

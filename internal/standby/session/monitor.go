@@ -65,8 +65,8 @@ type Progress struct {
 	// refusals counts the batches since the last seal that the server has ended with an error, and refusal is the last one.
 	refusals int
 	refusal  error
-	// failedSalvages counts the attempts since the last copy.
-	failedSalvages int
+	// gaveUp says that a salvage has been given up since the last copy.
+	gaveUp bool
 
 	Sessions, Batches int64
 	Changes           map[string]int64 // by schema
@@ -108,8 +108,11 @@ func (m *Monitor) Progress() Progress {
 	var secured fleet.Timestamp
 	var alone string
 	if m.receiver != nil {
+		m.mu.Lock()
+		claimed := m.progress.MostSecured
+		m.mu.Unlock()
 		held = m.receiver.usable()
-		secured, alone = m.receiver.secured(held), m.receiver.securedAlone()
+		secured, alone = m.receiver.secured(held), m.receiver.securedAlone(held, claimed)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -159,21 +162,10 @@ func (m *Monitor) lastFailure() failure {
 	return m.progress.failure
 }
 
-func (m *Monitor) failedSalvages() int {
+func (m *Monitor) hasGivenUp() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.progress.failedSalvages
-}
-
-// noteFailedSalvage gives the new count. A final failure uses up all attempts.
-func (m *Monitor) noteFailedSalvage(final bool) int {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.progress.failedSalvages++
-	if final {
-		m.progress.failedSalvages = salvageAttempts
-	}
-	return m.progress.failedSalvages
+	return m.progress.gaveUp
 }
 
 // archiveAnswered ends a salvage's wait for the archive.

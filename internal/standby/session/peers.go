@@ -112,6 +112,26 @@ func (r *Receiver) secured(own spool.Holding) fleet.Timestamp {
 	return max(own.Final, min(own.Durable, max(elsewhere, seconds.Secured())))
 }
 
+// securedTwice is the part of secured that would outlive this machine. Unlike that, it takes neither a sync point nor this disk for enough.
+func (r *Receiver) securedTwice(own spool.Holding, secured fleet.Timestamp) fleet.Timestamp {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return min(secured, r.heldElsewhere(own))
+}
+
+// heldElsewhere is how far the node could be brought without this machine. It is called with the lock held.
+func (r *Receiver) heldElsewhere(own spool.Holding) fleet.Timestamp {
+	replicated := r.replicated(own)
+	elsewhere := max(replicated, r.standing().Secured())
+	for _, theirs := range r.peers {
+		// A replica's agent frees what is final even while its server is down, and the rest is then of no use there.
+		if theirs.Lineage == own.Lineage && replicated != 0 && theirs.Final <= replicated {
+			elsewhere = max(elsewhere, theirs.Durable)
+		}
+	}
+	return elsewhere
+}
+
 // whyAlone says why the leader's disk has to count by itself, or is empty. That is so for a node with no replica while a second spool would be
 // of no use, or takes nothing. A partner's mere silence is no such reason. It is called with the lock held.
 func (r *Receiver) whyAlone(seconds second.Standing) string {
@@ -127,10 +147,19 @@ func (r *Receiver) whyAlone(seconds second.Standing) string {
 	return ""
 }
 
-func (r *Receiver) securedAlone() string {
+// securedAlone is whyAlone for status, given the most that the node has claimed. What was counted from one disk is still on one when the
+// reason has passed, and a node's sync points may go on without its replica.
+func (r *Receiver) securedAlone(own spool.Holding, claimed fleet.Timestamp) string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.whyAlone(r.standing())
+	seconds, counted := r.standing(), max(own.Final, claimed)
+	if why := r.whyAlone(seconds); why != "" || r.leader != r.server.Name || own.Reign != r.reign {
+		return why
+	}
+	if counted <= max(own.Copy, r.alone, r.heldElsewhere(own)) || seconds.Secured() != 0 && seconds.Has(counted) {
+		return ""
+	}
+	return "no replica or partner is known to have its newest commits"
 }
 
 // Relay implements wire.SpoolServer.

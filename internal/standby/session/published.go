@@ -17,23 +17,36 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
 )
 
 // No coordinator adds up the digests of a batch that is sealed again at a published sync point. So the node does that itself, with
 // the digests that the other nodes have stored. It waits for a node that is away, as every new sync point does.
+//
+// Another node may have lost its digest too. But a digest follows from the one before and the stream, whose checksums are compared anyway,
+// unless a repair or a copy came between. So a node notes its digest in etcd before such a batch is published, and goes by those notes then.
+// etcd may have lost the notes. But the marker of such a batch says that some node has left one, and the node then refuses without its own.
 
 const (
 	partsPage    = 1000
 	partsTimeout = 5 * time.Second
 )
 
+const mendHint = `No sync point is published until this is mended. Make a server that has that sync point the node's leader, or run "tidemark recopy" for this node.`
+
 // withChecks gives each marker with a function that judges this node's digest at it.
 func (s *session) withChecks(ctx context.Context, markers []fleet.Marker) iter.Seq2[fleet.Marker, func(*history.Batch) error] {
 	return func(yield func(fleet.Marker, func(*history.Batch) error) bool) {
 		for page := range slices.Chunk(markers, partsPage) {
 			others, unanswered := s.askOtherParts(ctx, page)
+			var noted []store.Departure
+			if unanswered == nil && slices.ContainsFunc(page, others.lacks) {
+				noted, unanswered = s.Store.Departures(ctx, s.Server.Cluster, s.Server.Node)
+			}
 			for _, m := range page {
-				if !yield(m, func(own *history.Batch) error { return cmp.Or(unanswered, others.check(m, s.Server.Node, own)) }) {
+				if !yield(m, func(own *history.Batch) error {
+					return cmp.Or(unanswered, others.check(m, s.Server.Node, own, noted, s.role.FirstNumber))
+				}) {
 					return
 				}
 			}
@@ -44,16 +57,27 @@ func (s *session) withChecks(ctx context.Context, markers []fleet.Marker) iter.S
 // otherParts has the other nodes' digests and links, by U.
 type otherParts map[fleet.Timestamp]struct{ digests, links []checksum.Part }
 
-// check fails if a node's digest cannot be the one that went into a marker. It cannot tell if another node no longer has its own.
-func (p otherParts) check(m fleet.Marker, node fleet.NodeName, own *history.Batch) error {
+func (p otherParts) lacks(m fleet.Marker) bool { return len(p[m.U].digests) != m.Nodes-1 }
+
+// check fails if a node's digest cannot be the one that went into a marker. The notes of the markers up to rebuiltAt may be lost.
+func (p otherParts) check(m fleet.Marker, node fleet.NodeName, own *history.Batch, noted []store.Departure, rebuiltAt uint64) error {
 	links := append(slices.Clone(p[m.U].links), checksum.Part{Name: string(node), Digest: own.Link})
 	own.LinkInDoubt = checksum.RollUp(checksum.Chain, links) != m.Commits
 	parts := append(slices.Clone(p[m.U].digests), checksum.Part{Name: string(node), Digest: own.Digest})
-	if len(parts) != m.Nodes || checksum.RollUp(checksum.Fleet, parts) == m.Checksum {
+	fits := !own.Repaired
+	if !p.lacks(m) {
+		fits = checksum.RollUp(checksum.Fleet, parts) == m.Checksum
+	} else if i := slices.IndexFunc(noted, func(d store.Departure) bool { return d.U == m.U }); i >= 0 {
+		fits = noted[i].Digest == own.Digest
+	} else if m.Departs && m.Number <= rebuiltAt {
+		return problem.New(problem.Diverged, "cannot apply sync point %d again: nothing shows that this node's rows would give its published checksum", m.Number).
+			WithDetail("It follows a repair or a copy. Another node has lost it too, and etcd has been rebuilt since.").WithHint(mendHint)
+	}
+	if fits {
 		return nil
 	}
 	return problem.New(problem.Diverged, "cannot apply sync point %d again: this node's rows would not give its published checksum", m.Number).
-		WithHint(`No sync point is published until this is mended. Make a server that has that sync point the node's leader, or run "tidemark recopy" for this node.`)
+		WithHint(mendHint)
 }
 
 // askOtherParts fails if a node that does not answer may have a digest that is needed.

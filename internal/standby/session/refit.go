@@ -20,15 +20,17 @@ func positionOf(outline *wire.BaseManifest) fleet.Position {
 	return fleet.Position{U: fleet.Timestamp(outline.Batch.U), Resume: fleet.LSN(outline.Batch.Resume)}
 }
 
-// refit rewinds a copy to an outline, across schema changes. copied are the copy's definitions. It reports false, and has changed nothing,
-// if the twin has destroyed some of the outline's rows.
-func (s *session) refit(ctx context.Context, outline *wire.BaseManifest, copied map[change.TableID]change.Definition) (bool, error) {
+// refit rewinds a copy to an outline, across schema changes. copied are the copy's definitions, and discarded the ids that have ended
+// since the outline. If the twin has destroyed some of the outline's rows, it changes nothing, and gives the timestamp of that.
+func (s *session) refit(ctx context.Context, outline *wire.BaseManifest, copied map[change.TableID]change.Definition,
+	discarded []change.Generation) (fleet.Timestamp, error) {
 	then := history.State{Position: positionOf(outline), Contents: history.NewContents()}
 	if err := then.Advance(history.Batch{Full: true, Summary: outline.Batch.Summary}); err != nil {
-		return false, err
+		return 0, err
 	}
-	if destroyedAt, err := s.storeChangesSince(ctx, then, func(c change.SchemaChange) bool { return destroysRows(c, then.Contents) }); err != nil || destroyedAt != 0 {
-		return false, err
+	drops := func(c change.SchemaChange) bool { return dropsValues(c, then.Contents) }
+	if destroyedAt, err := s.storeChangesSince(ctx, then, newRewrites(then.Contents, discarded), drops); err != nil || destroyedAt != 0 {
+		return destroyedAt, err
 	}
 	s.Log.Warn("moving the copy's rows into an earlier schema, to salvage the sync points that have no base snapshot", "through", s.head.Number)
 	statements := s.term.Statements()
@@ -44,16 +46,11 @@ func (s *session) refit(ctx context.Context, outline *wire.BaseManifest, copied 
 	if err == nil {
 		err = initcopy.KeepSchema(ctx, s.conn, s.Server, then.Definitions)
 	}
-	return true, lastChance(err)
+	return 0, lastChance(err)
 }
 
-// destroysRows reports whether a statement does away with values that a node held, and does not log them.
-func destroysRows(c change.SchemaChange, held history.Contents) bool {
-	for _, generation := range c.Discarded {
-		if held.Tables[generation.ID].Rows > 0 {
-			return true
-		}
-	}
+// dropsValues reports whether a statement drops a column from rows that a node held, and does not log its values.
+func dropsValues(c change.SchemaChange, held history.Contents) bool {
 	for table := range c.UnloggedDrops {
 		if held.Tables[table].Rows > 0 {
 			return true

@@ -16,7 +16,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/primary/ship"
-	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/standby/apply"
 	"github.com/tidemark-db/tidemark/internal/standby/spool"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -28,10 +27,14 @@ import (
 // base snapshot.
 //
 // A schema change cannot be undone. If there was one, the rows are moved into the schema that the node left with its twin, its outline.
-// A statement that destroys rows without logging them cannot be passed at all.
+// A statement that destroys rows without logging them cannot be passed at all, so the rewind then goes to a later outline.
 
-// rewindStep is about how many bytes of changes are folded together.
-const rewindStep = 8 << 20
+const (
+	// rewindStep is about how many bytes of changes are folded together.
+	rewindStep = 8 << 20
+	// pairBytes is what a change takes beside its images.
+	pairBytes = 48
+)
 
 // rewindFile is empty. While it exists, the node's next copy is to be rewound.
 func (s *session) rewindFile() string {
@@ -79,11 +82,12 @@ func (s *session) rewindIfPlanned(ctx context.Context) error {
 		return os.Remove(s.rewindFile())
 	}
 	failure := s.rewind(ctx, copied)
-	mayPass := ctx.Err() != nil || problem.Has(failure, problem.Unreachable) || wire.Unanswered(failure)
-	if failure != nil && (mayPass || s.Monitor.noteFailedSalvage(isFinal(failure)) < salvageAttempts) {
-		return fmt.Errorf("could not rewind the copy to the sync points that the archive lacks: %w", failure)
+	if failure != nil {
+		if again := s.whyTryAgain(ctx, failure); again != nil {
+			return again
+		}
 	}
-	s.Monitor.update(func(p *Progress) { p.failedSalvages = 0 })
+	s.Monitor.update(func(p *Progress) { p.gaveUp = false })
 	if err := os.Remove(s.rewindFile()); err != nil {
 		return err
 	}
@@ -97,18 +101,19 @@ func (s *session) rewindIfPlanned(ctx context.Context) error {
 func (s *session) rewind(ctx context.Context, copied history.Batch) (err error) {
 	s.Receiver.pause()
 	s.Monitor.enter(Copying)
-	s.seconds = s.Receiver.keeper.Survey(ctx, s.role).Of(s.role.Reign)
+	s.surveyKeepers(ctx)
 	if s.head, err = s.lastHead(ctx); err != nil {
 		return err
 	}
-	outline, err := s.Archive.Outline(ctx, s.role)
+	outlines, err := s.Archive.Outlines(ctx, s.role)
 	if err != nil {
 		return err
 	}
 	from := s.keptFrom(s.head)
-	if at := fleet.Timestamp(outline.GetBatch().GetU()); at < from || at > s.head.U {
-		outline = nil
+	if err := s.awaitKeeperOf(outlines, from); err != nil {
+		return err
 	}
+	outline := firstOutline(outlines, from, s.head.U)
 	if err := s.storeMarkerBefore(ctx, from); err != nil {
 		return err
 	}
@@ -130,26 +135,35 @@ func (s *session) rewind(ctx context.Context, copied history.Batch) (err error) 
 		if state.Position = (fleet.Position{U: missed[0].U}); outline != nil {
 			state.Position, state.Link = positionOf(outline), fleet.DigestFrom(outline.Batch.Link)
 		}
-		if from, err = s.storeChangesSince(ctx, state, func(change.SchemaChange) bool { return true }); err != nil {
+		var discarded []change.Generation
+		if from, err = s.storeChangesSince(ctx, state, &rewrites{}, func(c change.SchemaChange) bool {
+			discarded = append(discarded, c.Discarded...)
+			return true
+		}); err != nil {
 			return err
 		} else if from == 0 {
 			return lastChance(s.undoTo(ctx, state, missed[0], outline))
 		}
 		if outline != nil {
-			if done, err := s.refit(ctx, outline, state.Definitions); err != nil || done {
+			destroyedAt, err := s.refit(ctx, outline, state.Definitions, discarded)
+			if err != nil || destroyedAt == 0 {
 				return err
 			}
-			outline = nil
+			if outline = firstOutline(outlines, destroyedAt, s.head.U); outline != nil {
+				from = positionOf(outline).U
+			}
 		}
 	}
 }
 
-// lastChance is for a failure after which another attempt would cost another copy.
-func lastChance(err error) error {
-	if err == nil {
-		return nil
+// firstOutline gives the oldest between two timestamps, or nil.
+func firstOutline(outlines []*wire.BaseManifest, from, through fleet.Timestamp) *wire.BaseManifest {
+	for _, outline := range outlines {
+		if u := positionOf(outline).U; from <= u && u <= through {
+			return outline
+		}
 	}
-	return fmt.Errorf("%w: %v", errUnsalvageable, err)
+	return nil
 }
 
 // storeMarkerBefore tells missedPoints where to look in the archive. The other nodes may have pruned the markers from u on long ago.
@@ -169,8 +183,9 @@ func (s *session) storeMarkerBefore(ctx context.Context, u fleet.Timestamp) erro
 }
 
 // storeChangesSince makes history of the commits above state.U that the copy holds, and takes them out of the state's sums if it has any. If there
-// are schema changes among them that stop it, it stores nothing, and gives the timestamp of the last.
-func (s *session) storeChangesSince(ctx context.Context, state history.State, stops func(change.SchemaChange) bool) (schemaChanged fleet.Timestamp, err error) {
+// are schema changes among them that stop it, or rewrites that cannot be reversed, it stores nothing, and gives the timestamp of the last.
+func (s *session) storeChangesSince(ctx context.Context, state history.State, rewritten *rewrites,
+	stops func(change.SchemaChange) bool) (schemaChanged fleet.Timestamp, err error) {
 	overlap, err := initcopy.Overlap(ctx, s.conn)
 	if err != nil {
 		return 0, err
@@ -187,23 +202,24 @@ func (s *session) storeChangesSince(ctx context.Context, state history.State, st
 		return 0, err
 	}
 	defer tx.Rollback(ctx)
-	kept := &keptChanges{tx: tx, term: s.term, state: state, u: s.role.Grid.Ceil(readyAt), pairs: map[change.TableID][]change.Pair{}}
-	err = s.streamAside(ctx, state.Position, kept.u, func(ctx context.Context, _ *spool.Spool, frames *spool.Reader) error {
-		read := func(visit func(*wire.Frame) error) error { return frames.Read(ctx, kept.u, visit) }
-		return apply.EachChange(read, func(r *change.Record) error {
-			switch at := r.Commit.Timestamp; {
-			case at <= state.U || at > readyAt:
-			case r.Kind == change.KindSchema:
-				statement, err := change.ParseSchemaChange(r.Schema)
-				if stops(statement) {
-					schemaChanged = max(schemaChanged, at)
-				}
-				return err
-			case schemaChanged == 0 && state.Definitions[r.Table].IsTable() && !copyLacks(r.Commit, r.Table):
-				return kept.add(ctx, r)
+	kept := &keptChanges{tx: tx, term: s.term, state: state, rewritten: rewritten, u: s.role.Grid.Ceil(readyAt), pairs: map[change.TableID][]change.Pair{}}
+	err = s.eachChangeAside(ctx, state.Position, kept.u, func(r *change.Record) error {
+		switch at := r.Commit.Timestamp; {
+		case at > readyAt:
+		case r.Kind == change.KindSchema:
+			statement, err := change.ParseSchemaChange(r.Schema)
+			if stops(statement) {
+				schemaChanged = max(schemaChanged, at)
 			}
-			return nil
-		})
+			rewritten.follow(statement, at, func(id change.TableID) bool { return copyLacks(r.Commit, id) })
+			return err
+		case schemaChanged != 0:
+		case rewritten.filling[r.Table] != nil:
+			return rewritten.takeRow(ctx, kept, r)
+		case state.Definitions[r.Table].IsTable() && !copyLacks(r.Commit, r.Table):
+			return kept.add(ctx, r.Commit, r.Table, change.Pair{Old: bytes.Clone(r.Row.Old), New: bytes.Clone(r.Row.New)})
+		}
+		return nil
 	})
 	if err != nil || schemaChanged != 0 {
 		return schemaChanged, err
@@ -211,7 +227,50 @@ func (s *session) storeChangesSince(ctx context.Context, state history.State, st
 	if err := errors.Join(kept.store(ctx), initcopy.BeginRewind(ctx, tx)); err != nil {
 		return 0, err
 	}
+	if at := rewritten.lastIrreversible(); at != 0 {
+		return at, nil
+	}
 	return 0, tx.Commit(ctx)
+}
+
+// eachChangeAside visits each change between a position and a U once. A second spool's last frames may hold commits above its last cut.
+// The next source sends those again, which would end a reader that has seen them. So each source gets a spool of its own, and counts only
+// up to that cut.
+func (s *session) eachChangeAside(ctx context.Context, at fleet.Position, through fleet.Timestamp, visit func(*change.Record) error) error {
+	for at.U < through {
+		end := through
+		if received := s.seconds.After(at.U).Received; received > at.U {
+			end = min(received, through)
+		}
+		if err := s.streamAside(ctx, at, end, func(ctx context.Context, _ *spool.Spool, frames *spool.Reader) (err error) {
+			at, err = eachChangeBetween(at, end, func(visit func(*wire.Frame) error) error { return frames.Read(ctx, end, visit) }, visit)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// eachChangeBetween leaves out what the frames hold beyond end, and gives the position there.
+func eachChangeBetween(from fleet.Position, end fleet.Timestamp, read func(func(*wire.Frame) error) error, visit func(*change.Record) error) (fleet.Position, error) {
+	reached := fleet.Position{U: end, Resume: from.Resume}
+	err := apply.EachChange(func(visit func(*wire.Frame) error) error {
+		return read(func(frame *wire.Frame) error {
+			for _, cut := range frame.Cuts {
+				if at := cut.Position.Value(); at.U <= end {
+					reached.Resume = max(reached.Resume, at.Resume)
+				}
+			}
+			return visit(frame)
+		})
+	}, func(r *change.Record) error {
+		if at := r.Commit.Timestamp; at <= from.U || at > end {
+			return nil
+		}
+		return visit(r)
+	})
+	return reached, err
 }
 
 // keptChanges stores changes as the history of one batch.
@@ -221,6 +280,8 @@ type keptChanges struct {
 	state history.State
 	u     fleet.Timestamp
 
+	rewritten *rewrites
+
 	step   int32
 	pairs  map[change.TableID][]change.Pair
 	bytes  int
@@ -228,15 +289,16 @@ type keptChanges struct {
 }
 
 // add ends a step inside a transaction only if it must, because the rows there may break a deferred constraint.
-func (k *keptChanges) add(ctx context.Context, r *change.Record) error {
-	if k.bytes >= rewindStep && r.Commit != k.commit || k.bytes >= 4*rewindStep {
+func (k *keptChanges) add(ctx context.Context, commit change.Commit, table change.TableID, row change.Pair) error {
+	if k.bytes >= rewindStep && commit != k.commit || k.bytes >= 4*rewindStep {
 		if err := k.store(ctx); err != nil {
 			return err
 		}
 	}
-	k.commit = r.Commit
-	k.bytes += len(r.Raw)
-	k.pairs[r.Table] = append(k.pairs[r.Table], change.Pair{Old: bytes.Clone(r.Row.Old), New: bytes.Clone(r.Row.New)})
+	k.commit = commit
+	k.bytes += pairBytes + len(row.Old) + len(row.New)
+	k.pairs[table] = append(k.pairs[table], row)
+	k.rewritten.count(table, row)
 	return nil
 }
 
@@ -245,6 +307,7 @@ func (k *keptChanges) store(ctx context.Context) error {
 	statements := k.term.Statements()
 	for table, pairs := range k.pairs {
 		delta := apply.Fold(pairs)
+		k.rewritten.takeBack(table, delta)
 		if k.state.Sums != nil {
 			effect := k.state.Sum(table).Blank()
 			if err := effect.Apply(delta); err != nil {
@@ -274,7 +337,7 @@ func (s *session) undoTo(ctx context.Context, state history.State, point fleet.M
 			}
 		}
 	} else if state.Digest() != fleet.DigestFrom(outline.Batch.Digest) {
-		return errors.New("the copy and the kept changes do not add up to the rows that the node had")
+		return fmt.Errorf("%w: the copy and the kept changes do not add up to the rows that the node had", errUnsalvageable)
 	}
 	if err := history.Undo(ctx, s.conn, s.term, state.U); err != nil {
 		return err

@@ -11,14 +11,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/archive/archiver"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
-	"github.com/tidemark-db/tidemark/internal/primary/ship"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/sealing"
 	"github.com/tidemark-db/tidemark/internal/standby/second"
 	"github.com/tidemark-db/tidemark/internal/standby/spool"
 	"github.com/tidemark-db/tidemark/internal/supervise"
@@ -35,58 +32,33 @@ import (
 //
 // It then follows as before. It is copied only if the salvage fails, or if the archive lacked its secrets, as one from before version 2.0 does.
 //
-// The whole fleet's sync points wait for the node meanwhile, so a salvage that cannot succeed is given up. One that only lacks the archive
-// or a partner waits for that, since the copy would destroy what it needs. An operator can end the wait.
+// The whole fleet's sync points wait for the node meanwhile, but a copy would destroy what the salvage needs. giveup.go says when it ends.
 
 const (
-	// salvageAttempts is how often one agent lets a salvage fail for another reason than a peer that is away.
-	salvageAttempts = 3
 	// missedTimeout bounds the search in other servers' tables for the markers that etcd no longer has.
 	missedTimeout = 20 * time.Second
 	// maxMissed bounds the markers that a node which has fallen back holds at once.
 	maxMissed = 100_000
 )
 
-// errUnsalvageable marks a failure that another attempt would meet again.
-var errUnsalvageable = errors.New("the sync points cannot be salvaged")
-
-func isFinal(err error) bool {
-	return errors.Is(err, errUnsalvageable) || problem.Has(err, problem.StreamGap) || problem.Has(err, ship.Forked)
-}
-
 // salvage runs in place of a copy that no operator has asked for, and reports whether the node has tables to follow with now. It fails only
 // if it should be tried again. The Receiver must be paused.
 func (s *session) salvage(ctx context.Context) (salvaged bool, err error) {
 	s.Receiver.setRefilling(true)
-	if s.Monitor.failedSalvages() < salvageAttempts {
+	if !s.Monitor.hasGivenUp() {
 		err = s.trySalvage(ctx)
 	}
-	// The twin's slot passes what a partner has. A copy would make that partner throw it away.
-	if problem.Has(err, problem.StreamGap) && s.silentKeeper != "" {
-		s.Monitor.update(func(p *Progress) { p.Copy = initcopy.Progress{} })
-		return false, problem.New(archiver.Awaited, "cannot salvage the sync points that the archive lacks yet: %s may have them, and does not answer", s.silentKeeper).
-			WithHint(`Start it, with an empty disk if its own is lost. To give those sync points up and copy the node now, run "tidemark recopy --node %s --accept-unarchived".`, s.Server.Node)
-	}
-	final := isFinal(err)
-	if problem.Has(err, archive.Unavailable) && !final {
-		return false, archiver.AwaitedBySalvage(s.Server.Node, err)
-	}
-	// A copy could not go on without such a peer either.
-	peerAway := problem.Has(err, problem.Unreachable) || wire.Unanswered(err) || problem.Has(err, archiver.Awaited)
 	if err != nil {
-		// A key can still be handed out, and sync points that are given up never come back.
-		if ctx.Err() != nil || peerAway && !final || problem.Has(err, sealing.KeyMissing) || s.role.CatchingUp {
-			return false, err
-		}
-		if s.Monitor.noteFailedSalvage(final) < salvageAttempts {
-			return false, fmt.Errorf("could not salvage the sync points that the archive lacks: %w", err)
+		if again := s.whyTryAgain(ctx, err); again != nil {
+			return false, again
 		}
 		s.Log.Error("the sync points that this node had not archived can never be restored", "error", err)
+		s.Monitor.update(func(p *Progress) { p.gaveUp = true })
 		if err := s.renewTerm(ctx); err != nil {
 			return false, err
 		}
 	}
-	salvaged, requested, err := initcopy.EndSalvage(ctx, s.conn, s.term, s.Monitor.failedSalvages() < salvageAttempts)
+	salvaged, requested, err := initcopy.EndSalvage(ctx, s.conn, s.term, !s.Monitor.hasGivenUp())
 	if err != nil {
 		return false, err
 	}
@@ -94,17 +66,23 @@ func (s *session) salvage(ctx context.Context) (salvaged bool, err error) {
 		return true, s.copyAsRequested(ctx)
 	}
 	if salvaged {
-		s.Monitor.update(func(p *Progress) { p.failedSalvages = 0 })
+		s.Monitor.update(func(p *Progress) { p.gaveUp = false })
 	}
 	return salvaged, nil
 }
 
-func (s *session) trySalvage(ctx context.Context) error {
+// surveyKeepers gives the second spools of all reigns.
+func (s *session) surveyKeepers(ctx context.Context) second.Sources {
 	surveyed := s.Receiver.keeper.Survey(ctx, s.role)
 	s.seconds, s.silentKeeper = surveyed.Of(s.role.Reign), ""
 	if i := slices.IndexFunc(surveyed, func(source second.Source) bool { return source.Silent }); i >= 0 {
 		s.silentKeeper = surveyed[i].Name
 	}
+	return surveyed
+}
+
+func (s *session) trySalvage(ctx context.Context) error {
+	surveyed := s.surveyKeepers(ctx)
 	if err := s.salvageArrears(ctx, surveyed); err != nil {
 		return err
 	}
@@ -143,6 +121,17 @@ func (s *session) restoreLastArchived(ctx context.Context) (bool, error) {
 	last, resume, err := s.Archive.Last(ctx, math.MaxUint64)
 	if err != nil {
 		return false, err
+	}
+	if s.silentKeeper != "" && s.Archive.Enabled() && !s.role.CatchingUp {
+		outlines, err := s.Archive.Outlines(ctx, s.role)
+		if err != nil && last.Number == 0 {
+			return false, err
+		}
+		if len(outlines) > 0 && positionOf(outlines[0]).U > last.U {
+			if err := s.awaitKeeperOf(outlines, s.keptFrom(head)); err != nil {
+				return false, err
+			}
+		}
 	}
 	s.Monitor.archiveAnswered()
 	if from := s.keptFrom(head); s.Archive.Enabled() && last.U < from && from < head.U {
@@ -234,7 +223,14 @@ func (s *session) replay(ctx context.Context, batch history.Batch, missed []flee
 	}
 	defer applier.Close()
 	return s.streamAside(ctx, state.Position, s.head.U, func(ctx context.Context, aside *spool.Spool, frames *spool.Reader) error {
+		begins, ends := state.U, s.seconds.After(state.U).Received
 		for m, approve := range s.withChecks(ctx, missed) {
+			// The next source takes back the commits above the last cut of the one before, so no batch may have begun with those.
+			for ; begins < ends && ends < m.U; begins, ends = ends, s.seconds.After(ends).Received {
+				if err := frames.WaitBeyond(ctx, ends); err != nil {
+					return err
+				}
+			}
 			sealed, err := applier.Through(ctx, frames, m.U, approve)
 			if err == nil && sealed.Held {
 				err = applier.Release(ctx)
@@ -286,7 +282,7 @@ func (s *session) fillAside(ctx context.Context, aside *spool.Spool, through fle
 		into := aside.Begin()
 		source := left.After(into.From.U)
 		if source.Reign == 0 && into.From.Resume == 0 {
-			return errors.New("no second spool answers, and the position in the twin's log is not known")
+			return errNoSource
 		} else if source.Reign == 0 {
 			return s.Receiver.receiveFromTwin(ctx, s.Config, s.role, into, nil)
 		}
@@ -297,7 +293,7 @@ func (s *session) fillAside(ctx context.Context, aside *spool.Spool, through fle
 			_ = supervise.Pause(ctx, drainEvery)
 		} else if err != nil {
 			s.Receiver.logFailedFetch(ctx, source.Name, err)
-			if wire.Unanswered(err) || errors.Is(err, second.ErrSilent) {
+			if wire.Unanswered(err) || problem.Has(err, problem.Unreachable) || errors.Is(err, second.ErrSilent) {
 				s.silentKeeper = source.Name
 			}
 			left = slices.DeleteFunc(left, func(other second.Source) bool { return other.Name == source.Name })
@@ -338,22 +334,23 @@ func (s *session) missedPoints(ctx context.Context, u fleet.Timestamp) (missed [
 	if err != nil {
 		return nil, err
 	}
+	from := max(last.Number, s.role.Base.Number) + 1
 	read := func(ctx context.Context, older ledger.Source) (err error) {
-		from := max(last.Number, s.role.Base.Number) + 1
 		missed, err = firstAbove(ctx, ledger.NewCursor(s.Store, older, from).OrLater(), s.head, u, maxMissed)
 		return err
 	}
-	// A failover cannot wait for servers that do not answer.
-	if !s.role.CatchingUp {
-		everywhere, cancel := context.WithTimeout(ctx, missedTimeout)
-		defer cancel()
-		var older ledger.Source = ledger.NewTables(s.Config)
-		if last.Number > 0 && len(s.seconds) > 0 { // the other nodes prune what they have archived
-			older = ledger.NewOlder(s.Config)
-		}
-		if read(everywhere, older) == nil {
-			return missed, nil
-		}
+	// A failover waits for other servers only if etcd no longer has all the markers.
+	if s.role.CatchingUp && read(ctx, s.Store) == nil && len(missed) > 0 && s.etcdHas(ctx, from) {
+		return missed, nil
+	}
+	everywhere, cancel := context.WithTimeout(ctx, missedTimeout)
+	defer cancel()
+	var older ledger.Source = ledger.NewTables(s.Config)
+	if last.Number > 0 && len(s.seconds) > 0 { // the other nodes prune what they have archived
+		older = ledger.NewOlder(s.Config)
+	}
+	if read(everywhere, older) == nil {
+		return missed, nil
 	}
 	err = read(ctx, s.Store)
 	if problem.Has(err, problem.NoSuchPoint) || problem.Has(err, problem.Corrupt) {
@@ -361,4 +358,9 @@ func (s *session) missedPoints(ctx context.Context, u fleet.Timestamp) (missed [
 		return missed, nil
 	}
 	return missed, err
+}
+
+func (s *session) etcdHas(ctx context.Context, number uint64) bool {
+	markers, err := s.Store.Markers(ctx, number, 1)
+	return err == nil && len(markers) > 0 && markers[0].IsFirstFrom(number)
 }

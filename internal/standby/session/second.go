@@ -46,10 +46,7 @@ func (r *Receiver) need(role fleet.Role) second.Need {
 	if r.confirm.copies != nil {
 		archived = r.confirm.copies()
 	}
-	var replicated fleet.Timestamp
-	if r.confirm.onReplica != nil && own.Final > max(own.Copy, r.alone) {
-		replicated = min(r.confirm.onReplica(), own.Final)
-	}
+	replicated := r.replicated(own)
 	needless := min(archived.Through, own.Final)
 	switch {
 	case !r.checked || r.disowned:
@@ -67,6 +64,14 @@ func (r *Receiver) need(role fleet.Role) second.Need {
 		Needless: max(needless, own.Copy, r.alone, role.Base.U), Grounded: max(archived.Restorable, replicated), Restore: archived.Restore,
 		Absent: r.refilling || own.Reign != role.Reign && !r.checked,
 	}
+}
+
+// replicated is the newest sync point that the synchronous replica is known to have flushed, or 0. It is called with the lock held.
+func (r *Receiver) replicated(own spool.Holding) fleet.Timestamp {
+	if r.confirm.onReplica == nil || own.Final <= max(own.Copy, r.alone) {
+		return 0
+	}
+	return min(r.confirm.onReplica(), own.Final)
 }
 
 // noteAlone says that no sync point has the node's batches up to u.
@@ -129,11 +134,12 @@ func (r *Receiver) logFailedFetch(ctx context.Context, source string, err error)
 // awaitSecondCopy comes between the seal of the batch at u and its report. It waits until a partner has received that batch's frames,
 // which as a rule it had before they were applied.
 //
-// If no partner takes them, the primary's log is the second copy, and the node waits while that is under strain. Only what has been
-// published counts for that, which the archive can take, so no batch waits for itself. A switchover does not wait for the archive,
-// and a failover not for a partner either.
+// A sync point counts as secured, so the node waits for partners that are silent, unless its replica has the batch. If they answer that
+// they take no more, the primary's log is the second copy, status says so, and the node waits while that log is under strain. Only what has been
+// published counts for that, which the archive can take, so no batch waits for itself. A switchover waits only for a partner that works,
+// and a failover for none.
 func (s *session) awaitSecondCopy(ctx context.Context, u fleet.Timestamp) error {
-	for !s.role.CatchingUp {
+	for began := time.Now(); !s.role.CatchingUp; {
 		partners := s.Receiver.secondSpools()
 		if partners.Has(u) || partners.Changed == nil && !s.Archive.Enabled() {
 			break
@@ -144,10 +150,20 @@ func (s *session) awaitSecondCopy(ctx context.Context, u fleet.Timestamp) error 
 			if s.Receiver.withHoldback(func(h *holdback) { urgent, why = h.strain(partners) }); urgent {
 				s.Archive.Hurry()
 			}
-			if why == nil || s.Store.Announced(s.role).Phase != fleet.Open {
+			unanswered := !partners.Refused && s.replica.through() < u
+			if why == nil && !unanswered || s.Store.Announced(s.role).Phase != fleet.Open {
 				break
 			}
-			s.Monitor.update(func(p *Progress) { p.Err = why })
+			if why == nil && time.Since(began) > stuckAfter {
+				why = problem.New(archiver.Awaited, "sync points wait for a second machine, since %w", partners.Trouble).
+					WithHint("Check the way from this agent to the other agents and the coordinators of its cluster, and their state_dir.")
+			}
+			if why != nil {
+				s.Monitor.update(func(p *Progress) { p.Err = why })
+			}
+			if err := s.awaitReplica(ctx, u); err != nil { // it may return before a partner does
+				return err
+			}
 		}
 		select {
 		case <-ctx.Done():

@@ -57,7 +57,8 @@ func (r *Receiver) reportSecured(ctx context.Context, cfg *config.Config, role f
 	return coordinator.Reporter{Config: cfg, Store: r.store, Transport: r.transport, Log: r.log, Changes: changes}.Run(ctx, role, func() *wire.Secured {
 		through, earliest := r.claim()
 		r.monitor.update(func(p *Progress) { p.MostSecured = max(p.MostSecured, through) })
-		return &wire.Secured{Node: string(r.server.Node), Earliest: int64(earliest), Through: int64(through)}
+		twice := r.securedTwice(r.spool.Holding(), through)
+		return &wire.Secured{Node: string(r.server.Node), Earliest: int64(earliest), Through: int64(through), Twice: int64(twice)}
 	})
 }
 

@@ -17,7 +17,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/archive/archiver"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
@@ -65,9 +64,15 @@ type Archive interface {
 	Hurry()
 	// AnnounceNeed tells etcd whether the node's history still needs a base snapshot.
 	AnnounceNeed(ctx context.Context, conn *pgx.Conn, role fleet.Role, alone fleet.Timestamp) error
-	// Outline gives the schema and the books that such a node has left with its twin, or nil. RestoreOutline takes the node there.
-	Outline(ctx context.Context, role fleet.Role) (*wire.BaseManifest, error)
+	// Outlines gives the schemas and the books that such a node has left with its twin, the oldest first. OutlineBatch adds one if a
+	// batch needs it, and RestoreOutline takes the node to one.
+	Outlines(ctx context.Context, role fleet.Role) ([]*wire.BaseManifest, error)
+	OutlineBatch(ctx context.Context, conn *pgx.Conn, role fleet.Role, after, u fleet.Timestamp) error
 	RestoreOutline(ctx context.Context, conn *pgx.Conn, term history.Term, outline *wire.BaseManifest, contents history.Contents, near fleet.Marker) error
+	// KeepHandChanges notes the schema for the next base snapshot, if an operator has changed it by hand. RequireHandChangesKept fails if
+	// that is due.
+	KeepHandChanges(ctx context.Context, q database.Querier, hasFailed bool) error
+	RequireHandChangesKept(ctx context.Context, q database.Querier) error
 	// InOutbox reports whether a segment with this sync point waits on this machine for the archive.
 	InOutbox(ctx context.Context, number uint64) bool
 	// Flush waits a little for all that is published to be archived.
@@ -132,6 +137,14 @@ func Run(ctx context.Context, env Env, role fleet.Role) (err error) {
 	}
 	if err := s.primeSpool(ctx); err != nil {
 		return err
+	}
+	if !role.CatchingUp {
+		// A statement asks for the dump itself once it passes. Until then, the change by hand may be just what is in its way.
+		failed := env.Monitor.lastFailure()
+		// The base snapshot makes a dump of its own if this fails, so the stream need not wait.
+		if err := env.Archive.KeepHandChanges(ctx, s.conn, failed.line != 0 && !failed.ofStatement); err != nil && ctx.Err() == nil {
+			env.Log.Warn("could not dump the schema after a change by hand", "error", err)
+		}
 	}
 	for {
 		ended := s.follow(ctx)
@@ -302,9 +315,8 @@ func (s *session) copyAsRequested(ctx context.Context) error {
 			return err
 		}
 	}
-	// An operator may have ordered this copy because the node is damaged, so only a lack of room holds it back.
 	err = s.Archive.Preserve(ctx, s.role, 0)
-	if problem.Has(err, archive.NoOutbox) && !accepted {
+	if err != nil && !accepted {
 		return err
 	}
 	if err != nil && ctx.Err() == nil {
@@ -343,7 +355,7 @@ func (s *session) copy(ctx context.Context, mayReplace func(context.Context) err
 	if err == nil {
 		s.Monitor.update(func(m *Progress) {
 			m.CopyErr = nil
-			m.failedSalvages = 0
+			m.gaveUp = false
 		})
 	}
 	return err

@@ -1,6 +1,13 @@
 package spool
 
-import "syscall"
+import (
+	"context"
+	"syscall"
+	"time"
+)
+
+// lookEvery is how often a stream that waits for room looks at the disk.
+const lookEvery = 250 * time.Millisecond
 
 // mostKeptFree is the room that a spool leaves on its disk, for a batch that has to pass through it. It is several files.
 const mostKeptFree = 8 * usualSegmentBytes
@@ -16,6 +23,17 @@ func (s *Spool) fitDisk() {
 	}
 	room := s.bytes + free
 	s.limit = max(1, min(s.allowed, room-min(room/2, mostKeptFree), room/max(s.diskShare, 1)))
+}
+
+// awaitRoom is waitUntil for a stream that has no room. Somebody else may free some on the disk, and nothing tells the spool of that.
+// So the wait also ends after lookEvery, with the result false.
+func (s *Spool) awaitRoom(ctx context.Context, condition func() bool) (bool, error) {
+	bounded, cancel := context.WithTimeout(ctx, lookEvery)
+	defer cancel()
+	if s.waitUntil(bounded, condition) == nil {
+		return true, nil
+	}
+	return false, context.Cause(ctx)
 }
 
 // IsAtLimit reports whether the spool is full although its disk has refused nothing.

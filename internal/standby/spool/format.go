@@ -20,7 +20,7 @@ func (s *segment) readHeader() (*wire.SegmentHeader, error) {
 		return nil, nil
 	}
 	header := &wire.SegmentHeader{}
-	if proto.Unmarshal(record[recordPrefix:], header) != nil || header.Format > release.Format || len(header.ProtoReflect().GetUnknown()) > 0 {
+	if proto.Unmarshal(record[recordPrefix:], header) != nil || header.Format > release.FileFormat || len(header.ProtoReflect().GetUnknown()) > 0 {
 		return nil, problem.Newer(s.file.Name())
 	}
 	s.end = int64(len(record))

@@ -14,10 +14,10 @@ import (
 )
 
 func TestAFileOfALaterReleaseIsLeftAsItIs(t *testing.T) {
-	extended := &wire.SegmentHeader{Format: release.Format}
+	extended := &wire.SegmentHeader{Format: release.FileFormat}
 	extended.ProtoReflect().SetUnknown([]byte{15 << 3, 1})
 	for name, header := range map[string]proto.Message{
-		"a higher format":  &wire.SegmentHeader{Format: release.Format + 1},
+		"a higher format":  &wire.SegmentHeader{Format: release.FileFormat + 1},
 		"an unknown field": extended,
 		"another message":  wrapperspb.String("no lineage"),
 	} {

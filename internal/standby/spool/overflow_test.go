@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -116,4 +118,26 @@ func TestASpoolIsNotFullWhileItHasRoom(t *testing.T) {
 			t.Fatalf("reading through %v stopped before %d: %v", through, next, err)
 		}
 	}
+}
+
+// Nothing else wakes the stream while sync points are held.
+func TestASpoolNoticesThatItsDiskHasRoomAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var free atomic.Int64
+		s := create(t, 4<<30)
+		s.freeRoom = func(string) (int64, bool) { return free.Load(), true }
+		appended := appendAll(t, s, frame(1, 5, 5, 10), frame(2, 15, 15, 20))
+		if synctest.Wait(); !s.Holding().Full || s.Holding().Received != 10 {
+			t.Fatalf("on a full disk the spool has %+v", s.Holding())
+		}
+		free.Store(1 << 30)
+		select {
+		case <-appended:
+		case <-time.After(time.Hour):
+			t.Fatal("the stream still waits")
+		}
+		if s.Holding().Full || s.Holding().Received != 20 {
+			t.Fatalf("with room on the disk the spool has %+v", s.Holding())
+		}
+	})
 }

@@ -130,6 +130,11 @@ func (s *Spool) Holding() Holding {
 	return Holding{s.lineage, s.final.U, max(s.durable, s.final.U), s.last.U, s.bytes, s.weight, s.full() || s.diskFull}
 }
 
+// reviewOverflow lets cuts be made durable again once the spool is within its limit, and has all its frames.
+func (s *Spool) reviewOverflow() {
+	s.overflowing = s.overflowing && (s.full() || s.holes > 0)
+}
+
 func (s *Spool) full() bool {
 	return s.bytes >= s.limit || len(s.index) >= s.maxEntries || len(s.segments) >= maxOpenFiles
 }
@@ -157,7 +162,7 @@ func (s *Spool) release(lineage Lineage, at fleet.Position) {
 	if s.shed > 0 && s.reader != nil && s.reader.through <= s.final.U {
 		s.cutBack(s.firstHole())
 	}
-	s.overflowing = s.overflowing && (s.full() || s.holes > 0)
+	s.reviewOverflow()
 }
 
 func (s *Spool) freeSpent() {

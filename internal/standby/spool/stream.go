@@ -58,14 +58,15 @@ func (t *Stream) Append(ctx context.Context, frame *wire.Frame) error {
 	if err := s.requireEarlierPieces(frame); s.stream == t && err != nil {
 		return err
 	}
-	if s.full() {
-		s.fitDisk()
-	}
-	if s.full() {
-		s.reader.offerAhead()
-	}
-	if err := s.waitUntil(ctx, func() bool { return s.stream != t || !s.full() || s.reader.isStarved() || s.isClogged() }); err != nil {
-		return err
+	for mayGoOn := !s.full(); !mayGoOn; {
+		if s.fitDisk(); s.full() {
+			s.reader.offerAhead()
+		}
+		var err error
+		mayGoOn, err = s.awaitRoom(ctx, func() bool { return s.stream != t || !s.full() || s.reader.isStarved() || s.isClogged() })
+		if err != nil {
+			return err
+		}
 	}
 	if s.stream == t && s.full() && (len(s.open) > 0 || frame.Piece != nil) {
 		return s.refusePieces()
@@ -77,6 +78,7 @@ func (t *Stream) Append(ctx context.Context, frame *wire.Frame) error {
 		}
 		s.dropFrames(s.bytes >= s.limit+max(s.limit, leastOverflow))
 	}
+	s.reviewOverflow()
 	defer func() { s.diskFull = false }()
 	for s.stream == t {
 		err := t.write(frame)
@@ -91,10 +93,13 @@ func (t *Stream) Append(ctx context.Context, frame *wire.Frame) error {
 		s.diskFull = true
 		s.freeSpent()
 		s.reader.offerAhead()
-		if err := s.waitUntil(ctx, func() bool {
+		hasChanged, waitErr := s.awaitRoom(ctx, func() bool {
 			return s.stream != t || s.freed > before || len(s.index) == 0 || s.reader.isStarved() || s.isClogged()
-		}); err != nil {
-			return err
+		})
+		if waitErr != nil {
+			return waitErr
+		} else if !hasChanged {
+			continue // only another write can tell whether the disk has room again
 		}
 		if s.stream == t && s.freed == before && len(s.open) > 0 {
 			return s.refusePieces()
@@ -175,7 +180,7 @@ func (t *Stream) startSegment(frame *wire.Frame) (location, error) {
 	s := t.spool
 	header := &wire.SegmentHeader{
 		Lineage: NewLineage(s.lineage), From: wire.NewPosition(s.last), OpensStream: !t.opened, Floor: int64(max(s.highest, s.last.U)),
-		Format: release.Format,
+		Format: release.FileFormat,
 	}
 	if n := len(s.segments); n > 0 {
 		header.Previous, header.PreviousSize = s.segments[n-1].number, s.segments[n-1].end

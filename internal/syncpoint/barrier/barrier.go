@@ -63,9 +63,10 @@ type Report struct {
 
 // Seal says that a node has durably applied exactly up to U.
 type Seal struct {
-	U      fleet.Timestamp
-	Digest fleet.Digest
-	Link   fleet.Digest // of the chain of its commits
+	U       fleet.Timestamp
+	Digest  fleet.Digest
+	Link    fleet.Digest // of the chain of its commits
+	Departs bool         // see fleet.Marker
 }
 
 // Orders are for nodes that have been welcomed.
@@ -79,6 +80,7 @@ type Proposal struct {
 	U        fleet.Timestamp
 	Checksum fleet.Digest
 	Commits  fleet.Digest
+	Departs  bool
 }
 
 // Effects are to be carried out in the order of their fields.
@@ -268,9 +270,11 @@ func (b *Barrier) propose() *Proposal {
 // proposal adds up the seals of a complete target.
 func (t target) proposal() *Proposal {
 	var digests, links []checksum.Part
+	var departs bool
 	for node, seal := range t.seals {
+		departs = departs || seal.Departs
 		digests = append(digests, checksum.Part{Name: string(node), Digest: seal.Digest})
 		links = append(links, checksum.Part{Name: string(node), Digest: seal.Link})
 	}
-	return &Proposal{t.u, checksum.RollUp(checksum.Fleet, digests), checksum.RollUp(checksum.Chain, links)}
+	return &Proposal{t.u, checksum.RollUp(checksum.Fleet, digests), checksum.RollUp(checksum.Chain, links), departs}
 }

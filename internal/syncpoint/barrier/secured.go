@@ -7,6 +7,8 @@ type Secured struct {
 	// Earliest is the lowest target that the node can apply up to exactly. It is just above the ledger's head, except after an
 	// initial copy, which leaves the node somewhere beyond. Until that place is known, it is the end of time.
 	Earliest, Through fleet.Timestamp
+	// Twice is the part of Through that would outlive the machine of the node's leader.
+	Twice fleet.Timestamp
 }
 
 // Watermark is the highest timestamp up to which every one of the nodes could apply what it holds, or 0 if there is none.

@@ -116,6 +116,7 @@ func (c *Coordinator) publish(ctx context.Context, authority store.Authority) er
 		}
 		if !authority.Role.CatchingUp {
 			go r.keepSecured(ctx)
+			go r.keepSecuredTwice(ctx)
 		}
 		err = r.run()
 	}

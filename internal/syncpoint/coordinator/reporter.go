@@ -55,14 +55,14 @@ func (r Reporter) report(ctx context.Context, role fleet.Role, to string, claim 
 	if err != nil {
 		return wire.FromStatus(err)
 	}
-	sent, sentAt := int64(0), time.Time{}
+	sent, sentAt := &wire.Secured{}, time.Time{}
 	for tick := time.Tick(claimEvery); ; {
 		var here, elsewhere <-chan struct{}
 		if r.Store.Awaited() {
 			here, elsewhere = r.Changes()
 		}
-		if report := claim(); report.Through != sent || time.Since(sentAt) >= repeatEvery {
-			sent, sentAt, report.Reign = report.Through, time.Now(), uint64(role.Reign)
+		if report := claim(); report.Through != sent.Through || report.Twice != sent.Twice || time.Since(sentAt) >= repeatEvery {
+			sent, sentAt, report.Reign = report, time.Now(), uint64(role.Reign)
 			if stream.Send(report) != nil {
 				break
 			}

@@ -166,7 +166,7 @@ func (r *round) report(a *attendee, m *wire.Report) {
 		Copied: m.Copied, Earliest: fleet.Timestamp(m.Earliest), Received: fleet.Timestamp(m.Received), Offer: fleet.Timestamp(m.Offer),
 	}}
 	for _, seal := range m.Seals {
-		event.Seals = append(event.Seals, barrier.Seal{U: fleet.Timestamp(seal.U), Digest: fleet.DigestFrom(seal.Digest), Link: fleet.DigestFrom(seal.Link)})
+		event.Seals = append(event.Seals, barrier.Seal{U: fleet.Timestamp(seal.U), Digest: fleet.DigestFrom(seal.Digest), Link: fleet.DigestFrom(seal.Link), Departs: seal.Departs})
 	}
 	r.step(event)
 }
@@ -208,6 +208,7 @@ func (r *round) step(event barrier.Event) {
 	if p := out.Publish; p != nil {
 		role := r.authority.Role
 		r.tail = role.MarkerAfter(r.tail, p.U, len(role.Nodes), p.Checksum, p.Commits, r.now()).NumberedFrom(r.firstNumber(p.U))
+		r.tail.Departs = p.Departs && role.Upgraded()
 		r.propose(r.tail)
 	}
 }

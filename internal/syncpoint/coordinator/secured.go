@@ -31,21 +31,21 @@ type holdings struct {
 	reported  chan struct{} // see news
 }
 
-// news gives a channel that holds a token after each report.
+// news gives a channel that is closed at the next report.
 func (h *holdings) news() <-chan struct{} {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.reported == nil {
-		h.reported = make(chan struct{}, 1)
+		h.reported = make(chan struct{})
 	}
 	return h.reported
 }
 
 // announce is called with the lock held.
 func (h *holdings) announce() {
-	select {
-	case h.reported <- struct{}{}:
-	default:
+	if h.reported != nil {
+		close(h.reported)
+		h.reported = nil
 	}
 }
 
@@ -163,7 +163,7 @@ func (c *Coordinator) Secure(stream wire.Barrier_SecureServer) error {
 
 		var counted bool
 		if through := fleet.Timestamp(report.Through); !report.StandsIn {
-			counted = r.holdings.set(node, number, barrier.Secured{Earliest: fleet.Timestamp(report.Earliest), Through: through})
+			counted = r.holdings.set(node, number, barrier.Secured{Earliest: fleet.Timestamp(report.Earliest), Through: through, Twice: fleet.Timestamp(report.Twice)})
 		} else if err := words.Require(through, report.Word); err != nil {
 			return err
 		} else {

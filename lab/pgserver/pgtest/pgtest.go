@@ -34,8 +34,14 @@ type Server struct {
 // Signal sends one to the postmaster alone.
 func (s *Server) Signal(signal syscall.Signal) { Must(s.t, s.postmaster.Process.Signal(signal)) }
 
+// BinVariable names, by its absolute path, a folder that "make beside" has filled for another version of PostgreSQL.
+const BinVariable = "TIDEMARK_TEST_BIN"
+
 // BinDir is where "make build" leaves the programs and the extension.
 func BinDir() string {
+	if dir := os.Getenv(BinVariable); dir != "" {
+		return dir
+	}
 	_, file, _, _ := runtime.Caller(0)
 	return filepath.Join(filepath.Dir(file), "..", "..", "..", "bin")
 }
@@ -43,12 +49,17 @@ func BinDir() string {
 // New gives a server with a folder name and a port, but no data. Start suits most tests.
 func New(t testing.TB) *Server {
 	t.Helper()
+	return newFrom(t, BinDir())
+}
+
+func newFrom(t testing.TB, binDir string) *Server {
+	t.Helper()
 	// Not t.TempDir: the server's user must be able to reach it.
 	dir, err := os.MkdirTemp(Scratch(), "tidemark-test-")
 	Must(t, err)
 	t.Cleanup(func() { os.RemoveAll(dir) })
 	Must(t, os.Chmod(dir, 0o755))
-	install, err := pgserver.NewInstall(filepath.Join(BinDir(), "extension"), filepath.Join(dir, "install"))
+	install, err := pgserver.NewInstall(filepath.Join(binDir, "extension"), filepath.Join(dir, "install"))
 	Must(t, err)
 	Must(t, install.Own(dir))
 	s := &Server{Server: pgserver.Server{Install: install, Dir: filepath.Join(dir, "data"), Port: FreePort(t)}, t: t}
@@ -84,7 +95,13 @@ func (s *Server) Init(more ...string) error {
 // Start gives a running server in which the extension is created but not enrolled.
 func Start(t testing.TB, settings ...string) *Server {
 	t.Helper()
-	s := New(t)
+	return StartFrom(t, BinDir(), settings...)
+}
+
+// StartFrom is Start with the version of PostgreSQL that a build is for.
+func StartFrom(t testing.TB, binDir string, settings ...string) *Server {
+	t.Helper()
+	s := newFrom(t, binDir)
 	Must(t, s.Init())
 	Must(t, s.Configure(s.Install.Settings...))
 	Must(t, s.Configure("shared_buffers = 32MB"))

@@ -25,11 +25,29 @@ function leases(nodes, length) {
   return [el("span", { class: "gauge" }, el("i", { style: { width: `${(100 * shortest) / length}%` } })), `${span(shortest)} of ${span(length)}, at least`];
 }
 
-function failover({ point, failover_ready, failover_cost_ms, objections, primary_state, automatic_failover: { enabled, withheld } }) {
-  const later = primary_state === "lost" ? ", and any after the last renewal" : "";
+// The cost holds only if every node of the standby can catch up. One that is away and is not replaced holds a failover at the newest sync point.
+function loss({ point, failover_cost_ms, primary_state, refills, age_ms, secured_age_ms }, leaseMs) {
+  if (!point || failover_cost_ms === null) return [unknown()];
+  const later = primary_state === "lost" ? `, and of up to ${span(leaseMs)} after the last renewal` : "";
+  const away = refills?.map((refill) => refill.node).join(", ");
+  return [`the commits of up to ${span(failover_cost_ms)}${later}`,
+    away && el("span", { class: "bad" }, `. That needs ${away} to return, or an empty server in its place. Otherwise it is those of ${span(failover_cost_ms + age_ms - secured_age_ms)}`)];
+}
+
+const objection = ({ reason, flag }) => (flag ? `${reason} (${flag})` : reason);
+
+// The report says whether a failover would be ready if the primary were lost. In a stall that must not read as advice to leave a living one.
+function readiness({ failover_ready, objections, primary, primary_state, age_ms }, lateMs) {
+  if (!failover_ready) return el("span", { class: "warn" }, `not ready: ${(objections ?? []).map(objection).join(" ")}`);
+  if (primary_state === "alive" && age_ms > lateMs) return el("span", { class: "warn" }, `ready only if ${primary} is lost, and it is alive`);
+  return el("span", { class: "good" }, "ready");
+}
+
+function failover(report, leaseMs, lateMs) {
+  const { enabled, withheld } = report.automatic_failover;
   return [
-    ["Would lose", point && failover_cost_ms !== null ? `the commits of up to ${span(failover_cost_ms)}${later}` : unknown()],
-    ["Failover", failover_ready ? el("span", { class: "good" }, "ready") : el("span", { class: "warn" }, `not ready: ${(objections ?? []).map((o) => o.code).join(", ")}`)],
+    ["Would lose", ...loss(report, leaseMs)],
+    ["Failover", readiness(report, lateMs)],
     ["Automatic", withheld ? el("span", { class: "bad" }, `withheld: ${withheld.map((o) => o.reason).join(" ")}`) : enabled ? "on" : "off"],
   ];
 }
@@ -52,8 +70,8 @@ function drawRoles({ report, lease_ms, late_ms }) {
       ["etcd", outOf(report.etcd_answering, report.etcd_members, "members answer")],
       ["Sync point", report.point ? number(report.point) : report.hearsay ? unknown() : "none yet", report.coordinator && `, by ${report.coordinator}`],
       ["Secured", report.point ? el("span", { class: report.secured_age_ms > late_ms ? "bad" : "" }, `up to ${span(report.secured_age_ms)} ago`) : report.hearsay ? unknown() : "nothing yet",
-        report.catch_up_ms >= 1000 && `, about ${span(report.catch_up_ms)} to apply`],
-      ...failover(report),
+        report.catch_up_ms >= 1000 && `, about ${span(report.catch_up_ms)} to ${report.refills ? "fill an empty server" : "apply"}`],
+      ...failover(report, lease_ms, late_ms),
     ]));
 }
 
@@ -72,6 +90,7 @@ function drawStale(why) {
 function draw() {
   if (!state?.report) return;
   if (state.stale_ms > oldAfterMs) return drawStale(`the console has not finished a look at the fleet for ${span(state.stale_ms)}`);
+  if (state.overtaken) return drawStale("sync points have stopped since the last look at the fleet, and the next has not ended");
   show("deployment", state.report.deployment);
   show("clock", `${utc(state.report.at)} UTC`);
   for (const part of [drawRoles, drawChart, drawMap, drawFocus, drawPoints, drawHandoffs]) part(state);

@@ -40,8 +40,9 @@ export const number = (n) => n.toLocaleString("en-US");
 
 export const counted = (n, noun) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
 
+// The two ends of a span may come from different clocks, or have been read in the other order.
 export function span(ms) {
-  if (ms < 1000) return `${Math.round(ms)} ms`;
+  if (ms < 1000) return `${Math.max(0, Math.round(ms))} ms`;
   if (ms < 100_000) return `${+(ms / 1000).toFixed(1)} s`;
   return ms < 6_000_000 ? `${Math.round(ms / 60_000)} min` : `${+(ms / 3_600_000).toFixed(1)} h`;
 }

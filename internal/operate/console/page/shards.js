@@ -54,7 +54,7 @@ export function drawMap({ report, rates, rates_are_old }) {
   }
   const shards = report.nodes.reduce((n, node) => n + node.shards.length, 0);
   const unlisted = report.nodes.some((node) => !node.shards.length && node.writable === null && isSilent(node));
-  show("shard-count", `${unlisted ? "at least " : ""}${number(shards)} on ${counted(report.nodes.length, "node")}`,
+  show("shard-count", !report.epoch ? unknown() : `${unlisted ? "at least " : ""}${number(shards)} on ${counted(report.nodes.length, "node")}`,
     all.length > 0 && `, applying ${number(all.reduce((a, b) => a + b, 0))} changes/s${rates_are_old ? " when last seen moving" : ""}`);
   show("ramp-range", busiest ? `up to ${number(busiest)} changes/s` : "changes/s");
 }
@@ -85,6 +85,9 @@ function describe(report, node) {
 function unhindered(report, late_ms, node, picked) {
   if (!report.point || report.age_ms > late_ms || report.phase !== "open") {
     return [el("p", { class: "who warn" }, picked && report.holding_back.length ? "Waiting for other nodes" : "No fresh sync point"), el("p", {}, `${report.summary}.`)];
+  }
+  if (node && isSilent(node)) {
+    return [el("p", { class: "who warn" }, "Not known"), el("p", {}, `The newest sync point is fresh, but the standby of ${node.name} has not said what it is doing.`)];
   }
   return [
     el("p", { class: "who good" }, picked ? "Keeping up" : "Nothing"),

@@ -1,0 +1,113 @@
+package client_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+// startNodes gives a client of one server for each name. The first has the table shard_x.t.
+func startNodes(t *testing.T, names ...string) (c *client.Client, servers []*pgtest.Server) {
+	t.Parallel()
+	config := client.Config{Patience: pgtest.Patience}
+	for _, node := range names {
+		s := pgtest.Start(t, "tidemark.stall_timeout = 2min")
+		s.Exec(`SELECT tidemark.enrol('d', 'east', $1, 'primary', 1, 'shard_*', '{}')`, node)
+		s.Exec(`SELECT tidemark.grant_lease(tidemark.begin_lease(), 1, 600000, 20000)`)
+		config.Servers = append(config.Servers, client.Server{Node: node, Conninfo: s.Conninfo("postgres")})
+		servers = append(servers, s)
+	}
+	servers[0].Exec("CREATE SCHEMA shard_x; CREATE TABLE shard_x.t (a int, reference text)")
+	c, err := client.New(config)
+	pgtest.Must(t, err)
+	t.Cleanup(c.Close)
+	return c, servers
+}
+
+func TestAShardIsFoundThoughItsFormerNodeTakesNoWrites(t *testing.T) {
+	c, servers := startNodes(t, "a", "b")
+	_, err := c.Commit(t.Context(), insert("shard_x", 1))
+	pgtest.Must(t, err)
+	servers[0].Exec("DROP SCHEMA shard_x CASCADE")
+	servers[1].Exec("CREATE SCHEMA shard_x; CREATE TABLE shard_x.t (a int)")
+	servers[0].Exec(`SELECT tidemark.drain(1)`)
+	if got, err := c.Commit(t.Context(), insert("shard_x", 2)); err != nil || got.Node != "b" {
+		t.Fatalf("want a commit on b, got %+v: %v", got, err)
+	}
+}
+
+func TestAStatementIsPreparedAnewAfterItsColumnChangesType(t *testing.T) {
+	c, servers := startNodes(t, "a")
+	pay := func() error {
+		batch := &pgx.Batch{}
+		batch.Queue("INSERT INTO shard_x.t (reference) VALUES ($1)", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11")
+		_, err := c.Commit(t.Context(), client.Part{Shard: "shard_x", Batch: batch})
+		return err
+	}
+	pgtest.Must(t, pay())
+	servers[0].Exec("ALTER TABLE shard_x.t ALTER reference TYPE uuid USING reference::uuid")
+	pgtest.Must(t, pay())
+	servers[0].Exec(`CREATE FUNCTION fail() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE datatype_mismatch; END';
+		CREATE TRIGGER fail BEFORE INSERT ON shard_x.t EXECUTE FUNCTION fail()`)
+	if err := pay(); database.ServerError(err).Code != "42804" {
+		t.Errorf("a statement that fails however it is prepared gave %v", err)
+	}
+}
+
+// The server takes the former type without complaint, so no error shows that the statement is outdated.
+func TestAWidenedColumnGetsTheWholeValue(t *testing.T) {
+	c, servers := startNodes(t, "a")
+	noon := time.Date(2027, 1, 9, 12, 0, 0, 0, time.UTC)
+	for i, column := range []struct {
+		narrow, wide string
+		small, large any
+		want         string
+	}{
+		{"real", "numeric(14, 2)", 1.0, 1234567.89, "1234567.89"},
+		{"real[]", "numeric[]", []float64{1}, []float64{1234567.89}, "{1234567.89}"},
+		{"date", "timestamp", noon, noon, "2027-01-09 12:00:00"},
+		{"int", "bigint", 1, 3_000_000_000, "3000000000"},
+		{"bigint", "numeric", 1.0, 1.5, "1.5"},
+	} {
+		store := func(value any) (stored string) {
+			batch := &pgx.Batch{}
+			batch.Queue(fmt.Sprintf("INSERT INTO shard_x.t (c%d) VALUES ($1) RETURNING c%[1]d::text", i), value).
+				QueryRow(func(row pgx.Row) error { return row.Scan(&stored) })
+			if _, err := c.Commit(t.Context(), client.Part{Shard: "shard_x", Batch: batch}); err != nil {
+				t.Error(err)
+			}
+			return stored
+		}
+		servers[0].Exec(fmt.Sprintf("ALTER TABLE shard_x.t ADD c%d %s", i, column.narrow))
+		store(column.small)
+		servers[0].Exec(fmt.Sprintf("ALTER TABLE shard_x.t ALTER c%d TYPE %s", i, column.wide))
+		if got := store(column.large); got != column.want {
+			t.Errorf("after a change from %s to %s, %s was stored as %q", column.narrow, column.wide, column.want, got)
+		}
+	}
+}
+
+func TestTransactFollowsAShardWhoseTypeItHasBound(t *testing.T) {
+	c, servers := startNodes(t, "a", "b")
+	const create = "CREATE TYPE shard_x.state AS ENUM ('paid'); CREATE TABLE shard_x.payments (state shard_x.state)"
+	pay := func() (client.Receipt, error) {
+		return c.Transact(t.Context(), []string{"shard_x"}, pgx.TxOptions{}, func(tx client.Tx) error {
+			_, err := tx.On("shard_x").Exec(t.Context(), "INSERT INTO shard_x.payments VALUES ($1)", "paid")
+			return err
+		})
+	}
+	servers[0].Exec(create)
+	_, err := pay()
+	pgtest.Must(t, err)
+	servers[0].Exec("DROP SCHEMA shard_x CASCADE")
+	servers[1].Exec("CREATE SCHEMA shard_x; " + create)
+	if got, err := pay(); err != nil || got.Node != "b" {
+		t.Fatalf("want a commit on b, got %+v: %v", got, err)
+	}
+}

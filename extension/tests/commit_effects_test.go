@@ -1,0 +1,89 @@
+package extension_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+func TestAProcedureThatHasCommittedIsNeverToldThatNothingWasWritten(t *testing.T) {
+	s := startLossServer(t)
+	s.Exec(`CREATE UNLOGGED TABLE staged (a int); GRANT ALL ON staged TO PUBLIC`)
+	for _, refused := range []string{`SET LOCAL tidemark.epoch = 99`, `SET LOCAL tidemark.max_loss = 0`} {
+		commitExpect(t, s.session(anyLoss), `DO $$BEGIN INSERT INTO staged VALUES (1); COMMIT; `+refused+`; `+payment+`; END$$`, "cut off")
+		commitExpect(t, s.session(anyLoss), `DO $$BEGIN `+payment+`; COMMIT; `+refused+`; `+payment+`; END$$`, "cut off")
+	}
+	// An earlier statement has had its own answer, and an empty transaction has no effect.
+	commitExpect(t, s.session(anyLoss), `BEGIN; `+payment+`; COMMIT; SET LOCAL tidemark.epoch = 99; `+payment, "25006",
+		`DO $$BEGIN COMMIT; SET LOCAL tidemark.epoch = 99; `+payment+`; END$$`, "25006", `SELECT count(*) FROM t`, "3", `SELECT pay(1)`, "")
+
+	// A tail that only reads waits for the watermark.
+	app := s.session(anyLoss)
+	answer := commitStart(t, app, `DO $$BEGIN `+payment+`; COMMIT; SET LOCAL tidemark.max_loss = 0; PERFORM pay(1); COMMIT; SET application_name = 'past'; END$$`)
+	pgtest.Eventually(t, "the tail has ended", func() bool {
+		return len(answer) > 0 || commitAsk(t, s.admin, `SELECT count(*) FROM pg_stat_activity WHERE application_name = 'past'`) == "1"
+	})
+	s.tell(0)
+	if got := <-answer; got != "" {
+		t.Errorf("the procedure got %q", got)
+	}
+}
+
+func TestARefusedTransactionHasNotCommittedOnAForeignServer(t *testing.T) {
+	s := startLossServer(t)
+	bank := commitPlainServer(t)
+	bank.Exec(`CREATE TABLE payouts (a int); INSERT INTO payouts VALUES (0);
+		CREATE FUNCTION pause() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NULL; END$$;
+		CREATE CONSTRAINT TRIGGER pause AFTER INSERT ON payouts INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION pause()`)
+	s.Exec(`CREATE EXTENSION postgres_fdw`)
+	s.Exec(fmt.Sprintf(`CREATE SERVER bank FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '%d', dbname 'postgres');
+		CREATE USER MAPPING FOR postgres SERVER bank; CREATE TABLE routed (a int) PARTITION BY LIST (a);
+		CREATE FOREIGN TABLE payouts PARTITION OF routed DEFAULT SERVER bank`, bank.Port))
+	teller := bank.Connect("postgres")
+	for _, write := range []string{`INSERT INTO payouts VALUES (1)`, `INSERT INTO routed VALUES (2)`, `UPDATE payouts SET a = 3`,
+		`COPY routed FROM PROGRAM 'echo 4'`, `TRUNCATE payouts`} {
+		commitExpect(t, s.Connect("postgres"), `BEGIN; `+write+`; SET LOCAL tidemark.epoch = 99; COMMIT`, "25006",
+			`BEGIN; `+write+`; SET LOCAL tidemark.max_loss = 0; COMMIT`, "TM001")
+		commitExpect(t, teller, `SELECT string_agg(a::text, ' ') FROM payouts`, "0")
+	}
+
+	// The fence closes while the foreign server commits.
+	commitExpect(t, teller, `SELECT pg_advisory_lock(1)`, "")
+	answer := commitStart(t, s.Connect("postgres"), `INSERT INTO payouts VALUES (5)`)
+	commitAwait(t, teller, `EXISTS (SELECT FROM pg_locks WHERE NOT granted)`)
+	commitExpect(t, s.admin, `SELECT tidemark.void_lease(false)`, "")
+	commitExpect(t, teller, `SELECT pg_advisory_unlock(1)`, "t")
+	if got := <-answer; got != "cut off" {
+		t.Errorf("the foreign server has committed, and the client got %q", got)
+	}
+	commitExpect(t, teller, `SELECT max(a) FROM payouts`, "5")
+}
+
+func TestAClientThatDoesNotReadItsRefusalHoldsNoMarkBack(t *testing.T) {
+	_, admin, app := commitPrimary(t, "log_min_messages = fatal")
+	// The error repeats the identifier, and so fills the socket.
+	app.PgConn().Frontend().Send(&pgproto3.Query{String: `COMMIT PREPARED '` + strings.Repeat("x", 48<<20) + `'`})
+	pgtest.Must(t, app.PgConn().Frontend().Flush())
+	defer app.PgConn().Conn().Close()
+	commitAwait(t, admin, fmt.Sprintf(`wait_event = 'ClientWrite' FROM pg_stat_activity WHERE pid = %d`, app.PgConn().PID()))
+	commitAwait(t, admin, `resolved > `+commitAsk(t, admin, `SELECT tidemark.clock()`)+` FROM tidemark.state()`)
+	callOnWire(t, app, &pgproto3.Flush{}).expect(t, "42704")
+}
+
+func TestAWriteThatIsRefusedAtItsCommitLeavesNoTimestamp(t *testing.T) {
+	commitExpect(t, startLossServer(t).session(anyLoss), payment, "", noLoss, "", payment, "TM001", `SELECT tidemark.last_commit_ts() IS NULL`, "t")
+}
+
+func TestAProceduresCommitCountsUntilItsLastTransactionHasEnded(t *testing.T) {
+	s := startLossServer(t)
+	const call = `DO $$BEGIN ` + payment + `; COMMIT; ` + payment + `; SET LOCAL tidemark.epoch = %d; END$$`
+	callOnWire(t, s.session(anyLoss), extendedQueries(&pgproto3.Sync{}, fmt.Sprintf(call, 99))...).expect(t, "cut off")
+	callOnWire(t, s.session(anyLoss), extendedQueries(&pgproto3.Sync{}, fmt.Sprintf(call, 99), `SELECT`)...).expect(t, "cut off")
+	app := s.session(anyLoss)
+	callOnWire(t, app, extendedQueries(&pgproto3.Sync{}, fmt.Sprintf(call, 1))...).expect(t, "")
+	commitExpect(t, app, `SET LOCAL tidemark.epoch = 99; `+payment, "25006")
+}

@@ -1,0 +1,141 @@
+package extension_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+func TestARetryWaitsForACommitThatHadALooserBound(t *testing.T) {
+	s := startLossServer(t)
+	for id, first := range []string{`off`, `'1h'`} {
+		commitAwait(t, s.admin, `clock > boot_ceiling FROM tidemark.state()`)
+		s.tell(0)
+		pay, insert := fmt.Sprintf(`SELECT pay(%d)`, id), fmt.Sprintf(`INSERT INTO k VALUES (%d)`, id)
+		commitExpect(t, s.session(`SET tidemark.max_loss = `+first), pay, "", pay, "")
+		s.unanswered(noLoss, pay)
+		s.unanswered(noLoss, insert)
+		s.unanswered(noLoss, `DO $$BEGIN PERFORM set_config('tidemark.max_loss', 'off', true); COMMIT; PERFORM FROM k; END$$`)
+		s.tell(0)
+		commitExpect(t, s.session(noLoss), pay, "", insert, "23505")
+	}
+}
+
+// A leader that has been replaced can be told its successor's watermark.
+func TestOnlyALeaderWithALeaseConfirmsAFinding(t *testing.T) {
+	s := startLossServer(t)
+	app, open := s.session(noLoss), s.session(noLoss)
+	commitExpect(t, s.session(anyLoss), `SELECT pay(1)`, "")
+	commitExpect(t, open, `BEGIN; SELECT pay(1)`, "")
+	commitExpect(t, s.admin, `SELECT tidemark.void_lease(false)`, "")
+	s.tell(0)
+	commitExpect(t, app, `SELECT pay(1)`, "25006", `BEGIN READ ONLY; SELECT pay(1); COMMIT`, "")
+	commitExpect(t, s.session(anyLoss), `SELECT pay(1)`, "")
+	s.Exec(`SELECT tidemark.take_side('standby', 2)`)
+	commitExpect(t, open, `COMMIT`, "25006")
+}
+
+func TestAReplicaOfThePrimaryConfirmsNoFinding(t *testing.T) {
+	s := startLossServer(t)
+	commitExpect(t, s.session(anyLoss), `SELECT pay(1)`, "")
+	commitExpect(t, commitReplica(t, s.Server, s.admin).Connect("app"), `SELECT pay(1)`, "", noLoss, "",
+		`SELECT pay(1)`, "25006", `DO $$BEGIN PERFORM FROM k; END$$`, "25006",
+		`BEGIN READ ONLY; SELECT pay(1); COMMIT`, "", `SELECT count(*) FROM k`, "1")
+}
+
+func TestTheStandbyConfirmsOnlyWhatIsInASyncPoint(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "standby")
+	s.define(`CREATE TABLE k (a int PRIMARY KEY); CREATE FUNCTION paid() RETURNS bigint LANGUAGE plpgsql AS $$BEGIN RETURN count(*) FROM k; END$$`)
+	s.publish(1_000_000)
+	app := s.Connect("postgres")
+	commitExpect(t, app, noLoss, "", `SELECT paid()`, "0")
+	s.run(`INSERT INTO tidemark.reigns (reign, base_u, todo) VALUES (1, 1000000, 'ask')`)
+	commitExpect(t, app, `SELECT paid()`, "25006", `SELECT count(*) FROM k`, "0")
+	s.run(`UPDATE tidemark.reigns SET todo = NULL`)
+	s.run(`INSERT INTO tidemark.batches (u, resume_lsn, mark, mark_lsn) VALUES (2000000, '0/0', 2000000, '0/0')`)
+	commitExpect(t, app, `SELECT paid()`, "25006", `SET tidemark.max_loss = '1s'`, "", `SELECT paid()`, "0")
+}
+
+func TestNoRetryFindsACommitThatTheReplicaLacks(t *testing.T) {
+	s := startLossServer(t)
+	replica := commitReplica(t, s.Server, s.admin)
+	// Without the replica the clock soon reaches its ceiling, and the first attempt then waits before it commits.
+	for commitAsk(t, s.admin, `SELECT count(*) FROM k`) == "0" {
+		first := s.session(anyLoss + `; ` + payment)
+		pid := first.PgConn().PID()
+		replica.Crash()
+		answer := commitStart(t, first, `SELECT pay(1)`)
+		commitAwait(t, s.admin, fmt.Sprintf(`wait_event IN ('SyncRep', 'Extension') FROM pg_stat_activity WHERE pid = %d`, pid))
+		commitExpect(t, s.admin, fmt.Sprintf(`SELECT pg_cancel_backend(%d)`, pid), "t")
+		if <-answer != "cut off" {
+			replica.Boot()
+		}
+	}
+	commitExpect(t, s.session(anyLoss), `SELECT pay(1)`, "25006", `BEGIN READ ONLY; SELECT pay(1); COMMIT`, "", `INSERT INTO k VALUES (1)`, "cut off")
+	app := s.session(anyLoss)
+	replica.Boot()
+	pgtest.Eventually(t, "the replica has the commit", func() bool { return commitAsk(t, app, `SELECT pay(1)`) == "" })
+	commitExpect(t, app, `INSERT INTO k VALUES (1)`, "23505")
+
+	// After a restart nothing says which commits the replica has.
+	replica.Crash()
+	s.Crash()
+	s.Boot()
+	app = s.session(anyLoss)
+	commitExpect(t, app, `SELECT pay(1)`, "25006")
+	replica.Boot()
+	pgtest.Eventually(t, "the retry succeeds", func() bool { return commitAsk(t, app, `SELECT pay(1)`) == "" })
+}
+
+func TestSetvalIsAWriteWhateverElseItsTransactionDoes(t *testing.T) {
+	s := startLossServer(t)
+	s.Exec(`CREATE UNLOGGED SEQUENCE unlogged; GRANT ALL ON unlogged TO app`)
+	commitExpect(t, s.session(noLoss), `CREATE TEMP TABLE block AS SELECT setval('q', 5000)`, "TM001",
+		`CREATE TEMP TABLE block AS SELECT nextval('q') FROM generate_series(1, 100)`, "TM001",
+		`SELECT setval('unlogged', 5000)`, "TM001",
+		`CREATE TEMP SEQUENCE mine; SELECT setval('mine', 5)`, "5")
+}
+
+func TestTheTimeoutOfATransactionOrAFunctionEndsItsWait(t *testing.T) {
+	s := startLossServer(t)
+	s.Exec(`ALTER FUNCTION careful SET tidemark.max_loss_timeout = 1`)
+	for _, sql := range []string{`BEGIN; ` + payment + `; SET LOCAL tidemark.max_loss_timeout = 1; COMMIT`, `SELECT careful()`} {
+		// On a slow machine the watermark is too old by the commit.
+		for got := "TM001"; got != "cut off"; {
+			app := s.session(noLoss)
+			s.tell(0)
+			call := callOnWire(t, app, simpleQuery(sql)...)
+			pgtest.Eventually(t, "the wait ends", func() bool { return len(call.answer) > 0 })
+			if got = <-call.answer; got != "cut off" && got != "TM001" {
+				t.Fatalf("%s: got %q", sql, got)
+			}
+		}
+	}
+}
+
+func TestAProcedureThatRollsBackStillWaitsForWhatItFound(t *testing.T) {
+	s := startLossServer(t)
+	s.Exec(`CREATE TABLE late (a int PRIMARY KEY DEFERRABLE INITIALLY DEFERRED); GRANT ALL ON late TO app`)
+	commitAwait(t, s.admin, `clock > boot_ceiling FROM tidemark.state()`)
+	s.tell(0)
+	commitExpect(t, s.session(anyLoss), `INSERT INTO k VALUES (1); INSERT INTO late VALUES (1)`, "")
+	const insert = `DO $$BEGIN INSERT INTO k VALUES (1); EXCEPTION WHEN unique_violation THEN ROLLBACK; `
+	retries := map[string]string{
+		insert + `END$$`:        "",
+		insert + `RAISE; END$$`: "23505",
+		`DO $$BEGIN INSERT INTO late VALUES (1); COMMIT; END$$`:    "23505",
+		`DO $$BEGIN PERFORM FROM k; RAISE unique_violation; END$$`: "23505",
+	}
+	for retry := range retries {
+		s.unanswered(noLoss, retry)
+	}
+	s.unanswered(anyLoss, `DO $$BEGIN SET LOCAL tidemark.max_loss = 0; INSERT INTO k VALUES (1) ON CONFLICT DO NOTHING; ROLLBACK; END$$`)
+	commitExpect(t, s.session(noLoss+`; SET tidemark.max_loss_timeout = 1`),
+		`DO $$BEGIN CREATE TEMP TABLE mine (a int UNIQUE); INSERT INTO mine VALUES (1), (1); END$$`, "23505")
+	s.tell(0)
+	for retry, want := range retries {
+		commitExpect(t, s.session(noLoss), retry, want)
+	}
+}

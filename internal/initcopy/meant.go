@@ -1,0 +1,218 @@
+package initcopy
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+const firstUserOID = 16384
+
+// doubtfulTrees gives the stored expressions whose text might mean something else: those with an operator that is not built in, a
+// function that shares its name, a function in FROM, a whole row or a cast. Each comes with its object, and with the object whose step
+// creates it if it has none of its own.
+const doubtfulTrees = `
+	SELECT class, oid, whole_class::oid, whole, tree FROM (
+		SELECT tableoid, oid, 'pg_class'::regclass, adrelid, adbin::text FROM pg_attrdef
+		UNION ALL SELECT tableoid, oid, 'pg_class', conrelid, conbin::text FROM pg_constraint WHERE conrelid <> 0
+		UNION ALL SELECT tableoid, oid, 'pg_type', contypid, conbin::text FROM pg_constraint WHERE conrelid = 0
+		UNION ALL SELECT tableoid, oid, 'pg_class', ev_class, concat_ws(' ', ev_qual, ev_action) FROM pg_rewrite
+		UNION ALL SELECT 'pg_class'::regclass::oid, indexrelid, 'pg_constraint', coalesce(k.oid, 0), concat(indexprs, indpred)
+		          FROM pg_index LEFT JOIN pg_constraint k ON conindid = indexrelid AND contype = 'x'
+		UNION ALL SELECT 'pg_class'::regclass::oid, partrelid, 0, 0, partexprs::text FROM pg_partitioned_table
+		UNION ALL SELECT tableoid, oid, 0, 0, tgqual::text FROM pg_trigger
+		UNION ALL SELECT tableoid, oid, 0, 0, concat(polqual, polwithcheck) FROM pg_policy
+		UNION ALL SELECT tableoid, oid, 0, 0, concat(proargdefaults, prosqlbody) FROM pg_proc
+		UNION ALL SELECT tableoid, oid, 0, 0, typdefaultbin::text FROM pg_type
+		UNION ALL SELECT tableoid, oid, 0, 0, stxexprs::text FROM pg_statistic_ext
+	) trees (class, oid, whole_class, whole, tree)
+	WHERE oid >= 16384 AND tree <> '' AND (tree LIKE ANY (ARRAY['%{RANGETBLFUNCTION %', '%:varattno 0 %', '%{ROWEXPR %',
+		'%{COERCEVIAIO %', '%{RELABELTYPE %', '%{ARRAYCOERCEEXPR %', '%{CONVERTROWTYPEEXPR %', '%:funcformat 1 %', '%:funcformat 2 %']) OR EXISTS (
+		SELECT FROM pg_depend WHERE (classid, objid) = (class, trees.oid) AND (refclassid = 'pg_operator'::regclass OR
+			refclassid = 'pg_proc'::regclass AND EXISTS (
+				SELECT FROM pg_proc f JOIN pg_proc r USING (proname, pronamespace) WHERE f.oid = refobjid AND r.oid <> f.oid))))
+	ORDER BY class, oid`
+
+// operatorsToMove is given all the operators of a step, and those that its text cannot name. It adds the others of their names, since
+// the text does not tell those apart either. Two operators of one name and the same types cannot both be in pg_catalog, and stay.
+const operatorsToMove = `
+	WITH used AS (SELECT * FROM pg_operator WHERE oid = ANY ($1) AND oprnamespace <> 'pg_catalog'::regnamespace)
+	SELECT oprnamespace::regnamespace::text, oprname, ` + operandTypes + ` FROM used
+	WHERE (oprnamespace, oprname) IN (SELECT oprnamespace, oprname FROM used WHERE oid = ANY ($2)) AND (oprnamespace, oprname) NOT IN (
+		SELECT u.oprnamespace, oprname FROM used u JOIN pg_operator o USING (oprname, oprleft, oprright)
+		WHERE o.oid <> u.oid AND (o.oid = ANY ($1) OR o.oprnamespace = 'pg_catalog'::regnamespace))
+	ORDER BY 1, 2, 3`
+
+// rivalsOfCalls is given the function of each call in a step, with the number of its arguments, and whether any call names one. A dump
+// casts each argument to its exact type. That leaves room for doubt only with defaults, names, and functions that take any type. An
+// extension's author has seen to it that its own functions do not clash.
+const rivalsOfCalls = `
+	WITH calls AS (SELECT oid, min(arguments) AS least FROM unnest($1::oid[], $2::int[]) c (oid, arguments) GROUP BY 1)
+	SELECT DISTINCT pronamespace::regnamespace::text, proname, oidvectortypes(r.proargtypes), CASE WHEN own.oid IS NULL THEN 0 ELSE r.pronargdefaults END
+	FROM calls JOIN pg_proc f USING (oid) JOIN pg_proc r USING (proname, pronamespace) LEFT JOIN calls own ON own.oid = r.oid
+	WHERE r.oid <> f.oid AND r.oid >= 16384 AND (own.oid IS NULL OR own.least = r.pronargs AND r.pronargdefaults > 0)
+	  AND ($3 OR f.pronargdefaults + r.pronargdefaults > 0 OR EXISTS (SELECT FROM pg_type t WHERE t.oid = ANY (f.proargtypes) AND typtype = 'p'))
+	  AND NOT EXISTS (SELECT FROM pg_depend a JOIN pg_depend b USING (classid, refclassid, refobjid, deptype)
+	                  WHERE (classid, a.objid, b.objid, deptype) = (f.tableoid, f.oid, r.oid, 'e'))
+	ORDER BY 1, 2, 3`
+
+// keepMeanings reads from the catalog what the expressions of each step mean, and adds a note to a step whose text cannot say it.
+func keepMeanings(ctx context.Context, q database.Querier, dump *script) (err error) {
+	all := map[*wire.CopyStep]string{}
+	var part, whole address
+	var text string
+	rows, _ := q.Query(ctx, doubtfulTrees)
+	if _, err := pgx.ForEachRow(rows, []any{&part.class, &part.oid, &whole.class, &whole.oid, &text}, func() error {
+		// With no step, it is not dumped: it is in an excluded schema, or an extension's script or a parent's trigger makes it.
+		if step := cmp.Or(dump.of[part], dump.of[whole]); step != nil {
+			all[step] += " " + text
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	r := meaningReader{q: q, casts: map[conversion][]usedCast{}}
+	if err := q.QueryRow(ctx, `
+		SELECT ARRAY(SELECT DISTINCT f.oid FROM pg_proc f JOIN pg_proc r USING (proname, pronamespace) WHERE r.oid <> f.oid AND r.oid >= 16384)`).
+		Scan(&r.overloaded); err != nil {
+		return err
+	}
+	for step, text := range all {
+		trees, _ := parseTrees(text)
+		if step.Sql, err = r.amended(ctx, step, trees); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r meaningReader) amended(ctx context.Context, step *wire.CopyStep, trees []tree) (string, error) {
+	create, alter, found := splitPolicy(step)
+	if !found || len(trees) != 2 {
+		return r.withNote(ctx, step.Sql, trees)
+	}
+	first, err := r.withNote(ctx, create, trees[:1])
+	if err != nil {
+		return "", err
+	}
+	second, err := r.withNote(ctx, alter, trees[1:])
+	if first == create && second == alter {
+		return step.Sql, nil
+	}
+	if clauseAt(first, noteStart) < 0 {
+		first += noteStart + "{}" // or the second's note would be about both
+	}
+	return first + "\n" + second, err
+}
+
+// splitPolicy gives a statement for each of a policy's two expressions, which may have been written at different times.
+func splitPolicy(step *wire.CopyStep) (create, alter string, found bool) {
+	if step.Kind != "POLICY" {
+		return "", "", false
+	}
+	at := clauseAt(step.Sql, " WITH CHECK (")
+	if at < 0 {
+		return "", "", false
+	}
+	terms, _ := parseTerms(step.Sql)
+	var policy strings.Builder
+	printTerms(&policy, joinQuoted(terms)[1:7], true) // POLICY name ON schema.table
+	return step.Sql[:at] + ";", "ALTER" + policy.String() + step.Sql[at:], true
+}
+
+// meaningReader remembers what it has asked about casts, since every shard makes the same few conversions.
+type meaningReader struct {
+	q          database.Querier
+	casts      map[conversion][]usedCast
+	overloaded []uint32 // the functions that share their name with one that is not built in
+}
+
+// uses is what the expressions of one step refer to.
+type uses struct {
+	operators []uint32
+	unnamed   []uint32 // the operators for which the text has no schema
+	functions []uint32
+	arguments []int // how many each of those is called with
+	byName    bool  // some call names an argument
+}
+
+func (u *uses) add(node tree) {
+	if operator := node.field("opno").number(); operator != 0 {
+		u.operators = append(u.operators, operator)
+	}
+	switch node.kind() {
+	case "DISTINCTEXPR", "NULLIFEXPR":
+		u.addUnnamed(node)
+	case "ROWCOMPAREEXPR":
+		for _, operator := range node.field("opnos").items {
+			u.operators, u.unnamed = append(u.operators, operator.number()), append(u.unnamed, operator.number())
+		}
+	case "CASEEXPR":
+		for _, when := range node.field("args").items {
+			if node.field("arg").isNode {
+				u.addUnnamed(when.field("expr"))
+			}
+		}
+	case "JOINEXPR":
+		if len(node.field("usingClause").items) > 0 {
+			u.addUnnamed(node.field("quals"))
+		}
+	case "SUBLINK":
+		if test := node.field("testexpr"); test.kind() == "BOOLEXPR" {
+			u.addUnnamed(test)
+		}
+	case "FUNCEXPR", "AGGREF", "WINDOWFUNC":
+		u.functions = append(u.functions, cmp.Or(node.field("funcid").number(), node.field("aggfnoid").number(), node.field("winfnoid").number()))
+		u.arguments = append(u.arguments, len(node.field("args").items))
+	case "NAMEDARGEXPR":
+		u.byName = true
+	}
+}
+
+// addUnnamed takes a comparison, or the AND or OR of one for each column.
+func (u *uses) addUnnamed(comparison tree) {
+	each := []tree{comparison}
+	if comparison.kind() == "BOOLEXPR" {
+		each = comparison.field("args").items
+	}
+	for _, c := range each {
+		u.unnamed = append(u.unnamed, c.field("opno").number())
+	}
+}
+
+// withNote gives a statement with what it needs to mean the same as its trees.
+func (r meaningReader) withNote(ctx context.Context, sql string, trees []tree) (_ string, err error) {
+	var m meaning
+	if sql, m.Rows, err = keepEarlierRows(ctx, r.q, sql, trees); err != nil {
+		return "", err
+	}
+	if m.Casts, err = r.doubtfulCasts(ctx, trees); err != nil {
+		return "", err
+	}
+	var u uses
+	tree{items: trees}.eachNode(u.add)
+	if slices.ContainsFunc(u.unnamed, func(oid uint32) bool { return oid >= firstUserOID }) {
+		rows, _ := r.q.Query(ctx, operatorsToMove, u.operators, u.unnamed)
+		if m.Operators, err = pgx.CollectRows(rows, pgx.RowToStructByPos[operator]); err != nil {
+			return "", err
+		}
+	}
+	if slices.ContainsFunc(u.functions, func(oid uint32) bool { return slices.Contains(r.overloaded, oid) }) {
+		rows, _ := r.q.Query(ctx, rivalsOfCalls, u.functions, u.arguments, u.byName)
+		if m.Rivals, err = pgx.CollectRows(rows, pgx.RowToStructByPos[rival]); err != nil {
+			return "", err
+		}
+	}
+	if len(m.Operators)+len(m.Rivals)+len(m.Casts)+len(m.Rows) == 0 {
+		return sql, nil
+	}
+	note, err := json.Marshal(m)
+	return sql + noteStart + string(note), err
+}

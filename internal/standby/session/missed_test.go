@@ -1,0 +1,53 @@
+package session
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/witness"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+func TestANodeThatCatchesUpFindsTheSyncPointsThatEtcdHasTrimmed(t *testing.T) {
+	ctx := t.Context()
+	var published []fleet.Marker
+	var head fleet.Marker
+	for u := range fleet.Timestamp(10) {
+		head = head.Next(1, 100+u, 2, fleet.Digest{}, time.Now())
+		head.Departs = u == 2
+		published = append(published, head)
+	}
+	emptied, other := pgtest.Start(t), pgtest.Start(t)
+	other.Exec(`SELECT tidemark.enrol('d', 'west', 'n1', 'standby', 1, 'shard_*', '{}')`)
+	keeper := config.Server{Name: "west-n1", Cluster: "west", Node: "n1", Conninfo: other.Conninfo("postgres")}
+	conn, err := database.Connect(ctx, keeper, "test")
+	pgtest.Must(t, err)
+	defer database.Close(conn)
+	pgtest.Must(t, history.SaveMarkers(ctx, conn, published))
+
+	s := &session{head: head, conn: emptied.Connect("postgres")}
+	s.Log = slog.New(slog.DiscardHandler)
+	s.Config = &config.Config{Deployment: "d", Clusters: []config.Cluster{{Name: "west", Nodes: []config.Node{{Name: "n1", Servers: []config.Server{keeper}}}}}}
+	role := fleet.Role{Primary: "east", Standby: "west", Epoch: 1, Reign: 1, Identity: fleet.NewIdentity(1, time.Now())}
+	pgtest.Must(t, witness.WithScratch(ctx, func(endpoint string) error {
+		s.Store, err = store.OpenScratch(s.Config, endpoint)
+		pgtest.Must(t, err)
+		defer s.Store.Close()
+		s.role, err = s.Store.Install(ctx, 0, store.Contents{Role: role, Markers: published[6:]})
+		pgtest.Must(t, err)
+		s.role.CatchingUp = true
+		// The search has a time limit, which a busy machine may pass.
+		pgtest.Eventually(t, "the node finds all ten, of which etcd has four", func() bool {
+			missed, err := s.missedPoints(ctx, 99)
+			return err == nil && slices.Equal(missed, published)
+		})
+		return nil
+	}))
+}

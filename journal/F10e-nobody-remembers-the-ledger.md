@@ -1,31 +1,0 @@
-# F10e: a restored etcd repeated numbers if nobody who had seen the later ones could say so
-
-**How it showed.** etcd is restored from a snapshot. The standby's servers, all coordinators and the primary's agents lose their disks, and the archive lacks the later sync points. The ledger went on from the snapshot's head, and gave some 150 numbers twice.
-
-**The wrong proof.** In one history the standby stops at the snapshot and etcd restarts honestly. In the other it publishes more, and etcd is restored. Every surviving byte is the same, so no rule can go on in the first and refuse in the second.
-We concluded that nothing could be done. But there is a third answer, which is right in both: go on, and pass over the numbers that may have been used.
-
-| When to skip | Verdict |
-|---|---|
-| After every restart of a majority of etcd | Closes everything, but an ordinary restart would leave a gap for the auditors. |
-| If the first five nodes have been copied again since the head | Misses a node that is refilled from the archive, which needs no copy. |
-| **If none of them has stored the head's proposal** | Chosen. Each stores it durably before it is published, so one that has it has kept its disk, and would notice a head that has gone back. |
-
-| How to know that etcd has not restarted | Verdict |
-|---|---|
-| The age of the coordinator's connections | A coordinator that has just started knows nothing, so replacing the standby's region would leave a gap. It is all that an etcd of your own offers. |
-| The term of Raft | It changes at every election, and `etcdutl snapshot restore` begins it again. |
-| **That, or each member's own uptime** | Chosen. |
-
-The rule is in `internal/syncpoint/coordinator/gap.go`. The gap has one number for each line of the grid since the head. The first attempt skipped nothing: a report kept only three of its fields from one sending to the next, and the new one was not among them.
-
-**The cost.** One read of a small table in each session. If the rule's first condition holds, one round trip to etcd's members.
-
-**A head that was never proposed.** At first the rule left out a head from an earlier reign or from a rebuild, and the empty ledger after `init`. No node has their proposals, so every deployment on an etcd of its own would have
-started at a high number. Now an agent that enrols an empty server notes the epoch in `tidemark.pins`, and a node vouches for such a head unless it has been emptied since the reign or the rebuild began (`history.Remembers`).
-An etcd that a rebuild has founded has no majority at first, so for such a head one member's uptime counts, from when the records were written. A failover that comes before any coordinator has published applies the same rule.
-`TestNoNumberIsRepeatedAfterASnapshotFromTheStartOfAReign` and `TestAFailoverRepeatsNoNumberThoughNobodyRemembersTheLedger` show these.
-
-**What no rule can do.** Take two histories. In one, every machine loses its power just after sync point N. In the other the deployment goes on to N + 100, and then every disk is put back as it was at that instant. The time of day and every
-byte are the same in both, so the next number is too. In the first, P2 requires N + 1, since a crash leaves no gap. In the second it forbids N + 1. It is no different if the disks that did not go back are empty or silent.
-The only way out is a gap after every restart of a whole deployment, which gives up P2 for an event that does happen, to cover one that takes a deliberate restore. The case in `test/known-bugs` takes every disk back.

@@ -1,61 +1,0 @@
-# U1c: a lost disk that the archive still needed
-
-2027-01-08
-
-[The second spool](a-second-spool.md) left two ways in which a node with no replica lost published sync points with its disk.
-
-## A node that has been promoted or retired
-
-Its partner dropped the frames as soon as the node had opened or left. Until the twin had fetched the segments, which takes 2 s if the twin is up, they were on one disk.
-
-| Option | Why not |
-|---|---|
-| The node archives before it opens | It adds to every pause of writes, and no handoff may wait for an archive that is away. |
-| The partner takes the segments | The node would first have to write them, which after an outage of the archive takes minutes. |
-| **The partner keeps the frames until the node says that they are archived** | Chosen. It costs nothing while all is well. |
-
-An empty server of that node salvages them (`session/arrears.go`): a retired one at once, and a promoted one when a failover has made it a standby again. It then drops those tables, and is filled as usual. A
-partner that hears nothing drops the frames after `retention.archive`.
-
-## A node with no base snapshot
-
-A second spool has only changes, and a base snapshot of a real node takes hours.
-
-| Option | Why not |
-|---|---|
-| Sync points wait for the snapshot | They must go on while the archive is away, and the wait would add hours to every copy. |
-| The copy writes its rows to the archive | It does not help while the archive is away. |
-| The partner keeps the copy's rows | That is a replica's worth of disk, which these users have chosen not to have. |
-| **Copy the node again, and undo the kept changes** | Chosen (`session/rewind.go`). |
-
-The second spool of such a node now keeps its frames until a base snapshot leads to them, and not only until their segments are stored, unless it is full. The rewound tables are compared with the recorded
-checksum before anything is undone. The price is that the fleet's sync points wait for the undo and the replay as well as for the copy.
-
-**Schema changes cannot be undone,** and the old schema was only on the lost disk. So before such a node joins the barrier, it leaves its *outline* with its twin: a base snapshot's manifest without the rows. The twin is needed
-for the rows anyway, and unlike a partner it does not change. A base snapshot is the present rows and the inverse of history, whatever the schema. So the new copy and the kept changes are written as the parts of one, and restored
-into the outline's schema (`archiver/refit.go`). That loads the node twice, so it is done only if the schema has changed.
-
-The scenario `no-base-snapshot` found one more case. If the disk is lost just after a copy, the twin's log may still lead on from the copy before, and no rewind is needed. But each copy begins a new chain of commits, and that salvage
-went on with the old one, so `archive check` failed. It now takes the link from the outline.
-
-A salvage used to seal only the last 100,000 sync points again, which is half an hour. It now goes through them all, that many at a time.
-
-Our first version asked for a new copy in the ordinary way, in case it should die half rewound. That request also takes the apply term, so the undo failed, and the node was copied for ever.
-
-## What is left
-
-It cannot be mended. Let the archive be away since the copy, and take two histories that differ only in one row, which the copy held and no later change touched. The row is on the primary and on the node's disk,
-and nowhere else: a checksum does not give it back. Now lose that disk, and either lose the primary, or let it truncate the row's large table, which logs no rows. What is left is the same in both histories, but for checksums,
-and a restore must give different rows. A lost slot is the same, since the row may have been deleted in the part of the log that is gone. The only ways out are a third copy of all rows, which is a replica, or sync points that wait for the archive.
-
-The same holds for the schema. It is on the node, and in the outline on its twin. If both disks are lost, two histories that differ only in an index which the primary has dropped since look the same.
-
-Two edges are narrower than that proof. The outline follows a destructive statement by up to a second, so a disk that is lost within that second is rewound only to the last schema change. And a rewrite of a large
-table counts as destructive, although some, such as `int` to `bigint`, could be reversed.
-
-## An independent review
-
-These held under load, and every noted sync point was restored: changes of several times the spool's size, with a deferrable unique key; a kill of the agent as the rewind began; and a kill during the restore into the outline's schema.
-After a failover in the middle of a rewind, the node stayed closed and refused reads.
-
-From reading alone: a failover that was still catching up would have applied the twin's stream to half-rewound tables, whose books are those of the copy. Two tries did not hit that window. Such a node now refuses to catch up.

@@ -1,0 +1,52 @@
+# N73e: a failover cannot tell that a primary which it cannot reach has lost its fence
+
+2027-01-06. Found by a review of the fix of [N73](N73-a-removal-that-only-etcd-remembered.md). The accidents were mended on 2027-01-08. **What is left cannot be mended.**
+
+**How it shows.** A primary's region is cut off, and one of its servers loses its fence. A failover succeeds, and both sides take writes. N73 refuses the failover whenever such a server answers.
+[A fence that is closed by default](../a-fence-that-is-closed-by-default.md) left two ways to lose it by accident.
+
+## A disk that holds the waiver
+
+Every image from between installing and the first lease holds it. That can be days of nightly backups, and the design before the waiver had no such gap.
+
+| Option | Verdict |
+|---|---|
+| The waiver counts for one start only | A restart between installing and `init` would stop payments. |
+| The machine's memory notes the end, as `acknowledged.c` does for commits | A restore often comes with a reboot. |
+| **A server that is enrolled when it starts needs a lease** | Chosen. It covers images from after `init`, of the whole machine too. |
+| **Ending the waiver leaves a file outside the data directory** | Chosen, for images from before `init`. `ALTER SYSTEM` makes and deletes it, so no program or runbook changed. |
+
+The cost: a server that restarts between `init` and its first lease takes no writes until that lease. The test first failed because the tests' servers could not write beside their data directory. Under Debian's packages they can.
+`TestAnOldDiskDoesNotBringTheWaiverBack` covers both rules.
+
+## A role's own `session_preload_libraries`
+
+It hid the database's list, which is the only fence of a server that starts without the library.
+
+| Option | Verdict |
+|---|---|
+| `doctor` fails | As before. It does not stop the write. |
+| Refuse the statement | It breaks `ALTER ROLE ... SET session_preload_libraries = auto_explain`, which is ordinary. |
+| Add a list for that role in this database | It would hide the role's later changes. |
+| **Add the library to the role's list, in the same transaction** | Chosen. Enrolling and the agent do it for older lists. |
+
+The library then also loads in the role's other databases, so it now looks at the database's own row to see whether to refuse writes. `TestARolesOwnLibrariesDoNotHideTheFence` covers that.
+
+## What is left, and why
+
+The standby sees the same whether the primary's region was destroyed or cut off, and must be able to fail over in the first case. So only the server itself can refuse the write.
+
+- *A release by hand,* or any other way in which a superuser takes our code out of a session. None of Tidemark's code then decides anything.
+- *An image from before `init`, on a machine that lacks the file.* It is, bit for bit, a server on which the library has just been installed, and that one must take writes. The only way out is that installing stops payments until the first lease,
+  which an operator gets by not giving the waiver.
+
+## An independent review
+
+With a folder that it may not write to, a server starts, takes writes under its lease, and warns. It then lacks the file, and `doctor` does not say so. A container loses the file unless the folder is on a volume. The proof holds.
+
+## A second look
+
+2027-01-09. Two of its forms are mended: [a file that could not be made](T1011-the-end-of-a-waiver-was-not-noted.md), and [a server that is slow to answer](T1012-a-slow-unfenced-server.md).
+
+It was proposed to give no waiver by default. The library and the packages give none already. It is one line of the guide, and without that a running database takes no writes from the restart until
+its first lease. Nor would that help against the script, in which a superuser gives the waiver. Nothing more was built, and the argument above stands.

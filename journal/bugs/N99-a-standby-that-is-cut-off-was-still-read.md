@@ -1,0 +1,21 @@
+# N99: a standby's server that was cut off went on giving old rows
+
+2027-01-09. Mended but for 2 s.
+
+**Who found it.** A model's independent review of a standby without its replica.
+
+**How it showed.** A replica with no agent that had stopped replaying showed a table without a row that a sync point had, for as long as that lasted.
+
+**The cause.** Once the agent had compared a server with the ledger, that held for ever.
+
+**The fix.** On a node with several servers it holds for 2 s, counted from before the agent asks etcd. The agent renews it four times a second, and a leader's only while
+etcd still names that leader. So rows can be behind the ledger by 2 s at most. A node with one server needs no lease, since no sync point passes it by.
+
+**We first put this fix aside,** because it only bounds how old the rows are, and refuses reads just when etcd is down. But the promises let anything be refused, and do not let a server that is cut off answer wrongly (B10, O1, S17). So it is in.
+
+**What is left** is those 2 s. To close them, every sync point would have to wait until each replica had replayed it or had lost its lease. That was not tried.
+
+**The cost.** Such a node answers no plain read while etcd or its agent is down, unless an operator clears `follows_ledger`. Reads at a sync point go on. Each such leader
+reads etcd eight times a second.
+
+**The test.** `TestPlainReadsEndWithTheirLease`.

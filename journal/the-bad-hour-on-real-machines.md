@@ -1,0 +1,37 @@
+# The bad hour on real machines
+
+2027-01-08
+
+## The question
+
+Is the tail of sync point age gone on a real network? In format 1 it showed only there: p99 was 303 ms on 20 pairs, 742 ms when their clients lost 0.5% of their packets, and 610 to 1,054 ms on 60.
+
+One machine cannot answer that. It loses no packet and no unsynced write, and its 16 servers share one disk. Twenty minutes at 10,000 transfers a second do not even fit on that disk. Six minutes
+of 4978ca28, on 24 cores of a machine with a load average of 218, had 72.7 s over 1 s, and a p99 of 1,957 ms outside the events. The primary committed only 6,959 a second, so that run has no score,
+and we cannot tell Tidemark's tail from the machine's.
+
+So: 20 pairs, 20 minutes, an MTU of 1,500, 0.05% of the clients' packets lost, and real losses of power. It passes with at most 36 s over 1 s, a p99 of at most 400 ms outside the events,
+and no violation. The seed, 3555687882, was drawn once, beforehand.
+
+With their replicas, 20 pairs are 72 servers. Each gets a machine of 2 cores, or of 4 if it has a table of 5 million rows. With etcd, the coordinators, the archive and the load, that is 77 machines and
+211 cores. First, 15 small machines for a few minutes tell how many transfers one generator can send at that MTU, and whether the scripts survive a real loss of power.
+
+## The answer: no
+
+Age was over 1 s for 209 s, and p99 outside the events was 1,623 ms. [All figures](../evidence/at-scale.md) are from one run, on 215 cores.
+
+| Seconds over 1 s | Where | What the traces show |
+|---|---|---|
+| 146 | The bulk update | The leader sent 12 to 54 MB/s, which we take for WAL to its synchronous replica, on a machine that lost two of its four cores to other tenants. The node acknowledged nothing for 88 s. Its `mark` and `ship` lagged by up to 55 and 72 s. We ran no control with PostgreSQL alone. But one node that waits for its replica holds back every node's sync points, and the secured watermark. |
+| 34 | The primary leader's death | **A fault in Tidemark, not mended.** The successor was promoted after 3 s, and its replica streamed again after 8 s, but the lease came only after 33 s. Renewals timed out, and the extension's worker `tidemark keeper` waited for a transaction's lock, which at least two backends held in turn. We did not find out whose. A prepared transaction had been recovered at the promotion. |
+| 16 | Chores | The backfill gave 10 s and the unique index 6 s. In the backfill the slowest sync points waited for `apply` on the nodes with the large table. |
+| 13 | The other events | None had more than 4 s. |
+
+Chores are not all of the tail. In two stretches with no chore and no event, 105 s together, the median was 216 ms and p99 486 ms.
+
+## Our mistakes
+
+- The small rehearsal found that the lab could kill a replica halfway through its first segment of a new timeline, after which PostgreSQL would not start. The lab now waits.
+- We missed the first start of the timetable, and had left the rate at 10,000 a second. We gave that start up before any fault, and began again with the same seed and new data.
+- The backfill took 145 s, and had 72 s in the timetable. Orders do not wait, so the next three turns overlapped.
+- The machines stood idle for over 20 minutes in all. The two clusters cost about 227 core-hours, where 200 were allowed.

@@ -1,0 +1,131 @@
+package upgrade_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+// upgradeUntil follows the runbook, and stops before the step that has this name.
+func (s *site) upgradeUntil(last string) {
+	ctx, stop := context.WithCancel(s.Context())
+	defer stop()
+	err := s.lab.Upgrade(ctx, rig.Options{BinDir: s.present, Progress: func(step string) {
+		if step == last {
+			stop()
+		}
+	}})
+	if ctx.Err() == nil || err == nil {
+		s.Fatalf("the upgrade did not stop before %s: %v", last, err)
+	}
+}
+
+func (s *site) expectExtension(version string) {
+	s.Helper()
+	for _, server := range append(s.lab.Leaders("east"), s.lab.Leaders("west")...) {
+		if has, err := trial.Ask[string](s.Context(), server.AdminConninfo, `SELECT extversion FROM pg_extension WHERE extname = 'tidemark'`); has != version {
+			s.Errorf("%s has version %q of the extension, not %s (%v)", server.Name, has, version, err)
+		}
+	}
+}
+
+// In every mixture of the two releases that the runbook passes, the primary takes a migration and rows, and the standby gets them.
+func TestWritesGoOnThroughARollingUpgrade(t *testing.T) {
+	for _, replicas := range []string{"0", "1"} {
+		t.Run(replicas+"_replicas", func(t *testing.T) {
+			t.Parallel()
+			s := startRelease(t, format2Commit, "--replicas", replicas)
+			l := s.use("east", "west")
+			primary, standby, steps := "east", "west", 0
+			pgtest.Must(t, s.lab.Upgrade(t.Context(), rig.Options{BinDir: s.present, Progress: func(step string) {
+				steps++
+				s.awaitWrites(primary)
+				pgtest.Must(t, s.as(primary, fmt.Sprintf(`ALTER TABLE shard_0000.notes ADD c%d int DEFAULT 1`, steps),
+					fmt.Sprintf(`INSERT INTO shard_0000.notes (note) VALUES ('%d')`, steps)))
+				s.awaitNote(standby, fmt.Sprint(steps))
+				if step == "switching over to east" {
+					l.awaitLoad() // the runbook has one switchover, and "reconcile" takes a write after the way back for a stale one
+				}
+				if strings.HasPrefix(step, "switching over") {
+					primary, standby = standby, primary
+				}
+			}}))
+			if steps < 20 {
+				t.Errorf("the upgrade had only %d steps", steps)
+			}
+			s.expectExtension("3.0")
+			l.switched = true
+			s.checkUpgraded(l)
+		})
+	}
+}
+
+func TestTheFormatRisesOnlyOnceEverythingRunsThisRelease(t *testing.T) {
+	t.Parallel()
+	s := startRelease(t, format2Commit, "--nodes", "1")
+	stale := filepath.Join(t.TempDir(), "stale.yaml")
+	text, err := os.ReadFile(s.lab.ConfigPath())
+	pgtest.Must(t, err)
+	pgtest.Must(t, os.WriteFile(stale, text, 0o600))
+
+	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), `etcd member "witness" has not been restarted`)
+	s.upgradeUntil("restarting agent:east-n0-a")
+	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), `the agent of "east-n0-a" runs `+format2Commit)
+	s.upgradeUntil("restarting PostgreSQL in east")
+	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), `server "east-n0-a" has not loaded`)
+	s.upgradeUntil("finishing the upgrade")
+	pgtest.Must(t, s.lab.Kill(t.Context(), "coordinator:west-c1"))
+	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), `coordinator "west-c1" does not answer`)
+	pgtest.Must(t, s.lab.Start(t.Context(), "coordinator:west-c1"))
+	pgtest.Eventually(t, "a dry run passes", func() bool { return s.tidemark(s.present, "upgrade", "--dry-run").Run() == nil })
+	s.expectExtension("2.0")
+	s.must(s.tidemark(s.former, "points", "--last", "1"))
+
+	s.must(s.labTool(s.present, "upgrade"))
+	s.expectExtension("3.0")
+	for _, args := range [][]string{{"switchover", "--to", "west", "--yes"}, {"failover", "--to", "west", "--yes"}, {"rebuild", "--yes"}} {
+		s.refuses(s.command(s.former, "tidemark", append([]string{"-c", stale}, args...)...), "It has format 3")
+	}
+	s.refuses(s.tidemark(s.former, "witness", "--name", "witness"), "It has format 3")
+	s.awaitWrites("east")
+
+	t.Log("a rebuild of etcd keeps the format")
+	for _, leader := range append(s.lab.Leaders("east"), s.lab.Leaders("west")...) {
+		pgtest.Eventually(t, leader.Name+" has pinned the raised record", func() bool {
+			pinned, _ := trial.Ask[bool](t.Context(), leader.AdminConninfo, `SELECT pins::text ~ 'format"+: ?3' FROM tidemark.pins`)
+			return pinned
+		})
+	}
+	s.must(s.labTool(s.present, "fault", "lose-etcd"))
+	s.must(s.tidemark(s.present, "rebuild", "--yes"))
+	s.refuses(s.command(s.former, "tidemark", "-c", stale, "switchover", "--to", "west", "--yes"), "It has format 3")
+}
+
+// The primary is lost when only the standby's servers have the new library. It rejoins with the old one.
+func TestAFailoverInTheMiddleOfARollingUpgrade(t *testing.T) {
+	t.Parallel()
+	s := startRelease(t, format2Commit)
+	l := s.use("east", "west")
+	s.upgradeUntil("switching over to west")
+	l.awaitLoad()
+	pgtest.Must(t, s.lab.Pause(t.Context(), "east"))
+	s.must(s.tidemark(s.present, "failover", "--to", "west", "--yes"))
+	s.awaitWrites("west")
+	pgtest.Must(t, s.as("west", `INSERT INTO shard_0000.notes (note) VALUES ('promoted')`))
+	pgtest.Must(t, s.lab.Resume(t.Context(), "east"))
+	if s.as("east", `INSERT INTO shard_0000.notes (note) VALUES ('both')`) == nil {
+		t.Fatal("both sides take writes")
+	}
+	s.must(s.tidemark(s.present, "rejoin", "--yes", "--lost-writes", filepath.Join(t.TempDir(), "lost")))
+	s.awaitNote("east", "promoted")
+	s.must(s.labTool(s.present, "upgrade"))
+	s.expectExtension("3.0")
+	s.must(s.tidemark(s.present, "verify", "--deep"))
+}
