@@ -192,18 +192,30 @@ func TestAShardCannotMoveAwayFromWhatStillWritesToIt(t *testing.T) {
 
 // PostgreSQL counts a partition that is being detached for a snapshot from before that began.
 func TestAStatementWithAnOldSnapshotMeetsAHalfDetachedPartition(t *testing.T) {
-	w := startSchemaTwins(t)
-	late, reader := w.primary.Connect("app"), w.primary.Connect("app")
-	w.replicates("CREATE TABLE t (id int) PARTITION BY LIST (id); CREATE TABLE t1 PARTITION OF t FOR VALUES IN (1); INSERT INTO t VALUES (1)")
-	w.exec(late, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
-	w.exec(reader, "BEGIN; TABLE s.t")
-	ended := w.startBlocked(w.app, "ALTER TABLE t DETACH PARTITION t1 CONCURRENTLY")
-	w.exec(w.admin, fmt.Sprintf("SELECT pg_cancel_backend(%d)", w.app.PgConn().PID()))
-	<-ended
-	w.exec(reader, "COMMIT")
-	if _, err := late.Exec(t.Context(), "ALTER TABLE s.t ADD chance float8 DEFAULT random()"); err != nil && database.ServerError(err).Code != "0A000" {
-		t.Fatal(err)
+	for name, sql := range map[string]string{
+		"column":     "ALTER TABLE s.t ADD chance float8 DEFAULT random()",
+		"check":      "ALTER TABLE s.t ADD CHECK (v > 0)",
+		"truncate":   "TRUNCATE s.t",
+		"index":      "CREATE UNIQUE INDEX ON s.t (id, v)",
+		"trigger":    "CREATE TRIGGER quiet BEFORE UPDATE ON s.t FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()",
+		"references": "CREATE TABLE s.child (id int REFERENCES s.t)",
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := startSchemaTwins(t)
+			late, reader := w.primary.Connect("app"), w.primary.Connect("app")
+			w.replicates(`CREATE TABLE t (id int PRIMARY KEY, v int) PARTITION BY LIST (id);
+				CREATE TABLE t1 PARTITION OF t FOR VALUES IN (1); INSERT INTO t VALUES (1, 1)`)
+			w.exec(late, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+			w.exec(reader, "BEGIN; TABLE s.t")
+			ended := w.startBlocked(w.app, "ALTER TABLE t DETACH PARTITION t1 CONCURRENTLY")
+			w.exec(w.admin, fmt.Sprintf("SELECT pg_cancel_backend(%d)", w.app.PgConn().PID()))
+			<-ended
+			w.exec(reader, "COMMIT")
+			if _, err := late.Exec(t.Context(), sql); err != nil && database.ServerError(err).Code != "40001" {
+				t.Fatal(err)
+			}
+			w.exec(late, "COMMIT")
+			w.replicates("ALTER TABLE t DETACH PARTITION t1 FINALIZE")
+		})
 	}
-	w.exec(late, "COMMIT")
-	w.ship()
 }

@@ -6,7 +6,7 @@ import "testing"
 
 func TestSchemaStatementsAroundAnInterruptedDetach(t *testing.T) {
 	w := startSchemaTwins(t)
-	w.replicates(`CREATE TABLE p (i int PRIMARY KEY, j int) PARTITION BY LIST (i); CREATE INDEX by_j ON p (j);
+	w.replicates(`CREATE TABLE p (i int PRIMARY KEY, j int, k int CONSTRAINT small CHECK (j < 9)) PARTITION BY LIST (i); CREATE INDEX by_j ON p (j);
 		CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1) PARTITION BY LIST (i); CREATE TABLE p11 PARTITION OF p1 DEFAULT;
 		CREATE TABLE p2 PARTITION OF p FOR VALUES IN (2); INSERT INTO p VALUES (1), (2);
 		CREATE TABLE pointing (i int CONSTRAINT one REFERENCES p CONSTRAINT another REFERENCES p);
@@ -20,6 +20,10 @@ func TestSchemaStatementsAroundAnInterruptedDetach(t *testing.T) {
 	w.refuses(w.app, "DROP INDEX by_j")
 	w.refuses(w.app, "ALTER TABLE p DROP CONSTRAINT p_pkey CASCADE")
 	w.refuses(w.app, "DROP TRIGGER quiet ON p")
+	for _, change := range []string{"RENAME k TO l", "DROP k", "RENAME CONSTRAINT small TO little", "DROP CONSTRAINT small"} {
+		w.refuses(w.app, "ALTER TABLE p "+change)
+	}
+	w.exec(w.app, "ALTER TABLE p ADD l int")
 	w.exec(w.app, "ALTER TABLE pointing DROP CONSTRAINT one")
 	w.replicates("DROP TABLE p CASCADE")
 	w.expect(w.reader, "SELECT string_agg(relname, ' ') FROM pg_class WHERE relnamespace = 's'::regnamespace", "pointing")

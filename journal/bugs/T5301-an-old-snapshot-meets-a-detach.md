@@ -6,9 +6,9 @@
 
 **The cause.** The standby detaches a partition when the first half of `DETACH CONCURRENTLY` commits. PostgreSQL still counts it for an older snapshot. We made the same error happen in that way, also with 4978ca28's library. That the random run took this path is an inference, since its statements were not logged.
 
-**The fix.** An `ALTER TABLE` that reaches a column of such a partition is refused, like one that reaches its index. The standby has no statement that would do the same.
+**The fix.** A statement that may have changed the parent fails with `40001` if its snapshot is older than the detach. With a new snapshot it passes the partition by, as the standby does.
 
-**What else was tried or considered.** `RENAME COLUMN`, `TRUNCATE`, `CREATE INDEX` and new constraints or triggers may have the same fault, and have not been tried.
+**What else was tried or considered.** The first fix refused only an `ALTER TABLE` that reached a column of the partition. That mended the example: `RENAME COLUMN`, `ADD CHECK`, `CREATE INDEX` and a new foreign key to the parent still stopped the stream or left the schemas different. `TRUNCATE` and `CREATE TRIGGER` were suspected too, and do no harm. Repeating the refused `RENAME` showed [T6801](T6801-column-inherited-from-nothing.md).
 
 **The cost.** The statement must be run again.
 

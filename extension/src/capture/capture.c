@@ -318,7 +318,7 @@ object_access(ObjectAccessType access, Oid class, Oid object, int column, void *
 		note(&tm_statement->altered, class, object, column);
 	if (access == OAT_POST_ALTER || access == OAT_DROP)
 		note_scope(class, object);
-	if ((access == OAT_POST_ALTER || access == OAT_DROP || (access == OAT_POST_CREATE && column != 0)) && tm_statement->half_detached != NIL)
+	if ((access == OAT_POST_ALTER || access == OAT_DROP) && tm_statement->half_detached != NIL)
 	{
 		MemoryContext caller = MemoryContextSwitchTo(tm_change->memory);
 
