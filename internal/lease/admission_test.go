@@ -285,8 +285,8 @@ func (n oneNode) promoteSecond(node string) {
 		pgtest.Eventually(t, replica+" has caught up", func() bool { return n.is(replica, "pg_last_wal_replay_lsn() >= $1::text::pg_lsn", end) })
 	}
 	pgtest.Must(t, n.Kill(ctx, first))
-	if first == primary { // its successor waits for its partner, which is one of these
-		pgtest.Must(t, n.Start(ctx, "coordinator:east"))
+	if first == primary { // its successor waits for its partner, which may be a coordinator of either region
+		pgtest.Must(t, n.Start(ctx, "coordinator:all"))
 	}
 	pgtest.Must(t, n.Resume(ctx, "agent:"+second, "agent:"+third))
 	n.exec(second, "SELECT pg_promote(true, 120)")

@@ -25,4 +25,5 @@ the bug lasts until every process has been restarted. If an operator goes on wit
 **The tests** are `TestALeaderAcknowledgesNothingOnceItsSuccessorIsAdmitted` and `TestASuccessorWaitsForAPartnerThatCouldStillAnswerItsLeader`, in `internal/lease`.
 
 **A test that it outdated.** `TestAServerTakesOverFromADeadOneWhoseTimelineHasTheSameNumber` kills the coordinators before it promotes a primary's replica. It failed in a run where the leader had found its partner among them half a second earlier,
-since the successor now waits for that partner. The test now always waits for the partner, and starts the primary's coordinators again before the promotion.
+since the successor now waits for that partner. The test now always waits for the partner, and starts the coordinators again before the promotion. At first it started only the primary's. That failed in the next run of the suite,
+where the other region's coordinator had come up first and had become the partner, as it may.
