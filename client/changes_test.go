@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -15,7 +16,7 @@ import (
 // startNodes gives a client of one server for each name. The first has the table shard_x.t.
 func startNodes(t *testing.T, names ...string) (c *client.Client, servers []*pgtest.Server) {
 	t.Parallel()
-	config := client.Config{Patience: pgtest.Patience}
+	config := client.Config{Patience: pgtest.Patience, Connections: 1}
 	for _, node := range names {
 		s := pgtest.Start(t, "tidemark.stall_timeout = 2min")
 		s.Exec(`SELECT tidemark.enrol('d', 'east', $1, 'primary', 1, 'shard_*', '{}')`, node)
@@ -74,6 +75,8 @@ func TestAWidenedColumnGetsTheWholeValue(t *testing.T) {
 		{"date", "timestamp", noon, noon, "2027-01-09 12:00:00"},
 		{"int", "bigint", 1, 3_000_000_000, "3000000000"},
 		{"bigint", "numeric", 1.0, 1.5, "1.5"},
+		{"int", "text", "1", "00501", "00501"},
+		{"numeric", "text", "1", "00501", "00501"},
 	} {
 		store := func(value any) (stored string) {
 			batch := &pgx.Batch{}
@@ -90,6 +93,31 @@ func TestAWidenedColumnGetsTheWholeValue(t *testing.T) {
 		if got := store(column.large); got != column.want {
 			t.Errorf("after a change from %s to %s, %s was stored as %q", column.narrow, column.wide, column.want, got)
 		}
+	}
+}
+
+func TestALockTimeoutBoundsAStatementThatIsPreparedAnew(t *testing.T) {
+	c, servers := startNodes(t, "a")
+	servers[0].Exec("ALTER TABLE shard_x.t ADD day date")
+	pay := func(timeout string) (client.Receipt, error) {
+		ctx, cancel := context.WithTimeout(t.Context(), pgtest.Patience)
+		defer cancel()
+		batch := &pgx.Batch{}
+		batch.Queue("SELECT set_config('lock_timeout', $1, true)", timeout)
+		batch.Queue("INSERT INTO shard_x.t (day) VALUES ($1)", time.Now())
+		return c.Commit(ctx, client.Part{Shard: "shard_x", Batch: batch})
+	}
+	for range 2 {
+		_, err := pay("0")
+		pgtest.Must(t, err)
+	}
+	holder, err := pgx.Connect(t.Context(), servers[0].Conninfo("postgres"))
+	pgtest.Must(t, err)
+	defer holder.Close(t.Context())
+	_, err = holder.Exec(t.Context(), "BEGIN; LOCK shard_x.t")
+	pgtest.Must(t, err)
+	if got, err := pay("200ms"); got.Outcome != client.Refused || database.ServerError(err).Code != "55P03" {
+		t.Fatalf("want a refusal for the lock, got %+v: %v", got, err)
 	}
 }
 

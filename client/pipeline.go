@@ -104,11 +104,17 @@ func statementName(sql string) string {
 	return fmt.Sprintf("tidemark_%x", digest[:24])
 }
 
+// distrusts says whether a step's statement must be prepared anew though it is kept. Types that we declared cannot be outdated.
+func (p *prepared) distrusts(s step) bool {
+	kept := p.statements[s.sql]
+	return kept != nil && len(s.args) > len(s.types) && mayRound(kept.ParamOIDs, s.args)
+}
+
 // add prepares all the new statements in one round trip.
 func (p *prepared) add(ctx context.Context, conn *pgx.Conn, steps []step) error {
 	var fresh []step
 	for _, s := range steps {
-		if kept := p.statements[s.sql]; kept != nil && mayRound(kept.ParamOIDs, s.args) {
+		if p.distrusts(s) {
 			delete(p.statements, s.sql)
 			p.forgotten[s.sql] = true
 		}
@@ -160,9 +166,28 @@ type exchange struct {
 	readErr error
 }
 
-// send runs the steps in one round trip, once the connection has seen their text. The server skips all that follows a
+// send runs steps that begin a transaction, or are inside one.
+//
+// Preparing a statement waits for its tables' locks, and an earlier step may set a lock_timeout. So the steps before the first
+// statement that is prepared anew go ahead of it.
+func send(ctx context.Context, conn *pgx.Conn, steps []step) exchange {
+	first := slices.IndexFunc(steps, preparedOn(conn).distrusts)
+	if first <= 0 || first == 1 && steps[0].sql == `BEGIN` {
+		return sendAtOnce(ctx, conn, steps)
+	}
+	ahead := sendAtOnce(ctx, conn, steps[:first])
+	if ahead.err != nil {
+		ahead.sent = false // the last step, which may be the commit, has not left
+		return ahead
+	}
+	x := sendAtOnce(ctx, conn, steps[first:])
+	x.done, x.readErr = first+x.done, firstOf(ahead.readErr, x.readErr)
+	return x
+}
+
+// sendAtOnce runs the steps in one round trip, once the connection has seen their text. The server skips all that follows a
 // statement that fails.
-func send(ctx context.Context, conn *pgx.Conn, steps []step) (x exchange) {
+func sendAtOnce(ctx context.Context, conn *pgx.Conn, steps []step) (x exchange) {
 	p := preparedOn(conn)
 	known := len(p.untold)
 	if x.err = firstOf(ctx.Err(), p.add(ctx, conn, steps)); x.err != nil {

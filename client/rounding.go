@@ -6,7 +6,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 )
 
-// mayRound says whether an argument can lose digits, a time of day or a zone by being sent as its parameter's type. That is harmless
+// mayRound says whether an argument can lose digits, leading zeros, a time of day or a zone by being sent as its parameter's type. That is harmless
 // only while the column has that type too, and no error tells when a migration has widened it.
 func mayRound(types []uint32, args []any) bool {
 	for i, arg := range args[:min(len(args), len(types))] {
@@ -19,7 +19,11 @@ func mayRound(types []uint32, args []any) bool {
 				return true
 			}
 		case pgtype.Int2OID, pgtype.Int2ArrayOID, pgtype.Int4OID, pgtype.Int4ArrayOID, pgtype.Int8OID, pgtype.Int8ArrayOID:
-			if holdsFloats(arg) {
+			if holdsFloats(arg) || kindOf(arg) == reflect.String {
+				return true
+			}
+		case pgtype.NumericOID, pgtype.NumericArrayOID:
+			if kindOf(arg) == reflect.String {
 				return true
 			}
 		}
@@ -28,10 +32,16 @@ func mayRound(types []uint32, args []any) bool {
 }
 
 func holdsFloats(arg any) bool {
+	kind := kindOf(arg)
+	return kind == reflect.Float32 || kind == reflect.Float64
+}
+
+// kindOf looks through pointers and slices.
+func kindOf(arg any) reflect.Kind {
 	for t := reflect.TypeOf(arg); t != nil; t = t.Elem() {
 		if kind := t.Kind(); kind != reflect.Pointer && kind != reflect.Slice {
-			return kind == reflect.Float32 || kind == reflect.Float64
+			return kind
 		}
 	}
-	return false
+	return reflect.Invalid
 }

@@ -18,7 +18,7 @@ type Part struct {
 }
 
 // Commit runs the parts in the order given, as one transaction. On one node that takes one round trip; on two, four.
-// The first part's node is the home. A statement takes one more if a parameter's type could round its value, as real and date do.
+// The first part's node is the home. A part takes up to two more if a parameter's type could round its value, as real and date do.
 //
 // Functions queued with a statement get its result, once for each attempt. The commit is already on its way by then,
 // so their errors cannot be relied on to stop it: make the statement itself fail, or use Transact. The batches must not

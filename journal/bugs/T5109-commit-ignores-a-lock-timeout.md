@@ -1,6 +1,6 @@
 # T5109: Commit ignores a batch's lock_timeout (L3)
 
-**Open.** No fix has been tried. Found by a model's independent test of the fixes to SQL, copies and the Go package. The cause is from reading the code.
+**Mended.** Found by a model's independent test of the fixes to SQL, copies and the Go package. The cause is from reading the code.
 
 Harm: with SET LOCAL lock_timeout = '200ms', Commit waits for as long as the table is locked (8 s here), and then commits.
 
@@ -10,4 +10,8 @@ Cause: client/pipeline.go:111 prepares it anew at each use, before the transacti
 
 Commit: 82d87655. It holds before.
 
-**The test** is `test/known-bugs/T5109-commit-ignores-a-lock-timeout`, which is expected to fail.
+**The fix.** The steps before the first such statement are sent first, so it is prepared inside the transaction. That costs one more round trip, unless only `BEGIN` comes before it.
+
+**What remains.** A connection's first use of a statement is still prepared ahead of the batch, as in pgx. A timeout that is set after the first such statement does not bound the preparing of later ones.
+
+**The test** is `TestALockTimeoutBoundsAStatementThatIsPreparedAnew` in `client`.
