@@ -26,6 +26,8 @@ const (
 	// A size is flat if its peak in the last third of the run is within growthSlack of its peak before. Steady growth from
 	// nothing gives 1.5.
 	growthSlack = 1.25
+	// furtherThirds bounds the wait for a backlog to pass.
+	furtherThirds = 6
 	// Smaller changes than these are noise.
 	noiseMiB, noiseRows = 4, 500
 	// Files stop growing only once vacuum and etcd's compaction have come round a few times.
@@ -71,22 +73,11 @@ func Growth(ctx context.Context, o Options) (report GrowthReport, err error) {
 	if err != nil {
 		return report, err
 	}
-	report = GrowthReport{Size: o.Size, Seconds: o.For.Seconds(), Retention: retention, Peaks: map[string][3]float64{}, Commit: o.Commit}
+	report = GrowthReport{Size: o.Size, Retention: retention, Peaks: map[string][3]float64{}, Commit: o.Commit}
 	r.logf("sampling sizes for %v", o.For)
-	for started := time.Now(); time.Since(started) < o.For; {
-		third := min(2, 3*time.Since(started)/o.For)
-		sizes, err := r.sizes(ctx)
-		if err != nil {
-			return report, err
-		}
-		for name, size := range sizes {
-			peaks := report.Peaks[name]
-			peaks[third] = max(peaks[third], size)
-			report.Peaks[name] = peaks
-		}
-		if err := trial.Sleep(ctx, o.For/growthSamples); err != nil {
-			return report, err
-		}
+	excess, err := r.watchGrowth(ctx, &report, o.For/3)
+	if err != nil {
+		return report, err
 	}
 	report.Machine, report.Points = Machine(), r.Points.Newest().Number
 	failure := r.Quiesce(ctx)
@@ -100,19 +91,92 @@ func Growth(ctx context.Context, o Options) (report GrowthReport, err error) {
 	if failure != nil {
 		verdict.Add(Unfinished, "%v", failure)
 	}
-	for name, peaks := range report.Peaks {
+	for _, what := range excess {
+		verdict.Add(Grows, "%s", what)
+	}
+	report.Findings = trial.FindingsOf(verdict)
+	return report, err
+}
+
+// watchGrowth fills in the peaks, and says what is kept in excess. History rightly waits for a base snapshot, however long a busy
+// machine takes over that. So while there is an excess the load goes on, and a further third takes the place of the last. The
+// limits stay those of the first two, so whatever grows only gets further from them.
+func (r *run) watchGrowth(ctx context.Context, report *GrowthReport, third time.Duration) (excess []string, err error) {
+	var lastThirdBegan int64
+	for i := range 3 + furtherThirds {
+		if i == 2 {
+			lastThirdBegan = trial.Now()
+		}
+		if err := r.samplePeaks(ctx, report.Peaks, min(i, 2), third); err != nil {
+			return nil, err
+		}
+		if report.Seconds += third.Seconds(); i < 2 {
+			continue
+		}
+		if excess, err = r.keptFromBefore(ctx, lastThirdBegan); err != nil {
+			return nil, err
+		}
+		if excess = append(excess, grown(report.Peaks, 3*third >= filesSettleAfter)...); len(excess) == 0 {
+			break
+		}
+		r.logf("after %.0f s: %s", report.Seconds, strings.Join(excess, "; "))
+	}
+	return excess, nil
+}
+
+// samplePeaks replaces one third's peaks by those of the coming period.
+func (r *run) samplePeaks(ctx context.Context, all map[string][3]float64, third int, period time.Duration) error {
+	highest := map[string]float64{}
+	for started := time.Now(); time.Since(started) < period; {
+		sizes, err := r.sizes(ctx)
+		if err != nil {
+			return err
+		}
+		for name, size := range sizes {
+			highest[name] = max(highest[name], size)
+		}
+		if err := trial.Sleep(ctx, 3*period/growthSamples); err != nil {
+			return err
+		}
+	}
+	for name, size := range highest {
+		peaks := all[name]
+		peaks[third] = size
+		all[name] = peaks
+	}
+	return nil
+}
+
+// grown describes the sizes that are not flat.
+func grown(all map[string][3]float64, filesHaveSettled bool) (excess []string) {
+	for name, peaks := range all {
 		noise := float64(noiseRows)
 		if strings.HasSuffix(name, "_mib") {
 			noise = noiseMiB
 		}
 		// The archive holds snapshots of a ledger that grows.
-		judged := name != "archive_mib" && (noise == noiseRows || o.For >= filesSettleAfter)
+		judged := name != "archive_mib" && (noise == noiseRows || filesHaveSettled)
 		if judged && peaks[2] > growthSlack*max(peaks[0], peaks[1])+noise {
-			verdict.Add(Grows, "%s peaked at %.1f", name, peaks)
+			excess = append(excess, fmt.Sprintf("%s peaked at %.1f", name, peaks))
 		}
 	}
-	report.Findings = trial.FindingsOf(verdict)
-	return report, err
+	return excess
+}
+
+// keptFromBefore describes the standby's tables that still have rows from before u.
+func (r *run) keptFromBefore(ctx context.Context, u int64) (excess []string, err error) {
+	for _, server := range r.Lab.Leaders(topology.West) {
+		for _, table := range []string{"tidemark.history", "tidemark.batches", "tidemark.markers"} {
+			rows, err := trial.Ask[int64](ctx, server.AdminConninfo, `SELECT count(*) FROM `+table+` WHERE u < $1`, u)
+			if err != nil {
+				return nil, err
+			}
+			if rows > 0 {
+				excess = append(excess, fmt.Sprintf("%s of %s keeps %d rows of the first two thirds", table, server.Name, rows))
+			}
+		}
+	}
+	return excess, nil
 }
 
 // restoreLast stops sync points, and restores the newest. Retention counts back from the newest, and here it is shorter than
