@@ -163,6 +163,7 @@ The entries are records of their day. [docs/internals/architecture.md](../docs/i
 - [Suspicions about SQL, the stream and the clients](suspects-of-sql-and-clients.md)
 - [Suspects of the archive](suspects-of-the-archive.md)
 - [Tests that were made more lenient after they failed](tests-that-were-made-lenient.md)
+- [Fixes and reports that were lost](fixes-and-reports-that-were-lost.md)
 
 ## Bugs
 
@@ -809,3 +810,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [T5205: a restore failed for want of a function that it had left out](bugs/T5205-a-row-needs-an-object-that-is-left-out.md)
 - [T5301: a statement with an old snapshot reached a partition that was being detached](bugs/T5301-an-old-snapshot-meets-a-detach.md)
 - [T6801: a detached partition kept a column that no dump has](bugs/T6801-column-inherited-from-nothing.md)
+- [T8900: a test of growth judged the speed of a base snapshot](bugs/T8900-a-test-of-growth-judged-speed.md)

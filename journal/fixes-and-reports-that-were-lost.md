@@ -1,0 +1,27 @@
+# Fixes and reports that were lost
+
+A branch with 44 fixes, and with the scripts and journal files of 34 newly found bugs, was kept out of the main history because its run of CI hung in a rolling upgrade. Its only copies
+were on one machine, and went with it. Work that is not ready should be kept in the history, unapplied.
+
+The bugs that already had scripts stayed listed, and their entries say whether they were mended again. Of the new ones, eight came from that branch's own fixes. The other 26 were
+found by models' tests, and are in this code. Only the following is known of them, so they have no script. Count them as open.
+
+| Ids | What is known |
+|---|---|
+| T6203, T7104 | Lost writes |
+| T6001, T7002 | Half a transfer |
+| T6301 | It cannot be shown in a lab |
+| T6107, T6102, T6501, T7103 | Ranked among the worst |
+| T6003, T6004 | Ranked with N99 and T5003, which give old rows in plain reads |
+| T6005 | A sibling of it: a rejoin amid migrations got no sync point for 100 s (`ship/overlap.go`) |
+| T6201 | Step 1 of the upgrade can stall at a false report that role memberships differ |
+| T6202 | The changelog's advice to copy a node again after the upgrade could spread lost rights on the language `sql` |
+| T6103, T6650, T6651, T7105, T7106 and others | Nothing |
+
+T6201 and T6202 have entries of their own if they were shown again.
+
+These leads came from the same work, and were not followed:
+
+- `archive list`, and a drill without etcd, end at a retired node that is still configured.
+- A primary that is refused as `old_disk` answers plain reads.
+- More than 16 changes by hand that wait for base snapshots give only a warning.
