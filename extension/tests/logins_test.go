@@ -61,21 +61,37 @@ func TestOtherMachinesDoTheirPartAndNoMore(t *testing.T) {
 	}
 }
 
+// fillServer logs in as a role until the server refuses, and keeps the connections until the test ends.
+func fillServer(t *testing.T, s *pgtest.Server, role string) (opened int) {
+	for ; ; opened++ {
+		conn, err := pgx.Connect(t.Context(), s.Conninfo(role))
+		if err != nil {
+			return opened
+		}
+		t.Cleanup(func() { database.Close(conn) })
+	}
+}
+
 func TestAFullPoolDoesNotShutOutOtherMachinesNorTheyTheAgent(t *testing.T) {
 	s, _, _ := commitPrimary(t, "max_connections = 20", "superuser_reserved_connections = 8")
 	s.Exec(`CREATE ROLE tidemark_peer LOGIN`)
-	fill := func(role string) (opened int) {
-		for ; ; opened++ {
-			conn, err := pgx.Connect(t.Context(), s.Conninfo(role))
-			if err != nil {
-				return opened
-			}
-			t.Cleanup(func() { database.Close(conn) })
-		}
-	}
-	fill("app")
-	if peers, agents := fill(database.PeerLogin), fill("postgres"); peers < 3 || agents < 3 {
+	fillServer(t, s, "app")
+	if peers, agents := fillServer(t, s, database.PeerLogin), fillServer(t, s, "postgres"); peers < 3 || agents < 3 {
 		t.Errorf("with the pool full, other machines got %d connections, and the agent %d after them", peers, agents)
+	}
+}
+
+// An agent that starts beside a full pool takes all its connections from the reserve, and that is more than half of it.
+func TestOtherMachinesGetInAfterTheAgentHasTakenHalfTheReserve(t *testing.T) {
+	s, _, _ := commitPrimary(t, "max_connections = 30", "superuser_reserved_connections = 16")
+	s.Exec(`CREATE ROLE tidemark_lease LOGIN`)
+	fillServer(t, s, "app")
+	for range 9 {
+		s.Connect("postgres")
+	}
+	// The shares are 5 and 2, but a backend that was refused keeps its place for a moment.
+	if others, agents := fillServer(t, s, database.LeaseLogin), fillServer(t, s, "postgres"); others < 4 || agents < 1 {
+		t.Errorf("of the last 7 connections, other machines got %d, and the agent %d after them", others, agents)
 	}
 }
 

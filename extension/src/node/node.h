@@ -196,6 +196,7 @@ typedef struct TmShared
 	pg_atomic_uint64 lease_until;	/* on the monotonic clock */
 	pg_atomic_uint64 keeper_missed_at;	/* likewise, or 0; see stall.c */
 	pg_atomic_uint64 logins_closed_until;	/* likewise; see logins.c */
+	pg_atomic_uint32 our_logins;	/* how many sessions the two narrow roles have */
 
 	/* Serial numbers of tokens; see reply.c. */
 	pg_atomic_uint64 last_token;

@@ -6,8 +6,9 @@
  * They log in with two roles that are not superusers (see sql/45_logins.sql), so
  * PostgreSQL would keep them from the reserved connections.  A prepared
  * transaction would then stay in doubt, or a lease run out, just because an
- * application had filled its pool.  They get half of those connections.  The
- * rest stay for this server's own agent, whatever a stolen password is used for.
+ * application had filled its pool.  They get half of those connections, even if
+ * the agent came first.  The rest stay for this server's own agent, whatever a
+ * stolen password is used for.
  *
  * The same goes for the database's CONNECTION LIMIT, which only a superuser passes.
  *
@@ -28,6 +29,7 @@
 #include "miscadmin.h"
 #include "postmaster/postmaster.h"
 #include "replication/walsender.h"
+#include "storage/ipc.h"
 #include "tcop/utility.h"
 #include "utils/acl.h"
 #include "utils/fmgroids.h"
@@ -108,7 +110,29 @@ check_logins_open(const char *name)
 				 errhint("Connect again in a moment.")));
 }
 
-/* PostgreSQL looks at this process's own copy of the setting after it has authenticated the client. */
+static void
+uncount_login(int code, Datum arg)
+{
+	pg_atomic_sub_fetch_u32(&tm_shared->our_logins, 1);
+}
+
+/*
+ * PostgreSQL admits a client if enough connections stay free, by this process's
+ * own copy of the setting.  That cannot tell who has the others, so we count.
+ * Within their half, our roles leave only the last eighth for superusers.  Beyond
+ * it, they leave the whole of the other half.
+ */
+static void
+share_reserve(void)
+{
+	uint32		held = pg_atomic_add_fetch_u32(&tm_shared->our_logins, 1);
+	int			half = tm_superuser_reserved_connections / 2;
+
+	on_shmem_exit(uncount_login, 0);
+	tm_superuser_reserved_connections = held <= (uint32) half ? (half + 3) / 4 : half;
+}
+
+/* PostgreSQL checks its limits after it has authenticated the client. */
 static void
 client_authentication(Port *port, int status)
 {
@@ -118,7 +142,7 @@ client_authentication(Port *port, int status)
 		check_logins_open(port->user_name);
 	if (status == STATUS_OK && tm_is_our_login(port->user_name))
 	{
-		tm_superuser_reserved_connections /= 2;
+		share_reserve();
 		if (strcmp(port->database_name, tm_database) == 0)
 			lift_database_limit(tm_database);
 	}
