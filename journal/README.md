@@ -812,3 +812,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [T6801: a detached partition kept a column that no dump has](bugs/T6801-column-inherited-from-nothing.md)
 - [T8900: a test of growth judged the speed of a base snapshot](bugs/T8900-a-test-of-growth-judged-speed.md)
 - [T9001: beside a full pool, a restarted agent left no connection for other machines](bugs/T9001-the-agent-takes-the-others-half.md)
+- [T9002: a rebuild returned before the primary took writes](bugs/T9002-a-rebuild-returns-before-writes-resume.md)

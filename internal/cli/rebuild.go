@@ -219,7 +219,7 @@ the sync point of the last handoff, and opens without whatever its node has comm
 		env := lease.Env{Config: d.config, Store: d.store, Transport: d.transport, Time: clock, TakeDisk: true}
 		// The hook may power the standby off, so it runs only if the primary cannot get its leases otherwise.
 		fenced := rebuild.Unfence(cmd.Context(), env, role, leaders)
-		if hasLapsed(fenced) {
+		if rebuild.HasLapsed(fenced) {
 			if err := o.fenceAllBut(cmd.Context(), d, role, role.Primary); err != nil {
 				return err
 			}
@@ -245,12 +245,4 @@ the sync point of the last handoff, and opens without whatever its node has comm
 		})
 	}
 	return cmd
-}
-
-// hasLapsed reports whether one of some joined errors says that the primary waits for the standby's word.
-func hasLapsed(err error) bool {
-	if joined, is := err.(interface{ Unwrap() []error }); is {
-		return slices.ContainsFunc(joined.Unwrap(), hasLapsed)
-	}
-	return problem.Has(err, lease.Lapsed)
 }

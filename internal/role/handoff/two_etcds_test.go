@@ -1,6 +1,7 @@
 package handoff_test
 
 import (
+	"bufio"
 	"encoding/json"
 	"fmt"
 	"os/exec"
@@ -301,6 +302,31 @@ func TestARestoredEtcdRepeatsNoNumberBesideAnEmptyStandby(t *testing.T) {
 	// The rebuild skips a thousand numbers beyond all that can have been used.
 	if _, err := lab.Output(ctx, "verify", "--point", fmt.Sprint(rebuilt.FirstNumber-1)); err == nil || !strings.Contains(err.Error(), "skipped") {
 		t.Errorf("a number in the gap is verified with: %v", err)
+	}
+}
+
+func TestARebuildWaitsForTheStandbysAgentsSoThatWritesResume(t *testing.T) {
+	t.Parallel()
+	lab, ctx := labtest.Start(t, rig.Options{Nodes: 1, Shards: 1}), t.Context()
+	pgtest.Must(t, lab.Kill(ctx, "agent:west"))
+	pgtest.Must(t, lab.EmptyDisk(ctx, "etcd:all"))
+	var said string
+	pgtest.Eventually(t, "a rebuild succeeds", func() bool {
+		command := lab.Tidemark(ctx, "rebuild", "--yes")
+		commentary, err := command.StderrPipe()
+		pgtest.Must(t, err)
+		command.Stdout = command.Stderr
+		pgtest.Must(t, command.Start())
+		said = ""
+		for lines := bufio.NewScanner(commentary); lines.Scan(); said += lines.Text() + "\n" {
+			if strings.Contains(lines.Text(), "waiting for the agents of west") {
+				pgtest.Must(t, lab.Start(ctx, "agent:west"))
+			}
+		}
+		return command.Wait() == nil
+	})
+	if !strings.Contains(said, "waiting for the agents of west") || strings.Contains(said, "take no writes yet") {
+		t.Errorf("the rebuild did not wait until the primary took writes:\n%s", said)
 	}
 }
 

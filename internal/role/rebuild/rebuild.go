@@ -62,6 +62,12 @@ type Rebuilder struct {
 	Say func(format string, args ...any)
 }
 
+const (
+	// agentPatience is how long a finished rebuild waits for the standby's agents, whose word the primary needs to take writes.
+	agentPatience  = 20 * time.Second
+	askAgentsEvery = 100 * time.Millisecond
+)
+
 // Result is what a rebuild has written.
 type Result struct {
 	Role fleet.Role
@@ -167,6 +173,10 @@ func (b Rebuilder) Run(ctx context.Context, shown Plan) (Result, error) {
 	result.Fenced = Unfence(ctx, env, result.Role, answering)
 	if result.Fenced != nil && role.Reign == role.Epoch {
 		result.Fenced = Unfence(ctx, env, result.Role, answering) // in a new reign their agents have to find this etcd, and open them first
+	}
+	if HasLapsed(result.Fenced) {
+		b.Say("waiting for the agents of %s", role.Standby)
+		result.Fenced = awaitStandby(ctx, env, result.Role, answering, result.Fenced)
 	}
 	if result.Fenced != nil && isOvertaken(ctx, after, result.Role) {
 		return result, changed()
@@ -525,4 +535,21 @@ func Unfence(ctx context.Context, env lease.Env, role fleet.Role, servers []conf
 	}
 	all.Wait()
 	return errors.Join(failures...)
+}
+
+// awaitStandby repeats Unfence while it lacks the word of the standby's agents, for agentPatience at most. Every agent starts afresh
+// when it sees a rebuilt etcd, and answers nobody meanwhile.
+func awaitStandby(ctx context.Context, env lease.Env, role fleet.Role, servers []config.Server, fenced error) error {
+	for giveUp := time.Now().Add(agentPatience); HasLapsed(fenced) && time.Now().Before(giveUp) && supervise.Pause(ctx, askAgentsEvery) == nil; {
+		fenced = Unfence(ctx, env, role, servers)
+	}
+	return fenced
+}
+
+// HasLapsed reports whether one of some joined errors says that the primary waits for the standby's word.
+func HasLapsed(err error) bool {
+	if joined, is := err.(interface{ Unwrap() []error }); is {
+		return slices.ContainsFunc(joined.Unwrap(), HasLapsed)
+	}
+	return problem.Has(err, lease.Lapsed)
 }
