@@ -811,3 +811,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [T5301: a statement with an old snapshot reached a partition that was being detached](bugs/T5301-an-old-snapshot-meets-a-detach.md)
 - [T6801: a detached partition kept a column that no dump has](bugs/T6801-column-inherited-from-nothing.md)
 - [T8900: a test of growth judged the speed of a base snapshot](bugs/T8900-a-test-of-growth-judged-speed.md)
+- [T9701: the random faults added a node while `max_loss` was in use](bugs/T9701-random-faults-added-a-node-unsuspended.md)

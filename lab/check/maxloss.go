@@ -40,6 +40,14 @@ func maxLossScenarios() []Scenario {
 			s.Lab.Tune = func(c *config.Config) { c.Failover.MaxLoss, c.Failover.SuspendMaxLoss = time.Hour, true }
 		},
 		Play: repeat(protectedTakeover),
+	}, {
+		Name: "max-loss-add-node", Summary: "a node is added under a suspension of tidemark.max_loss, and commits are protected again afterwards",
+		Full: Extent{Faults: 2}, Short: Extent{Faults: 1},
+		Setup: func(s *Setup) {
+			light(s)
+			s.Lab.Reserve = max(s.Extent.Faults, 1)
+		},
+		Play: withProtectedLoad(addNodesUnderProtection),
 	}}
 }
 
@@ -51,11 +59,46 @@ func protectedLoad(rate int64, workers int) payments.Load {
 // withProtectedLoad adds a share of transfers with tidemark.max_loss = 0 to a scenario.
 func withProtectedLoad(play func(context.Context, *Run) error) func(context.Context, *Run) error {
 	return func(ctx context.Context, r *Run) error {
-		if _, err := r.StartLoad(ctx, protectedLoad(50, 6)); err != nil {
+		if err := r.deployProtectedLoad(ctx); err != nil {
 			return err
 		}
 		return play(ctx, r)
 	}
+}
+
+// deployProtectedLoad starts that share with the present list of nodes, in place of any earlier one.
+func (r *Run) deployProtectedLoad(ctx context.Context) error {
+	load, err := r.StartLoad(ctx, protectedLoad(50, 6))
+	if err != nil {
+		return err
+	}
+	old := r.protected
+	if r.protected = load; old == nil {
+		return nil
+	}
+	return old.Finish()
+}
+
+// whileSuspended is for a command that stops the secured watermark: "recopy", "remove", or "init" with a new node. Those are refused
+// while tidemark.max_loss is in use, so the operator suspends it first, and enforces it again afterwards. The oracle excuses only the
+// transfers whose clients were told of the suspension.
+func (r *Run) whileSuspended(ctx context.Context, reason string, act func() error) error {
+	if r.protected == nil {
+		return act()
+	}
+	order := func(args ...string) error {
+		return trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
+			return r.Tidemark(ctx, r.Primary(), new(any), append([]string{"max-loss"}, args...)...)
+		})
+	}
+	// Without --for, a watermark that stalls for a moment would end the suspension before the command has begun.
+	if err := order("suspend", "--yes", "--for", "1h", "--reason", reason); err != nil {
+		return err
+	}
+	if err := act(); err != nil {
+		return err
+	}
+	return order("enforce", "--yes")
 }
 
 // awaitAcknowledged waits until some more of a load's transfers have succeeded.
@@ -151,6 +194,21 @@ func protectedSwitchover(ctx context.Context, r *Run) error {
 	return nil
 }
 
+func addNodesUnderProtection(ctx context.Context, r *Run) error {
+	for len(r.Lab.Reserve()) > 0 {
+		if err := awaitAcknowledged(ctx, r.protected); err != nil {
+			return err
+		}
+		if err := addNode(ctx, r); err != nil {
+			return err
+		}
+		if err := errors.Join(r.awaitSuspended(ctx, false), awaitAcknowledged(ctx, r.protected)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func protectedTakeover(ctx context.Context, r *Run) error {
 	load, err := r.StartLoad(ctx, protectedLoad(100, 20))
 	if err != nil {
@@ -173,26 +231,28 @@ func protectedTakeover(ctx context.Context, r *Run) error {
 
 // rejoinUnderSuspension expects a load to be served before the rejoin, status to show why, and that to end afterwards.
 func (r *Run) rejoinUnderSuspension(ctx context.Context, failover oracle.Handoff, load *trial.Load) error {
-	awaitSuspended := func(want bool) error {
-		return trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
-			var status struct {
-				Hearsay    bool
-				Suspension *struct{ By string } `json:"max_loss_suspension"`
-			}
-			err := r.Tidemark(ctx, r.Primary(), &status, "status")
-			if err == nil && (status.Hearsay || (status.Suspension != nil) != want) {
-				err = fmt.Errorf("status shows the suspension %+v", status.Suspension)
-			}
-			return err
-		})
-	}
-	if err := errors.Join(awaitSuspended(true), awaitAcknowledged(ctx, load)); err != nil {
+	if err := errors.Join(r.awaitSuspended(ctx, true), awaitAcknowledged(ctx, load)); err != nil {
 		return err
 	}
 	if err := errors.Join(r.Rejoin(ctx, failover), r.Recover(ctx)); err != nil {
 		return err
 	}
-	return awaitSuspended(false)
+	return r.awaitSuspended(ctx, false)
+}
+
+// awaitSuspended waits until status shows a suspension, or shows none.
+func (r *Run) awaitSuspended(ctx context.Context, want bool) error {
+	return trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
+		var status struct {
+			Hearsay    bool
+			Suspension *struct{ By string } `json:"max_loss_suspension"`
+		}
+		err := r.Tidemark(ctx, r.Primary(), &status, "status")
+		if err == nil && (status.Hearsay || (status.Suspension != nil) != want) {
+			err = fmt.Errorf("status shows the suspension %+v", status.Suspension)
+		}
+		return err
+	})
 }
 
 func boundedLoss(ctx context.Context, r *Run) error {

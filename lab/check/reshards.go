@@ -140,7 +140,10 @@ func (r *Run) redeploy(ctx context.Context) (err error) {
 		r.Load = old
 		return err
 	}
-	return old.Finish()
+	if err := old.Finish(); err != nil || r.protected == nil {
+		return err
+	}
+	return r.deployProtectedLoad(ctx)
 }
 
 func addNode(ctx context.Context, r *Run) error {
@@ -152,7 +155,11 @@ func addNode(ctx context.Context, r *Run) error {
 	if err != nil {
 		return err
 	}
-	node, err := r.AddNode(ctx)
+	var node string
+	err = r.whileSuspended(ctx, "a node is added", func() (err error) {
+		node, err = r.AddNode(ctx)
+		return err
+	})
 	if err == nil {
 		err = r.redeploy(ctx)
 	}

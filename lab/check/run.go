@@ -55,6 +55,8 @@ type Options struct {
 type Run struct {
 	*trial.Trial
 	Load *trial.Load
+	// protected, if the scenario has one, is a load with tidemark.max_loss = 0 that runs beside Load throughout.
+	protected *trial.Load
 	// Random is the only source of chance that a scenario may use, so that a seed gives the same faults.
 	Random *rand.Rand
 
