@@ -28,6 +28,7 @@ CREATE FUNCTION tidemark.require_home(gid text) RETURNS void
 -- A former primary that is about to go on with its own commits opens only once its prepared transactions have ended, and two nodes
 -- can be each other's homes. So while it waits, it answers resolvers without a lease. Its agent writes this row after it has found
 -- the server to be the node's admitted leader, with all of its commits. The row holds for a few leases, and not beyond a restart.
+-- One that is about to step down writes a row that has expired already. That vouches for the disk only to peer_settle.
 CREATE TABLE tidemark.resuming (
     incarnation bigint NOT NULL,
     until       bigint NOT NULL -- on the monotonic clock

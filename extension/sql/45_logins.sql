@@ -51,11 +51,14 @@ $$;
 
 -- The same for a former primary, which has no lease. The caller must have made sure that this server is the home's last leader.
 -- The insert waits for a decision that is logged but not yet visible. It gives the last reign of which this disk has all decisions, or 0.
+-- A primary's disk may be an old one. Until a lease or its agent has shown that it is not, its reign is given with a minus.
 CREATE FUNCTION tidemark.peer_settle(gid text) RETURNS bigint
 LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT tidemark.require_login('tidemark_peer');
     SELECT tidemark.settle($1);
-    SELECT CASE WHEN side = 'primary' THEN n.reign
+    SELECT CASE WHEN side = 'primary' THEN
+                    CASE WHEN (tidemark.state()).lease_ms > 0 OR EXISTS (SELECT FROM tidemark.resuming WHERE incarnation = tidemark.incarnation())
+                         THEN n.reign ELSE -n.reign END
                 ELSE coalesce((SELECT r.reign - 1 FROM tidemark.reigns r WHERE r.reign = n.reign AND NOT r.incomplete), 0) END
       FROM tidemark.node n;
 $$;

@@ -197,11 +197,14 @@ func (o *options) followRejoin(ctx context.Context, d *deployment, role fleet.Ro
 		return err
 	}
 	for _, name := range dropped {
-		node, err := saveDropped(ctx, d, loser, name, lostIn)
+		node, incomplete, err := saveDropped(ctx, d, role, loser, name, lostIn)
 		switch {
 		case err == nil:
 			step("retired", "%s was still being added. It keeps its rows, and the report has all its commits since it was enrolled", name)
 			nodes = append(nodes, node)
+			if incomplete {
+				result.Incomplete = append(result.Incomplete, name)
+			}
 		case discard:
 			result.Incomplete = append(result.Incomplete, name)
 		default:
@@ -247,17 +250,18 @@ func (o *options) followRejoin(ctx context.Context, d *deployment, role fleet.Ro
 }
 
 // saveDropped has the report of a node that the failover has retired stored on that node, and says where to read it.
-func saveDropped(ctx context.Context, d *deployment, cluster fleet.ClusterName, name fleet.NodeName, lostIn fleet.Epoch) (config.Node, error) {
+func saveDropped(ctx context.Context, d *deployment, role fleet.Role, cluster fleet.ClusterName, name fleet.NodeName, lostIn fleet.Epoch) (node config.Node, incomplete bool, err error) {
 	admitted, err := d.store.Admitted(ctx, d.config.Cluster(cluster))
 	if err != nil {
-		return config.Node{}, err
+		return node, false, err
 	}
-	node := admitted.Node(name)
+	node = admitted.Node(name)
 	if len(node.Servers) == 0 {
-		return node, errors.New("the configuration does not list it")
+		return node, false, errors.New("the configuration does not list it")
 	}
 	env := lease.Env{Config: d.config, Store: d.store, Log: slog.New(slog.DiscardHandler)}
-	return node, rejoin.SaveDropped(ctx, env, node, lostIn)
+	incomplete, err = rejoin.SaveDropped(ctx, env, role, node, lostIn)
+	return node, incomplete, err
 }
 
 // retiredSince lists the former members that may have left in a reign or after it. Their reports have left with them.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -15,6 +16,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
 // Admitted gives the leader that etcd has on record for a node of the cluster. Its Term is 0 if there is none.
@@ -24,17 +26,25 @@ type Admitted func(context.Context, fleet.NodeName) (store.Leader, error)
 //
 // No home there has a lease any more to show that it speaks for its node. So only the server that was last admitted as the
 // home's leader is asked, which admitted names.
+// A member's refusal counts only once its agent has called VouchForDecisions, since its disk may be an old one.
 // With discard, a transaction whose home does not answer is rolled back.
-func FinishDeposed(ctx context.Context, local *pgx.Conn, cluster config.Cluster, admitted Admitted, discard bool, log *slog.Logger) error {
+func FinishDeposed(ctx context.Context, local *pgx.Conn, cluster config.Cluster, role fleet.Role, admitted Admitted, discard bool, log *slog.Logger) error {
 	listed, err := list(ctx, local)
 	if err != nil {
 		return err
 	}
+	giveUp := time.Now().Add(vouchPatience)
 	for _, p := range listed {
-		d, known, err := lookUp(ctx, cluster, admitted, p.GID)
+		d, known, err := lookUp(ctx, cluster, role, admitted, p.GID)
+		for errors.Is(err, errUnvouched) && time.Now().Before(giveUp) {
+			if err := supervise.Pause(ctx, askAgainAfter); err != nil {
+				return err
+			}
+			d, known, err = lookUp(ctx, cluster, role, admitted, p.GID)
+		}
 		if err != nil && !discard {
 			return problem.New(problem.Unreachable, "could not learn the outcome of %q from its home: %w", p.GID, err).
-				WithHint(`Start that node, and its replica if it has one. If it is gone for good, run "tidemark rejoin --discard-unreported".`)
+				WithHint(`Start that node with its own disk, its agent, and its replica if it has one. If it is gone for good, run "tidemark rejoin --discard-unreported".`)
 		}
 		if d.Timestamp == nil {
 			err = rollBack(ctx, local, p.GID, known, log)
@@ -46,6 +56,24 @@ func FinishDeposed(ctx context.Context, local *pgx.Conn, cluster config.Cluster,
 		}
 	}
 	return nil
+}
+
+// VouchForDecisions lets a former primary's server give refusals that others believe, until it restarts. The caller has found that its disk
+// holds all that the node acknowledged.
+func VouchForDecisions(ctx context.Context, local *pgx.Conn) error {
+	_, err := local.Exec(ctx, `
+		INSERT INTO tidemark.resuming SELECT tidemark.incarnation(), 0
+		 WHERE NOT EXISTS (SELECT FROM tidemark.resuming WHERE incarnation = tidemark.incarnation())`)
+	return err
+}
+
+// HasGuessed reports whether a node has rolled back a part, of the last reign that it led, without knowing what the home had decided.
+// It may then lack half of a transaction that the home holds.
+func HasGuessed(ctx context.Context, q database.Querier) (guessed bool, err error) {
+	err = q.QueryRow(ctx, `
+		SELECT guessed_in >= CASE WHEN side = 'primary' THEN reign ELSE (SELECT coalesce(max(r.reign), 1) FROM tidemark.reigns r WHERE pin IS NOT NULL) END
+		FROM tidemark.node`).Scan(&guessed)
+	return guessed, err
 }
 
 // rollBack ends a transaction that its home has not committed, as far as the home knows, which is through some reign. If that is not
@@ -62,16 +90,28 @@ func rollBack(ctx context.Context, local *pgx.Conn, gid string, known int64, log
 	return err
 }
 
-// settleTimeout is how long a home may take to make its answer durable. One whose replica is down never does.
-const settleTimeout = 20 * time.Second
+const (
+	// settleTimeout is how long a home may take to make its answer durable. One whose replica is down never does.
+	settleTimeout = 20 * time.Second
+	// vouchPatience is how long the homes' agents, which step down at the same time, may take to check their disks.
+	vouchPatience = 20 * time.Second
+	askAgainAfter = 100 * time.Millisecond
+)
+
+var errUnvouched = errors.New("it shows no commit, but its agent has not found its disk to be complete")
 
 // lookUp has the home settle a transaction, since a plain read would miss a commit that still waits for the home's replica, and
 // believe one that the replica lacks. Beside an error it gives what the home shows, or else a refusal.
 // known is the last reign of which the home has all decisions.
-func lookUp(ctx context.Context, cluster config.Cluster, admitted Admitted, gid string) (d decision, known int64, err error) {
+func lookUp(ctx context.Context, cluster config.Cluster, role fleet.Role, admitted Admitted, gid string) (d decision, known int64, err error) {
 	refusal := decision{GID: gid}
 	name, ours := homeOf(gid)
 	node := cluster.Node(name)
+	member := slices.Contains(role.Nodes, name)
+	dropped := slices.Contains(role.Dropped, name) || slices.Contains(role.EarlierLoss.Dropped, name)
+	if ours && len(node.Servers) == 0 && (member || dropped) {
+		return refusal, 0, fmt.Errorf("the configuration does not list node %q: put it back", name)
+	}
 	if !ours || len(node.Servers) == 0 {
 		return refusal, math.MaxInt64, nil
 	}
@@ -94,7 +134,10 @@ func lookUp(ctx context.Context, cluster config.Cluster, admitted Admitted, gid 
 	if err != nil {
 		return d, 0, err
 	}
-	return settled, known, nil
+	if known < 0 && member && settled.Timestamp == nil {
+		return settled, 0, errUnvouched
+	}
+	return settled, max(known, -known), nil // a former member has no agent at work that could vouch for it
 }
 
 // readDecision gives a refusal if the home shows no decision.

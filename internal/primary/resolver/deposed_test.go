@@ -39,11 +39,11 @@ func TestAFormerPrimaryDoesNotAskAReplacedLeader(t *testing.T) {
 		return store.Leader{Server: "n1-b", Timeline: 2, Term: 1}, nil
 	}
 	successor.Crash()
-	if err := resolver.FinishDeposed(t.Context(), conn, p.cluster, admitted, false, slog.Default()); !problem.Has(err, problem.Unreachable) {
+	if err := resolver.FinishDeposed(t.Context(), conn, p.cluster, bothMembers, admitted, false, slog.Default()); !problem.Has(err, problem.Unreachable) {
 		t.Fatalf("with only the replaced leader to ask, got %v", err)
 	}
 	successor.Boot()
-	pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, p.cluster, noRecord, false, slog.Default()))
+	pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, p.cluster, bothMembers, noRecord, false, slog.Default()))
 	p.expectRowsOnBoth("1")
 }
 
@@ -82,7 +82,7 @@ func TestAFormerPrimaryWaitsForACommitThatItsHomeHasOnlyLogged(t *testing.T) {
 	done := make(chan error, 1)
 	running.Go(func() {
 		defer database.Close(conn)
-		done <- resolver.FinishDeposed(t.Context(), conn, p.cluster, noRecord, false, slog.Default())
+		done <- resolver.FinishDeposed(t.Context(), conn, p.cluster, bothMembers, noRecord, false, slog.Default())
 	})
 	pgtest.Eventually(t, "the home is asked", func() bool { return len(done) > 0 || waiting(`query LIKE '%peer_settle%'`) })
 	setReplica("")
@@ -103,10 +103,11 @@ func TestAFormerPrimaryNotesARefusalThatItsHomeCannotVouchFor(t *testing.T) {
 			p := startPair(t)
 			p.prepare()
 			p.home.Exec(`SET tidemark.internal = on; ` + c.home)
+			vouch(t, p.cluster)
 			conn, err := database.Connect(t.Context(), p.cluster.Nodes[0].Servers[0], "test")
 			pgtest.Must(t, err)
 			defer database.Close(conn)
-			pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, p.cluster, noRecord, false, slog.Default()))
+			pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, p.cluster, bothMembers, noRecord, false, slog.Default()))
 			p.expectRowsOnBoth("0")
 			if got := p.lastValue(conn, `SELECT guessed_in FROM tidemark.node`); got != c.want {
 				t.Errorf("it has noted reign %s, want %s", got, c.want)
@@ -123,9 +124,48 @@ func TestADiscardStillFollowsACommitThatTheHomeShows(t *testing.T) {
 	conn, err := database.Connect(t.Context(), p.cluster.Nodes[0].Servers[0], "test")
 	pgtest.Must(t, err)
 	defer database.Close(conn)
-	if err := resolver.FinishDeposed(t.Context(), conn, p.cluster, noRecord, false, slog.Default()); !problem.Has(err, problem.Unreachable) {
+	if err := resolver.FinishDeposed(t.Context(), conn, p.cluster, bothMembers, noRecord, false, slog.Default()); !problem.Has(err, problem.Unreachable) {
 		t.Fatalf("without a discard, got %v", err)
 	}
-	pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, p.cluster, noRecord, true, slog.Default()))
+	pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, p.cluster, bothMembers, noRecord, true, slog.Default()))
 	p.expectRowsOnBoth("1")
+}
+
+// vouch does what the home's agent does once it has checked its disk.
+func vouch(t *testing.T, cluster config.Cluster) {
+	conn, err := database.Connect(t.Context(), cluster.Nodes[1].Servers[0], "test")
+	pgtest.Must(t, err)
+	defer database.Close(conn)
+	pgtest.Must(t, resolver.VouchForDecisions(t.Context(), conn))
+}
+
+func TestAPartStaysPreparedUntilItsHomeCanTell(t *testing.T) {
+	p := startPair(t)
+	p.prepare()
+	vouch(t, p.cluster) // that does not outlast the restart, in which the disk may have been changed
+	p.home.Crash()
+	p.home.Boot()
+	conn, err := database.Connect(t.Context(), p.cluster.Nodes[0].Servers[0], "test")
+	pgtest.Must(t, err)
+	defer database.Close(conn)
+	unlisted := config.Cluster{Name: p.cluster.Name, Nodes: p.cluster.Nodes[:1]}
+	for name, c := range map[string]struct {
+		cluster config.Cluster
+		role    fleet.Role
+	}{
+		"a disk that nobody has checked":           {p.cluster, bothMembers},
+		"a member that is not configured":          {unlisted, bothMembers},
+		"an unconfigured node that it has dropped": {unlisted, fleet.Role{Nodes: []fleet.NodeName{"n0"}, Dropped: []fleet.NodeName{"n1"}}},
+	} {
+		err := resolver.FinishDeposed(t.Context(), conn, c.cluster, c.role, noRecord, false, slog.Default())
+		if !problem.Has(err, problem.Unreachable) || p.lastValue(conn, `SELECT count(*) FROM pg_prepared_xacts`) != "1" {
+			t.Fatalf("with %s, the part did not stay prepared: %v", name, err)
+		}
+	}
+	vouch(t, p.cluster)
+	pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, p.cluster, bothMembers, noRecord, false, slog.Default()))
+	p.expectRowsOnBoth("0")
+	if guessed, err := resolver.HasGuessed(t.Context(), conn); guessed || err != nil {
+		t.Errorf("the refusal of a home that was vouched for counts as a guess: %v", err)
+	}
 }

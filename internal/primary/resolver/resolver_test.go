@@ -55,6 +55,8 @@ func abandon(t *testing.T) (cluster config.Cluster, local, home *pgtest.Server) 
 	return cluster, local, home
 }
 
+var bothMembers = fleet.Role{Nodes: []fleet.NodeName{"n0", "n1"}}
+
 func noRecord(context.Context, fleet.NodeName) (store.Leader, error) { return store.Leader{}, nil }
 
 func expectOutcomes(t *testing.T, local *pgtest.Server) {
@@ -88,10 +90,11 @@ func TestAFormerPrimaryEndsThemLikewise(t *testing.T) {
 	cluster, local, home := abandon(t)
 	local.Exec(`SELECT tidemark.void_lease(false)`)
 	home.Exec(`SELECT tidemark.void_lease(false)`)
+	vouch(t, cluster)
 	conn, err := database.Connect(t.Context(), cluster.Nodes[0].Servers[0], "test")
 	pgtest.Must(t, err)
 	defer database.Close(conn)
-	pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, cluster, noRecord, false, slog.Default()))
+	pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, cluster, bothMembers, noRecord, false, slog.Default()))
 	expectOutcomes(t, local)
 }
 
@@ -102,7 +105,7 @@ func TestAHomeCannotMoveTheClockOfAnotherNode(t *testing.T) {
 	conn, err := database.Connect(t.Context(), cluster.Nodes[0].Servers[0], "test")
 	pgtest.Must(t, err)
 	defer database.Close(conn)
-	if err := resolver.FinishDeposed(t.Context(), conn, cluster, noRecord, false, slog.Default()); !problem.Has(err, problem.Refused) {
+	if err := resolver.FinishDeposed(t.Context(), conn, cluster, bothMembers, noRecord, false, slog.Default()); !problem.Has(err, problem.Refused) {
 		t.Errorf("a decision that is a day ahead gave %v", err)
 	}
 	var ahead bool
@@ -112,6 +115,6 @@ func TestAHomeCannotMoveTheClockOfAnotherNode(t *testing.T) {
 	}
 
 	local.Exec(`SELECT tidemark.advance_clock(tidemark.clock() + ` + day + `)`) // the operator levels the fleet
-	pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, cluster, noRecord, false, slog.Default()))
+	pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, cluster, bothMembers, noRecord, false, slog.Default()))
 	expectOutcomes(t, local)
 }

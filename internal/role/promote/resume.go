@@ -10,13 +10,26 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/lease"
+	"github.com/tidemark-db/tidemark/internal/primary/resolver"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // Intact reports whether a node of a former primary still holds just what it committed: it has undone nothing, and has
-// applied nothing from its successor. If its disk is an old one, why says so.
+// applied nothing from its successor. If its disk is an old one, or it has ended a transaction by a guess, why says so.
 func Intact(ctx context.Context, env lease.Env, q database.Querier, role fleet.Role) (intact bool, why string, err error) {
+	if intact, why, err = holdsItsCommits(ctx, env, q, role); !intact || err != nil {
+		return false, why, err
+	}
+	if guessed, err := resolver.HasGuessed(ctx, q); err != nil {
+		return false, "", err
+	} else if guessed {
+		return false, "it has rolled back a prepared transaction whose outcome it did not know", nil
+	}
+	return true, "", nil
+}
+
+func holdsItsCommits(ctx context.Context, env lease.Env, q database.Querier, role fleet.Role) (intact bool, why string, err error) {
 	s, server := env.Store, env.Server
 	o, err := lease.Observe(ctx, q, server.Name)
 	if err != nil {

@@ -20,12 +20,22 @@ import (
 // SaveDropped stores the report of a node of the old primary that was still being added, and that the failover which began a reign
 // has therefore retired. No sync point holds any of its commits, so the report has all since it was enrolled. Its rows stay as they
 // are. The node's agent has no duty any more, so this is for the operator's command. It is safe to repeat.
-func SaveDropped(ctx context.Context, env lease.Env, node config.Node, lostIn fleet.Epoch) error {
+// incomplete says that the report may lack a part whose home could not tell the outcome.
+func SaveDropped(ctx context.Context, env lease.Env, role fleet.Role, node config.Node, lostIn fleet.Epoch) (incomplete bool, err error) {
 	conn, server, err := database.ConnectLeader(ctx, node, "rejoin")
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer database.Close(conn)
+	env.Server = server
+	if err := saveAll(ctx, env, role, conn, lostIn); err != nil {
+		return false, err
+	}
+	return resolver.HasGuessed(ctx, conn)
+}
+
+func saveAll(ctx context.Context, env lease.Env, role fleet.Role, conn *pgx.Conn, lostIn fleet.Epoch) (err error) {
+	server := env.Server
 	var saved bool
 	if err := conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tidemark.lost_writes WHERE reign = $1)`, int64(lostIn)).Scan(&saved); err != nil || saved {
 		return err
@@ -34,7 +44,7 @@ func SaveDropped(ctx context.Context, env lease.Env, node config.Node, lostIn fl
 		return env.Store.Leader(ctx, server.Cluster, home)
 	}
 	if err := promote.Await(ctx, func() (drained bool, err error) {
-		if err := resolver.FinishDeposed(ctx, conn, env.Config.Cluster(server.Cluster), admitted, false, env.Log); err != nil {
+		if err := resolver.FinishDeposed(ctx, conn, env.Config.Cluster(server.Cluster), role, admitted, false, env.Log); err != nil {
 			return false, err
 		}
 		err = conn.QueryRow(ctx, `SELECT tidemark.drain($1) IS NOT NULL`, int64(lostIn-1)).Scan(&drained)
@@ -42,7 +52,6 @@ func SaveDropped(ctx context.Context, env lease.Env, node config.Node, lostIn fl
 	}); err != nil {
 		return err
 	}
-	env.Server = server
 	f := &follower{Env: env}
 	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
 		s := &saver{tx: tx, reign: lostIn}

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
@@ -49,6 +50,11 @@ func (f *follower) stepDown(ctx context.Context) error {
 	}
 	statements := &pgx.Batch{}
 	statements.Queue(`SELECT tidemark.take_side('standby', $1)`, int64(f.role.Reign))
+	statements.Queue(`DELETE FROM tidemark.resuming`)
+	if len(f.role.Dropped) > 0 {
+		// No sync point covers a node that the failover has retired, so it may ask for these at any time.
+		statements.Queue(`UPDATE tidemark.decisions SET expires = NULL WHERE expires IS NOT NULL`)
+	}
 	// These are known to read wrongly from the first moment. The scan that the standby begins at once lets out any that is well again.
 	for _, table := range damaged {
 		statements.Queue(`
@@ -145,18 +151,31 @@ func (f *follower) silence(ctx context.Context, o lease.Observation) (progress, 
 	if older == "" && !f.role.Diverged && o.SealedEpoch != ended && f.consent.Discard {
 		older = "its disk is from before the switchover"
 	}
+	if older == "" {
+		if err := resolver.VouchForDecisions(ctx, f.conn); err != nil {
+			return progress{}, err
+		}
+	}
 	admitted := func(ctx context.Context, node fleet.NodeName) (store.Leader, error) {
 		return f.Store.Leader(ctx, f.Server.Cluster, node)
 	}
 	return progress{stage: stageSave, recopy: older, incomplete: older != ""}, promote.Await(ctx, func() (drained bool, err error) {
 		// All of them lie above the base, so the rewind takes back those that are committed here. But their clients may have
 		// been told of success, so the report must have them.
-		if err := resolver.FinishDeposed(ctx, f.conn, f.Config.Cluster(f.Server.Cluster), admitted, f.consent.Discard, f.Log); err != nil {
+		if err := resolver.FinishDeposed(ctx, f.conn, f.configured(), f.role, admitted, f.consent.Discard, f.Log); err != nil {
 			return false, err
 		}
 		err = f.conn.QueryRow(ctx, `SELECT tidemark.drain($1) IS NOT NULL`, int64(ended)).Scan(&drained)
 		return drained, err
 	})
+}
+
+// configured reads the configuration again, for a node that the operator has put back since the agent started.
+func (f *follower) configured() config.Cluster {
+	if fresh, err := f.Config.Reload(); err == nil {
+		return fresh.Cluster(f.Server.Cluster)
+	}
+	return f.Config.Cluster(f.Server.Cluster)
 }
 
 // committedBeyondBase checks a seal against the log. Only a session that passes the fence could have broken it. With no
