@@ -32,6 +32,6 @@ the Go client, the recipe for PgBouncer and the watch of the leases.
 ## Left as they are
 
 - The recipe's `pause` takes "already paused" for success, though the earlier pause may still wait for a transaction. That transaction then gets 25006. Nothing is lost.
-- A retry that ends in the client's `ROLLBACK`, or in the application's own error, does not wait for the commit that it has seen. Nor does a plain `SELECT`.
+- A retry that ends in the client's `ROLLBACK` does not wait for the commit that it has seen. Nor does a plain `SELECT`. The application's own error waits only under `max_loss` (T8001).
 - A primary that renews again between `RequireStillLost` and the first fence is not noticed. It had been fenced for a whole lease by then.
 - `unfence` gives two consents at once: that nobody has promoted the standby, and to a disk that nobody vouches for. It says both before it asks.

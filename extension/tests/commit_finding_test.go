@@ -139,3 +139,29 @@ func TestAProcedureThatRollsBackStillWaitsForWhatItFound(t *testing.T) {
 		commitExpect(t, s.session(noLoss), retry, want)
 	}
 }
+
+func TestARetrysOwnErrorWaitsForWhatItFound(t *testing.T) {
+	s := startLossServer(t)
+	s.Exec(`CREATE FUNCTION pay_once() RETURNS void LANGUAGE plpgsql SET tidemark.max_loss = 0
+		AS $$BEGIN INSERT INTO k VALUES (1); EXCEPTION WHEN unique_violation THEN RAISE 'paid before'; END$$`)
+	commitAwait(t, s.admin, `clock > boot_ceiling FROM tidemark.state()`)
+	s.tell(0)
+	commitExpect(t, s.session(anyLoss), `SELECT pay(1)`, "")
+	retries := map[string]string{
+		`SELECT pay_once()`: "P0001",
+		`DO $$BEGIN PERFORM FROM k; RAISE 'paid before' USING ERRCODE = '55000'; END$$`: "55000",
+		`DO $$BEGIN ASSERT NOT EXISTS (TABLE k); END$$`:                                 "P0004",
+		`INSERT INTO t SELECT 1 / (1 - count(*)) FROM k`:                                "22012",
+	}
+	for retry := range retries {
+		s.unanswered(noLoss, retry)
+	}
+	s.unanswered(anyLoss, `SELECT pay_once()`)
+	// These tell of no row, or come from a plain read, or from a session without the setting.
+	commitExpect(t, s.session(noLoss+`; SET tidemark.max_loss_timeout = 1`), payment+`; TABLE missing`, "42P01", `SELECT 1 / (1 - count(*)) FROM k`, "22012")
+	commitExpect(t, s.session(anyLoss), `DO $$BEGIN PERFORM FROM k; RAISE 'paid before'; END$$`, "P0001")
+	s.tell(0)
+	for retry, want := range retries {
+		commitExpect(t, s.session(noLoss), retry, want)
+	}
+}

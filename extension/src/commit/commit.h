@@ -66,6 +66,7 @@ extern void tm_finding_note_batch(int64 u, int64 (*published) (void));
 extern void tm_finding_doubt(XLogRecPtr end);
 extern void tm_finding_before_commit(void);
 extern bool tm_finding_before_conflict(void);
+extern bool tm_finding_before_error(void);
 extern void tm_finding_forget(void);
 
 /* listen.c */

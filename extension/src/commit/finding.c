@@ -4,9 +4,10 @@
  *
  * A client whose commit had no answer tries again.  If the first attempt did commit,
  * the second writes nothing: a function sees the row and returns "paid before", or an
- * INSERT meets a unique violation.  We call such an answer a finding.  The client
- * takes it for the acknowledgement of its first attempt, so it must hold as one does.
- * We cannot tell which commit was found, so that goes for all that are visible:
+ * INSERT meets a unique violation, which a function may turn into an error of its own.
+ * We call such an answer a finding.  The client takes it for the acknowledgement of
+ * its first attempt, so it must hold as one does.  We cannot tell which commit was
+ * found, so that goes for all that are visible:
  *
  *	1. They are on the synchronous replica.  As a rule PostgreSQL shows no commit
  *	   before that, but it does if the wait was cancelled, and after a restart.
@@ -248,4 +249,11 @@ tm_finding_before_conflict(void)
 		return true;
 	tm_max_loss_before_conflict();
 	return tm_fence_verdict(TM_NEED_LEASE, 0) == TM_ALLOWED && !tm_reign_has_changed();
+}
+
+/* The same for another error that may tell of rows.  Only a client that has set tidemark.max_loss pays for that. */
+bool
+tm_finding_before_error(void)
+{
+	return (tm_max_loss_ms == TM_ANY_LOSS && tm_max_loss_asked() == TM_ANY_LOSS) || tm_finding_before_conflict();
 }

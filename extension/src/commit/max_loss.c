@@ -240,7 +240,7 @@ tm_max_loss_before_finding(void)
 		refuse(tm_clock_peek());
 }
 
-/* The same for one that is a unique violation. */
+/* The same for one that is an error. */
 void
 tm_max_loss_before_conflict(void)
 {

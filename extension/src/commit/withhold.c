@@ -181,12 +181,17 @@ has_field(const char *body, size_t length, const char *field)
 	return has_field_start(body, length, field, strlen(field) + 1);
 }
 
+static bool
+is_of_temporary_table(const char *body, size_t length)
+{
+	return has_field_start(body, length, "spg_temp_", strlen("spg_temp_"));
+}
+
 /* Does this error say that a row is already there, other than in a temporary table? */
 static bool
 is_conflict(const char *body, size_t length)
 {
-	return (has_field(body, length, "C23505") || has_field(body, length, "C23P01")) &&
-		!has_field_start(body, length, "spg_temp_", strlen("spg_temp_"));
+	return (has_field(body, length, "C23505") || has_field(body, length, "C23P01")) && !is_of_temporary_table(body, length);
 }
 
 /* Does this error promise that nothing was written, so that clients try again by themselves?  The last is a refused decision. */
@@ -197,6 +202,26 @@ is_refusal(const char *body, size_t length)
 		(has_field(body, length, "C40001") && has_field(body, length, "stidemark"));
 }
 
+/*
+ * Can this error depend on the rows that its transaction has found?  A retry may catch a conflict and say "paid before"
+ * under any SQLSTATE, or fail a check because of its first attempt.  So all errors can, but for the classes in which
+ * the server speaks of the connection, the transaction, the statement's text or its own state.
+ */
+static bool
+may_tell_of_rows(const char *body, size_t length)
+{
+	static const char *const silent[] = {"C08", "C0A", "C25", "C26", "C3F", "C40", "C42", "C53", "C54", "C55", "C57", "C58", "C72", "CTM"};
+
+	if (!has_field(body, length, "VERROR") || is_of_temporary_table(body, length))
+		return false;
+	if (has_field(body, length, "Rexec_stmt_raise") && !is_refusal(body, length))
+		return true;
+	for (int i = 0; i < lengthof(silent); i++)
+		if (has_field_start(body, length, silent[i], strlen(silent[i])))
+			return false;
+	return true;
+}
+
 /* Why an error would mislead the client, or NULL. */
 static const char *
 why_misleading(const char *body, size_t length)
@@ -205,6 +230,8 @@ why_misleading(const char *body, size_t length)
 		return "A transaction was refused after its statement had committed another, or had committed on a foreign server.";
 	if (is_conflict(body, length) && !tm_finding_before_conflict())
 		return "A write has met a row that this server cannot vouch for.";
+	if (!is_conflict(body, length) && may_tell_of_rows(body, length) && !tm_finding_before_error())
+		return "An error may tell of a row that this server cannot vouch for under tidemark.max_loss.";
 	return NULL;
 }
 
