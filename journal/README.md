@@ -811,4 +811,5 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [T5301: a statement with an old snapshot reached a partition that was being detached](bugs/T5301-an-old-snapshot-meets-a-detach.md)
 - [T6801: a detached partition kept a column that no dump has](bugs/T6801-column-inherited-from-nothing.md)
 - [T8001: a retry's own error told of a commit that was not secured](bugs/T8001-a-retry-that-raises-its-own-error.md)
+- [T8750: a read on the standby before a volatile function skipped the wait of max_loss](bugs/T8750-a-read-before-the-function.md)
 - [T8900: a test of growth judged the speed of a base snapshot](bugs/T8900-a-test-of-growth-judged-speed.md)

@@ -58,6 +58,18 @@ func TestTheStandbyConfirmsOnlyWhatIsInASyncPoint(t *testing.T) {
 	commitExpect(t, app, `SELECT paid()`, "25006", `SET tidemark.max_loss = '1s'`, "", `SELECT paid()`, "0")
 }
 
+func TestAReadOnTheStandbyCountsForAFunctionThatIsCalledAfterIt(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "standby")
+	s.define(`CREATE TABLE k (a int PRIMARY KEY); CREATE FUNCTION say(n bigint) RETURNS bigint LANGUAGE plpgsql AS $$BEGIN RETURN n; END$$`)
+	s.publish(1_000_000)
+	app := s.Connect("postgres")
+	const within, later = `SELECT say(count(*)) FROM k`, `SELECT count(*) FROM k; SELECT say(0)`
+	commitExpect(t, app, noLoss, "", within, "0", later, "0")
+	s.run(`INSERT INTO tidemark.batches (u, resume_lsn, mark, mark_lsn) VALUES (2000000, '0/0', 2000000, '0/0')`)
+	commitExpect(t, app, within, "25006", later, "25006", `SELECT count(*) FROM k`, "0", `SELECT say(0)`, "0")
+}
+
 func TestNoRetryFindsACommitThatTheReplicaLacks(t *testing.T) {
 	s := startLossServer(t)
 	replica := commitReplica(t, s.Server, s.admin)

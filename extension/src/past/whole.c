@@ -396,7 +396,10 @@ newest_published(void)
 	return u;
 }
 
-/* A function may tell its client of what it reads here: see commit/finding.c.  Until a rejoin is over, the rows may be lost writes. */
+/*
+ * A function may tell its client of what is read here, even one that the transaction has yet to call: see commit/finding.c.
+ * Until a rejoin is over, the rows may be lost writes.
+ */
 static void
 note_for_finding(Snapshot snapshot)
 {
@@ -431,8 +434,7 @@ make_whole(Snapshot snapshot, List *tables)
 				(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
 				 errmsg("could not read table \"%s\", because the standby has applied only a part of a batch", get_rel_name(linitial_oid(tables))),
 				 errhint("Try the transaction again, or read at a sync point with tidemark.at().")));
-	if (tm_finding_is_possible())
-		note_for_finding(snapshot);
+	note_for_finding(snapshot);
 }
 
 static bool
@@ -491,6 +493,8 @@ make_whole_for_functions(QueryDesc *query)
 				(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
 				 errmsg("could not run a function in parallel, because the standby has applied only a part of a batch"),
 				 errhint("Try the transaction again, or set max_parallel_workers_per_gather to 0.")));
+	if (query->plannedstmt->parallelModeNeeded)
+		note_for_finding(query->snapshot);
 }
 
 /* What a plan reads. */
