@@ -342,3 +342,18 @@ func TestPlainReadsEndWithTheirLease(t *testing.T) {
 		t.Fatalf("after a late renewal the read gave %q, error %v", got, err)
 	}
 }
+
+func TestAFunctionInAParallelWorkerReadsNoServerThatIsBehind(t *testing.T) {
+	t.Parallel()
+	s, finish := wholeStart(t)
+	finish()
+	s.run(`ALTER FUNCTION shard_1.total PARALLEL SAFE; UPDATE tidemark.pins SET follows_ledger = true`)
+	const sql = `SELECT shard_1.total('shard_1.debits')`
+	reader := s.as(pgserver.Superuser)
+	reader.run(`SELECT set_config(name, 'on', false) FROM pg_settings WHERE name IN ('force_parallel_mode', 'debug_parallel_query')`)
+	reader.refuses("40001", sql)
+	pgtest.Must(t, history.LeaseToReaders(t.Context(), s.rowsConn.Conn, history.AsLeader, history.NoLimit, func(context.Context) (fleet.Marker, error) {
+		return fleet.Marker{U: 200}, nil
+	}))
+	reader.expect("-5", sql)
+}

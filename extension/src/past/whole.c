@@ -363,6 +363,7 @@ get_past(Snapshot snapshot, List *tables, Flaw has_flaw, int patience_ms)
 	}
 }
 
+/* "relid" is what the error names, or InvalidOid for whatever a function in a parallel worker may read. */
 static void
 require_caught_up(Snapshot snapshot, List *tables, Flaw is_behind, Oid relid)
 {
@@ -379,7 +380,9 @@ require_caught_up(Snapshot snapshot, List *tables, Flaw is_behind, Oid relid)
 	if (is_behind(snapshot))
 		ereport(ERROR,
 				(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
-				 errmsg("could not read \"%s\", because this server has yet to apply any sync points that it had missed", get_rel_name(relid)),
+				 OidIsValid(relid) ?
+				 errmsg("could not read \"%s\", because this server has yet to apply any sync points that it had missed", get_rel_name(relid)) :
+				 errmsg("could not run a function in parallel, because this server has yet to apply any sync points that it had missed"),
 				 errdetail("After each start and each promotion, a server of the standby waits for its agent to compare it with the ledger. "
 						   "If its node has another server, it also does so once that comparison is out of date."),
 				 errhint("Try the transaction again. If this lasts, \"tidemark status\" shows what the server's agent waits for. "
@@ -558,6 +561,9 @@ before_query(QueryDesc *query)
 	reads = reads_of(plan);
 	if (OidIsValid(reads.listing))
 		require_caught_up(query->snapshot, reads.tables, lacks_markers, reads.listing);
+	/* A parallel worker checks nothing, and its functions may read any table. */
+	if (reads.tables == NIL && plan->parallelModeNeeded && calls_foreign_function(plan))
+		require_caught_up(query->snapshot, NIL, lacks_batches, InvalidOid);
 	make_whole(query->snapshot, reads.tables);
 	if (reads.tables == NIL && (reads.past || plan->parallelModeNeeded) && calls_foreign_function(plan))
 		make_whole_for_functions(query);
