@@ -161,6 +161,15 @@
 #define tm_local_backend_entry pgstat_fetch_stat_local_beentry
 #endif
 
+/* The role with whose rights a statement writes a table.  A partition that a row was routed to goes by its root. */
+#if PG_VERSION_NUM >= 160000
+#define tm_writer_of(target, estate) ExecGetResultRelCheckAsUser(target, estate)
+#else
+#define tm_view_owner_of(target, estate) \
+	exec_rt_fetch(((target)->ri_RangeTableIndex != 0 ? (target) : (target)->ri_RootResultRelInfo)->ri_RangeTableIndex, estate)->checkAsUser
+#define tm_writer_of(target, estate) (OidIsValid(tm_view_owner_of(target, estate)) ? tm_view_owner_of(target, estate) : GetUserId())
+#endif
+
 /* Locks the leaf of a B-tree where a key belongs, for reading. */
 #if PG_VERSION_NUM >= 170000
 #define tm_find_leaf(index, table, key, leaf) _bt_search(index, table, key, leaf, BT_READ)

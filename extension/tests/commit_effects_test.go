@@ -87,3 +87,37 @@ func TestAProceduresCommitCountsUntilItsLastTransactionHasEnded(t *testing.T) {
 	callOnWire(t, app, extendedQueries(&pgproto3.Sync{}, fmt.Sprintf(call, 1))...).expect(t, "")
 	commitExpect(t, app, `SET LOCAL tidemark.epoch = 99; `+payment, "25006")
 }
+
+func TestPostgresFdwSplitsNoTransactionWithinTheDeployment(t *testing.T) {
+	s := startLossServer(t)
+	s.Exec(`CREATE EXTENSION postgres_fdw; CREATE TABLE routed (a int) PARTITION BY LIST (a); CREATE TABLE own PARTITION OF routed FOR VALUES IN (0)`)
+	servers := map[string]*pgtest.Server{"peer": pgtest.Start(t), "stranger": pgtest.Start(t), "stock": commitPlainServer(t)}
+	for _, server := range servers {
+		server.Exec(`CREATE TABLE far (a int)`)
+	}
+	for name, deployment := range map[string]string{"peer": "d", "stranger": "another"} {
+		servers[name].Exec(`SELECT tidemark.enrol('` + deployment + `', 'east', 'n1', 'primary', 1, 'shard_*', '{}')`)
+		servers[name].Exec(fmt.Sprintf(commitGrant, 1, 600_000))
+	}
+	servers["again"] = servers["peer"]
+	for name, server := range servers {
+		s.Exec(fmt.Sprintf(`CREATE SERVER %[1]s FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '%[2]d', dbname 'postgres');
+			CREATE USER MAPPING FOR postgres SERVER %[1]s; CREATE FOREIGN TABLE %[1]s (a int) SERVER %[1]s OPTIONS (table_name 'far')`, name, server.Port))
+	}
+	s.Exec(`ALTER TABLE routed ATTACH PARTITION peer DEFAULT; CREATE VIEW lent AS TABLE routed; GRANT ALL ON lent TO app`)
+	const remote = `INSERT INTO peer VALUES (1)`
+	for _, split := range []string{payment + `; ` + remote, remote + `; TRUNCATE t`, payment + `; TRUNCATE peer`, payment + `; UPDATE peer SET a = 2`,
+		remote + `; INSERT INTO again VALUES (1)`, `INSERT INTO routed VALUES (0), (1)`, `COPY routed FROM PROGRAM 'seq 0 1'`} {
+		commitExpect(t, s.admin, split, "0A000")
+	}
+	commitExpect(t, s.session(anyLoss), `INSERT INTO lent VALUES (0), (1)`, "0A000")
+	commitExpect(t, s.admin, `SELECT count(*) FROM (TABLE t UNION ALL TABLE routed) written`, "0")
+
+	for _, whole := range []string{remote + `; INSERT INTO routed VALUES (1)`, `INSERT INTO t TABLE peer`, `COPY routed FROM PROGRAM 'echo 0'`,
+		`CREATE TEMP TABLE staged AS SELECT 1; INSERT INTO peer TABLE staged`,
+		`BEGIN; ` + payment + `; SAVEPOINT a; ` + remote + `; ROLLBACK TO a; COMMIT`,
+		payment + `; INSERT INTO stock VALUES (1); INSERT INTO stranger VALUES (1)`, remote + `; INSERT INTO stock VALUES (1)`} {
+		commitExpect(t, s.admin, whole, "")
+	}
+	commitExpect(t, s.admin, `SELECT count(*) FROM peer`, "4", `SELECT count(*) FROM stock`, "2", `SELECT count(*) FROM stranger`, "1")
+}

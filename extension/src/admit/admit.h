@@ -66,6 +66,9 @@ extern bool tm_may_be_circular(Relation rel);
 extern void tm_check_circular(Relation rel, TupleTableSlot *slot);
 extern void tm_circular_init(void);
 
+/* foreign.c */
+extern void tm_foreign_init(void);
+
 /* constants.c */
 extern Oid	tm_table_read_by(QueryDesc *query);
 extern void tm_check_key_constants(Oid relid);

@@ -50,6 +50,16 @@ extern void tm_decision_write(int64 ts);
 extern void tm_decision_forget(void);
 
 /* effects.c */
+typedef struct TmForeignWrite
+{
+	Oid			relid;
+	Oid			server;
+	Oid			user;			/* whose mapping the wrapper has used */
+} TmForeignWrite;
+
+/* Is given those of a transaction, before any wrapper commits.  See admit/foreign.c. */
+extern void (*tm_check_foreign_writes) (List *writes);
+
 extern void tm_effects_init(void);
 extern void tm_effects_note(void);
 extern bool tm_effects_exist(void);

@@ -17,11 +17,15 @@
 #include "access/table.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_class.h"
+#include "catalog/pg_foreign_table.h"
 #include "catalog/pg_inherits.h"
 #include "executor/executor.h"
 #include "miscadmin.h"
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
+#include "utils/memutils.h"
+#include "utils/rel.h"
+#include "utils/syscache.h"
 
 #include "commit/commit.h"
 #include "node/node.h"
@@ -31,6 +35,9 @@ static ExecutorFinish_hook_type next_executor_finish;
 static bool has_effect;			/* the client's present statement */
 static bool outlasts_statement; /* that was a procedure, whose last transaction is still open */
 static bool wrote_foreign;		/* this transaction */
+static List *foreign_writes;	/* the tables that it may have written */
+
+void		(*tm_check_foreign_writes) (List *writes);
 
 /* Loading the extension changes nothing; enrolling does. */
 void
@@ -68,10 +75,13 @@ static void
 before_wrappers(XactEvent event, void *arg)
 {
 	bool		commits_foreign = wrote_foreign && event == XACT_EVENT_PRE_COMMIT;
+	List	   *writes = foreign_writes;
 
 	wrote_foreign = false;
+	foreign_writes = NIL;
 	if (!commits_foreign)
 		return;
+	tm_check_foreign_writes(writes);
 	tm_max_loss_before_write();
 	tm_fence_check(TM_NEED_OPEN);
 	tm_check_reign();
@@ -93,44 +103,69 @@ note_foreign_write(void)
 	RegisterXactCallback(before_wrappers, NULL);
 }
 
-static bool
-any_is_foreign(List *targets)
+static void
+note_foreign_table(Oid relid, Oid user)
+{
+	HeapTuple	row;
+	TmForeignWrite *write;
+	MemoryContext caller;
+	ListCell   *cell;
+
+	note_foreign_write();
+	foreach(cell, foreign_writes)
+		if (((TmForeignWrite *) lfirst(cell))->relid == relid && ((TmForeignWrite *) lfirst(cell))->user == user)
+			return;
+	if (!wrote_foreign || (row = SearchSysCache1(FOREIGNTABLEREL, ObjectIdGetDatum(relid))) == NULL)
+		return;
+	caller = MemoryContextSwitchTo(TopTransactionContext);
+	write = palloc(sizeof(TmForeignWrite));
+	*write = (TmForeignWrite) {relid, ((Form_pg_foreign_table) GETSTRUCT(row))->ftserver, user};
+	foreign_writes = lappend(foreign_writes, write);
+	MemoryContextSwitchTo(caller);
+	ReleaseSysCache(row);
+}
+
+static void
+note_targets(List *targets, EState *estate)
 {
 	ListCell   *cell;
 
 	foreach(cell, targets)
-		if (((ResultRelInfo *) lfirst(cell))->ri_FdwRoutine != NULL)
-			return true;
-	return false;
+	{
+		ResultRelInfo *target = lfirst(cell);
+
+		if (target->ri_FdwRoutine != NULL)
+			note_foreign_table(RelationGetRelid(target->ri_RelationDesc), tm_writer_of(target, estate));
+	}
 }
 
 static void
 on_executor_finish(QueryDesc *query)
 {
 	(next_executor_finish ? next_executor_finish : standard_ExecutorFinish) (query);
-	if (any_is_foreign(query->estate->es_opened_result_relations) || any_is_foreign(query->estate->es_tuple_routing_result_relations))
-		note_foreign_write();
+	note_targets(query->estate->es_opened_result_relations, query->estate);
+	note_targets(query->estate->es_tuple_routing_result_relations, query->estate);
 }
 
 /* The partitions that were not written are not locked, and may be dropped as we look. */
-static bool
-family_has_foreign(Oid relid)
+static void
+note_foreign_members(Oid relid)
 {
 	Relation	inherits;
 	ScanKeyData key;
 	SysScanDesc scan;
 	HeapTuple	row;
-	bool		found = get_rel_relkind(relid) == RELKIND_FOREIGN_TABLE;
 
 	check_stack_depth();
+	if (get_rel_relkind(relid) == RELKIND_FOREIGN_TABLE)
+		note_foreign_table(relid, GetUserId());
 	inherits = table_open(InheritsRelationId, AccessShareLock);
 	ScanKeyInit(&key, Anum_pg_inherits_inhparent, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(relid));
 	scan = systable_beginscan(inherits, InheritsParentIndexId, true, NULL, 1, &key);
-	while (!found && (row = systable_getnext(scan)) != NULL)
-		found = family_has_foreign(((Form_pg_inherits) GETSTRUCT(row))->inhrelid);
+	while ((row = systable_getnext(scan)) != NULL)
+		note_foreign_members(((Form_pg_inherits) GETSTRUCT(row))->inhrelid);
 	systable_endscan(scan);
 	table_close(inherits, AccessShareLock);
-	return found;
 }
 
 static void
@@ -139,7 +174,9 @@ note_family(const RangeVar *name)
 	Oid			relid = RangeVarGetRelid(name, NoLock, true);
 
 	/* A trigger may have changed the search path.  We then assume the worst. */
-	if (!OidIsValid(relid) || family_has_foreign(relid))
+	if (OidIsValid(relid))
+		note_foreign_members(relid);
+	else
 		note_foreign_write();
 }
 
