@@ -26,6 +26,9 @@
 #define TM_EPOCH_OFFSET \
 	((int64) (POSTGRES_EPOCH_JDATE - UNIX_EPOCH_JDATE) * USECS_PER_DAY)
 
+/* In place of a position in another server's log, the commit record of what a standby has applied has this.  See decode/applied.c. */
+#define TM_APPLIED_ORIGIN_LSN ((XLogRecPtr) 1)
+
 /* The levels of what we store: release.Format, FormerFormat and FileFormat in the programs. */
 #define TM_FORMAT 3
 

@@ -139,6 +139,35 @@ func TestAFormerPrimarysSubscriberGetsWhatCameBeforeAndThenStops(t *testing.T) {
 	s.refuses("42704", changes("NULL"))
 }
 
+func TestNoPublicationSendsWhatAStandbyHasApplied(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "standby", "logical_decoding_work_mem = 64kB")
+	s.define(`CREATE TABLE small (id int); CREATE TABLE large (id int); CREATE TABLE emptied (id int); CREATE TABLE quiet (id int)`)
+	for _, table := range []string{"small", "large", "emptied", "quiet"} {
+		s.run(`CREATE PUBLICATION ` + table + ` FOR TABLE ` + table)
+	}
+	s.run(`SELECT pg_create_logical_replication_slot('reports', 'pgoutput')`)
+	s.apply(10, "small", rowsInsert(1))
+	s.run(`INSERT INTO large SELECT generate_series(1, 5000)`)
+	s.run(`TRUNCATE emptied`)
+	s.publish(10)
+	commits := func(publication, streaming string) string {
+		return `SELECT count(*) FROM pg_logical_slot_peek_binary_changes('reports', NULL, NULL, 'proto_version', '2',
+			'streaming', '` + streaming + `', 'publication_names', '` + publication + `') WHERE chr(get_byte(data, 0)) = 'C'`
+	}
+	s.refuses("55000", commits("small", "off"))
+
+	// A subscriber may come only after the promotion. A publication that was made ahead of it then works.
+	s.run(`SELECT tidemark.take_side('primary', 2)`)
+	s.run(`INSERT INTO quiet VALUES (1)`)
+	for _, streaming := range []string{"off", "on"} {
+		for _, table := range []string{"small", "large", "emptied"} {
+			s.refuses("55000", commits(table, streaming))
+		}
+		s.expect("1", commits("quiet", streaming))
+	}
+}
+
 func TestAStandbyRetiresThePublicationsOfATableThatIsMadeUnlogged(t *testing.T) {
 	w := startSchemaTwins(t)
 	w.replicates(`CREATE TABLE other (id int); CREATE TABLE parted (id int) PARTITION BY LIST (id); CREATE TABLE part PARTITION OF parted DEFAULT`)

@@ -12,6 +12,6 @@
 
 **Not chosen.** Retiring only at the drop would be too late, since the batch may have committed the deletes by then.
 
-**The cost.** No subscription follows a former primary any more. The case that showed the bug expected it to, and now ends at that error with no verdict. A publication that is created on a standby is still served: [T4601](T4601-a-standbys-own-publication-deletes-rows.md).
+**The cost.** No subscription follows a former primary any more. The case that showed the bug expected it to, and now ends at that error with no verdict. A publication that is created on a standby was left to [T4601](T4601-a-standbys-own-publication-deletes-rows.md).
 
 **The test.** `TestAFormerPrimarysSubscriberGetsWhatCameBeforeAndThenStops`.

@@ -9,6 +9,6 @@
 **The cause.** A standby logs one truncation for each table, and one for a rewrite.
 
 **What changed.** Since the fix of [T4102](T4102-a-dropped-partition-empties-the-subscribers.md) that subscriber stops at the step down, and the server's log says to subscribe on the primary. The case that showed the bug counts any stop as a failure, so it still fails.
-The truncation is still split for a publication that was created on a standby: [T4601](T4601-a-standbys-own-publication-deletes-rows.md).
+A publication that was created on a standby no longer sends the split truncation: [T4601](T4601-a-standbys-own-publication-deletes-rows.md).
 
 **The test.** `TestAFormerPrimarysSubscriberGetsWhatCameBeforeAndThenStops`.

@@ -58,6 +58,7 @@ static struct
 
 	bool		stamped;
 	RepOriginId saved_origin;
+	XLogRecPtr	saved_origin_lsn;
 	TimestampTz saved_origin_timestamp;
 }			commit;
 
@@ -130,8 +131,13 @@ stamp(int64 ts)
 	commit.stamped = true;
 	commit.saved_origin = replorigin_session_origin;
 	commit.saved_origin_timestamp = replorigin_session_origin_timestamp;
+	commit.saved_origin_lsn = replorigin_session_origin_lsn;
 	if (replorigin_session_origin == InvalidRepOriginId)
+	{
 		replorigin_session_origin = DoNotReplicateId;
+		if (tm_mode() == TM_STANDBY)
+			replorigin_session_origin_lsn = TM_APPLIED_ORIGIN_LSN;
+	}
 	replorigin_session_origin_timestamp = ts - TM_EPOCH_OFFSET;
 }
 
@@ -262,6 +268,7 @@ land(void)
 	if (commit.stamped)
 	{
 		replorigin_session_origin = commit.saved_origin;
+		replorigin_session_origin_lsn = commit.saved_origin_lsn;
 		replorigin_session_origin_timestamp = commit.saved_origin_timestamp;
 	}
 	if (commit.synchronous)

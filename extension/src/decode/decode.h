@@ -28,6 +28,9 @@ extern void tm_decoders_init(void);
 /* farewell.c */
 extern void tm_farewell_init(void);
 
+/* applied.c */
+extern void tm_watch_for_applied(LogicalDecodingContext *ctx);
+
 /* pieces.c */
 extern void tm_note_rollback(ReorderBuffer *buffer, TransactionId subxid);
 

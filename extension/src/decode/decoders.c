@@ -112,6 +112,7 @@ decode_transaction(LogicalDecodingContext *ctx, XLogRecordBuffer *record)
 	else
 	{
 		tm_watch_for_retirement(ctx);
+		tm_watch_for_applied(ctx);
 		if (XLogRecGetOrigin(record->record) == DoNotReplicateId)
 			record->record->record->record_origin = InvalidRepOriginId;
 	}
