@@ -73,3 +73,11 @@ func TestAnUpdateKeepsEachGrantOnOurObjectsAsItWas(t *testing.T) {
 	commitExpect(t, admin, grants, want,
 		`SELECT count(*) FROM pg_init_privs, aclexplode(initprivs) WHERE privtype = 'e' AND grantee NOT IN (0, grantor)`, "0")
 }
+
+func TestAGrantOfAtIsEnoughToReadAtASyncPoint(t *testing.T) {
+	t.Parallel()
+	s := rowsStartAccounts(t)
+	s.run(`CREATE ROLE reader LOGIN; GRANT SELECT ON accounts TO reader;
+		REVOKE ALL ON ALL FUNCTIONS IN SCHEMA tidemark FROM PUBLIC; GRANT EXECUTE ON FUNCTION tidemark.at TO reader`)
+	s.as("reader").expect("0", `SELECT balance FROM tidemark.at(NULL::accounts, 11) WHERE id = 5`)
+}

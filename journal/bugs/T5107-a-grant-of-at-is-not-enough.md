@@ -1,13 +1,17 @@
 # T5107: A grant of tidemark.at is not enough (security.md:47)
 
-**Open.** No fix has been tried. Found by a model's independent test of the fixes to SQL, copies and the Go package. The cause is from reading the code.
+2027-01-09. Mended.
 
-Harm: "permission denied for function at_keeps".
+**Found by** a model's independent test of the fixes to SQL, copies and the Go package.
 
-Trigger: REVOKE ALL ON ALL FUNCTIONS IN SCHEMA tidemark FROM PUBLIC; GRANT EXECUTE ON FUNCTION tidemark.at.
+**How it showed.** Tidemark's functions were revoked from `PUBLIC`, and a role was granted `tidemark.at`. Its read failed with "permission denied for function at_keeps".
 
-Cause: extension/sql/45_logins.sql:30 lacks at_keeps, at_restores and at_column, which parse_union in src/past/planner.c puts into the statement.
+**The cause.** The planner replaces the call by three other functions, so that the read can use indexes.
 
-Commit: none. Broken before too, but the page's promise covers it.
+**The fix.** It leaves the call as it is for a role that may not run those.
 
-**The test** is `test/known-bugs/T5107-a-grant-of-at-is-not-enough`, which is expected to fail.
+**Not chosen.** `PUBLIC` could keep the three, as it keeps `admit`. But they read history, so the operator's `REVOKE` would then take nothing away.
+
+**The cost.** Such a role reads the whole table, until it is granted the three.
+
+**The test.** `TestAGrantOfAtIsEnoughToReadAtASyncPoint`.

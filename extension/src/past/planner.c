@@ -45,6 +45,7 @@
 #include "rewrite/rewriteManip.h"
 #include "utils/acl.h"
 #include "utils/builtins.h"
+#include "utils/catcache.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/rel.h"
@@ -190,6 +191,31 @@ pass_arguments(Query *arm, Node *call, Node *d, List *key)
 	arm->hasSubLinks = checkExprHasSubLink(d);
 }
 
+/* An operator may have taken our functions from PUBLIC, and granted only at(), which the application names. */
+static bool
+may_call_replacement(void)
+{
+	static const char *const names[] = {"at_keeps", "at_restores", "at_column"};
+
+	for (int i = 0; i < lengthof(names); i++)
+	{
+		CatCList   *named = SearchSysCacheList1(PROCNAMEARGSNSP, CStringGetDatum(names[i]));
+		bool		allowed = true;
+
+		for (int j = 0; j < named->n_members; j++)
+		{
+			Form_pg_proc function = (Form_pg_proc) GETSTRUCT(&named->members[j]->tuple);
+
+			if (function->pronamespace == tm_own_schema() && tm_function_aclcheck(function->oid, GetUserId(), ACL_EXECUTE) != ACLCHECK_OK)
+				allowed = false;
+		}
+		ReleaseSysCacheList(named);
+		if (!allowed)
+			return false;
+	}
+	return true;
+}
+
 static void
 replace_call(Query *query, int number, FuncExpr *call, int *sites)
 {
@@ -200,7 +226,7 @@ replace_call(Query *query, int number, FuncExpr *call, int *sites)
 
 	if ((kind != RELKIND_RELATION && kind != RELKIND_PARTITIONED_TABLE) ||
 		pg_class_aclcheck(relid, GetUserId(), ACL_SELECT) != ACLCHECK_OK ||
-		tm_schema_aclcheck(get_rel_namespace(relid), ACL_USAGE) != ACLCHECK_OK)
+		tm_schema_aclcheck(get_rel_namespace(relid), ACL_USAGE) != ACLCHECK_OK || !may_call_replacement())
 		return;
 
 	/* An index or partitions that another version of a collation has sorted would hide rows.  The call itself reads them all. */
