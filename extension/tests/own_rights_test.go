@@ -81,3 +81,15 @@ func TestAGrantOfAtIsEnoughToReadAtASyncPoint(t *testing.T) {
 		REVOKE ALL ON ALL FUNCTIONS IN SCHEMA tidemark FROM PUBLIC; GRANT EXECUTE ON FUNCTION tidemark.at TO reader`)
 	s.as("reader").expect("0", `SELECT balance FROM tidemark.at(NULL::accounts, 11) WHERE id = 5`)
 }
+
+func TestOurLoginsOutlastARevokeFromAnotherDatabase(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.admin, `CREATE ROLE tidemark_lease LOGIN`, `CREATE ROLE tidemark_peer LOGIN`, `CREATE DATABASE other`)
+	w.exec(connectTo(t, w.primary.Conninfo("postgres")+" dbname=other"), `REVOKE CONNECT ON DATABASE other, postgres FROM PUBLIC`)
+	w.exec(w.admin, `SELECT tidemark.log_role_changes()`)
+	w.replicates()
+	const connects = `SELECT string_agg(datname || ':' || role, ' ' ORDER BY role) FROM pg_database, unnest('{app,tidemark_lease,tidemark_peer}'::name[]) role
+		WHERE datname IN ('postgres', 'other') AND has_database_privilege(role, oid, 'CONNECT')`
+	w.expect(w.admin, connects, "postgres:tidemark_lease postgres:tidemark_peer")
+	w.expect(w.reader, connects, "postgres:tidemark_lease postgres:tidemark_peer")
+}

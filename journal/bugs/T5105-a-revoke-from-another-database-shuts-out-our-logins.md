@@ -1,13 +1,15 @@
 # T5105: A REVOKE from another database shuts out our logins (security.md:47; T4802 in another form)
 
-**Open.** No fix has been tried. Found by a model's independent test of the fixes to SQL, copies and the Go package. The cause is from reading the code.
+2027-01-09. Mended.
 
-Harm: tidemark_lease and tidemark_peer cannot log in to the primary. The lab went on writing, apparently by the superuser's login, which real coordinators should not have. doctor warns.
+**Found by** a model's independent test of the fixes to SQL, copies and the Go package.
 
-Trigger: REVOKE CONNECT ON DATABASE ... FROM PUBLIC while connected to another database.
+**How it showed.** After `REVOKE CONNECT ON DATABASE ... FROM PUBLIC` in another database, `tidemark_lease` and `tidemark_peer` could not log in to the primary.
 
-Cause: extension/src/ddl/needed_rights.c:52: tm_catalog_updated() is false there. The standby replays it and does give the rights back.
+**The cause.** A function of the extension gives them their rights back, and another database does not have it. The standby replays the statement in the replicated database, and did give them back.
 
-Commit: none. Broken before too; afabf6bc misses it.
+**The fix.** In another database of an enrolled server, `needed_rights.c` makes the grant itself.
 
-**The test** is `test/known-bugs/T5105-a-revoke-from-another-database-shuts-out-our-logins`, which is expected to fail.
+**The cost.** Until `tidemark upgrade` has run, the standby does not make the same grant.
+
+**The test.** `TestOurLoginsOutlastARevokeFromAnotherDatabase`.

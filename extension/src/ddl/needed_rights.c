@@ -8,9 +8,15 @@
 #include "postgres.h"
 
 #include "access/xact.h"
+#include "catalog/pg_authid.h"
 #include "catalog/pg_type.h"
+#include "commands/dbcommands.h"
 #include "commands/extension.h"
+#include "miscadmin.h"
+#include "parser/parser.h"
 #include "tcop/utility.h"
+#include "utils/acl.h"
+#include "utils/builtins.h"
 
 #include "ddl/ddl.h"
 #include "gate/gate.h"
@@ -38,6 +44,41 @@ may_leave_us_without_rights(Node *tree)
 	return IsA(tree, CreateRoleStmt) && tm_is_our_login(((CreateRoleStmt *) tree)->role);
 }
 
+static bool
+names_our_database(GrantStmt *statement)
+{
+	ListCell   *cell;
+
+	foreach(cell, statement->objects)
+		if (strcmp(strVal(lfirst(cell)), tm_database) == 0)
+			return true;
+	return false;
+}
+
+/* Another database has no function of ours.  The grant is not captured, since the standby makes its own as it replays the REVOKE. */
+static void
+keep_connect_from_elsewhere(void)
+{
+	static const char *const logins[] = {"tidemark_peer", "tidemark_lease"};
+	Oid			user;
+	int			security;
+
+	GetUserIdAndSecContext(&user, &security);
+	SetUserIdAndSecContext(BOOTSTRAP_SUPERUSERID, security | SECURITY_LOCAL_USERID_CHANGE);
+	for (int i = 0; i < lengthof(logins); i++)
+	{
+		Oid			role = get_role_oid(logins[i], true);
+		char	   *grant = psprintf("GRANT CONNECT ON DATABASE %s TO %s", quote_identifier(tm_database), logins[i]);
+
+		CommandCounterIncrement();
+		if (OidIsValid(role) &&
+			!DatumGetBool(DirectFunctionCall3(has_database_privilege_id_name, ObjectIdGetDatum(role),
+											  CStringGetTextDatum(tm_database), CStringGetTextDatum("CONNECT"))))
+			ExecuteGrantStmt(castNode(GrantStmt, linitial_node(RawStmt, raw_parser(grant, RAW_PARSE_DEFAULT))->stmt));
+	}
+	SetUserIdAndSecContext(user, security);
+}
+
 static void
 on_process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, ProcessUtilityContext context,
 				   ParamListInfo params, QueryEnvironment *environment, DestReceiver *dest, QueryCompletion *completion)
@@ -49,7 +90,12 @@ on_process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, P
 
 	(next_process_utility ? next_process_utility : standard_ProcessUtility)
 		(plan, source, read_only_tree, context, params, environment, dest, completion);
-	if (!creating_extension && (of_database || may_leave_us_without_rights(tree)) && tm_catalog_updated())
+	if (of_database && get_database_oid(tm_database, true) != MyDatabaseId)
+	{
+		if (tm_mode() != TM_UNENROLLED && names_our_database((GrantStmt *) tree))
+			keep_connect_from_elsewhere();
+	}
+	else if (!creating_extension && (of_database || may_leave_us_without_rights(tree)) && tm_catalog_updated())
 	{
 		CommandCounterIncrement();
 		(void) tm_query("SELECT tidemark.keep_needed_rights($1)::text", false, 1, &(TmArgument) {BOOLOID, BoolGetDatum(of_database)});
