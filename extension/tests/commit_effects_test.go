@@ -121,3 +121,9 @@ func TestPostgresFdwSplitsNoTransactionWithinTheDeployment(t *testing.T) {
 	}
 	commitExpect(t, s.admin, `SELECT count(*) FROM peer`, "4", `SELECT count(*) FROM stock`, "2", `SELECT count(*) FROM stranger`, "1")
 }
+
+func TestTheSettingsCanBeListedWithoutTheExtension(t *testing.T) {
+	t.Parallel()
+	commitExpect(t, pgtest.Start(t).Connect("postgres"), `SET tidemark.internal = on; DROP EXTENSION tidemark`, "",
+		`SELECT count(*) > 0 FROM pg_settings`, "t", `SHOW tidemark.deployment`, "")
+}

@@ -13,6 +13,8 @@
 
 **Why a refusal.** The wrapper has no two-phase commit, so it cannot take part in Tidemark's.
 
+**A failed try.** The setting first read `tidemark.node`. PostgreSQL 15 computes even hidden settings for `pg_settings`, so `init` failed on a server without the extension. It now comes from shared memory.
+
 **Not chosen.**
 - The other node could refuse writes from sessions named `postgres_fdw`. That also refuses every server outside the fleet.
 - The first node could go by addresses. A pooler or another host name would hide one.

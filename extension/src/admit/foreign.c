@@ -30,12 +30,11 @@
 #include "node/node.h"
 #include "tables/tables.h"
 
+/* PostgreSQL 15 calls this for every read of pg_settings, so it opens no table and waits for nothing. */
 static const char *
 show_deployment(void)
 {
-	Datum		name;
-
-	return IsTransactionState() && tm_node_here() && tm_node_column("deployment", &name) ? TextDatumGetCString(name) : "";
+	return tm_shared != NULL && pg_atomic_read_u32(&tm_shared->database) == MyDatabaseId ? pnstrdup(tm_shared->deployment, TM_NAME_SIZE) : "";
 }
 
 /* A write that was rolled back to a savepoint has given up its lock, and a partition that was never reached has none. */

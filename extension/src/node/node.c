@@ -264,6 +264,7 @@ read_node(TmNode *node)
 	node->epoch = DatumGetInt64(field(row, columns, "epoch"));
 	node->sealed_epoch = DatumGetInt64(field(row, columns, "sealed_epoch"));
 	strlcpy(node->name, TextDatumGetCString(field(row, columns, "name")), TM_NAME_SIZE);
+	strlcpy(node->deployment, TextDatumGetCString(field(row, columns, "deployment")), TM_NAME_SIZE);
 }
 
 /*
@@ -289,6 +290,7 @@ publish(const TmNode *node, bool with_lease)
 	if (tm_mode_is_primary(node->mode) && !tm_mode_is_primary(tm_mode()))
 		pg_atomic_write_u64(&s->unbounded_until, tm_clock_next());
 	memcpy(s->name, node->name, TM_NAME_SIZE);
+	memcpy(s->deployment, node->deployment, TM_NAME_SIZE);
 	pg_atomic_write_u64(&s->reign, node->reign);
 	if (node->mode == TM_UNENROLLED)
 	{

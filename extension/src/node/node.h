@@ -58,6 +58,7 @@ typedef struct TmNode
 	int64		epoch;
 	int64		sealed_epoch;
 	char		name[TM_NAME_SIZE];
+	char		deployment[TM_NAME_SIZE];
 } TmNode;
 
 #define TM_MAC_SIZE			PG_SHA256_DIGEST_LENGTH
@@ -227,6 +228,7 @@ typedef struct TmShared
 	Latch	   *marker;
 	volatile bool marker_left;	/* and has not been started again */
 	char		name[TM_NAME_SIZE];
+	char		deployment[TM_NAME_SIZE];
 	TmToken		tokens[TM_MAX_TOKENS];
 	int			next_token;
 	Oid			own_relations[TM_MAX_OWN_RELATIONS];	/* see lock_waits.c */
