@@ -58,6 +58,18 @@ func TestTheStandbyConfirmsOnlyWhatIsInASyncPoint(t *testing.T) {
 	commitExpect(t, app, `SELECT paid()`, "25006", `SET tidemark.max_loss = '1s'`, "", `SELECT paid()`, "0")
 }
 
+func TestAReadOnTheStandbyCountsForAFunctionThatIsCalledAfterIt(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "standby")
+	s.define(`CREATE TABLE k (a int PRIMARY KEY); CREATE FUNCTION say(n bigint) RETURNS bigint LANGUAGE plpgsql AS $$BEGIN RETURN n; END$$`)
+	s.publish(1_000_000)
+	app := s.Connect("postgres")
+	const within, later = `SELECT say(count(*)) FROM k`, `SELECT count(*) FROM k; SELECT say(0)`
+	commitExpect(t, app, noLoss, "", within, "0", later, "0")
+	s.run(`INSERT INTO tidemark.batches (u, resume_lsn, mark, mark_lsn) VALUES (2000000, '0/0', 2000000, '0/0')`)
+	commitExpect(t, app, within, "25006", later, "25006", `SELECT count(*) FROM k`, "0", `SELECT say(0)`, "0")
+}
+
 func TestNoRetryFindsACommitThatTheReplicaLacks(t *testing.T) {
 	s := startLossServer(t)
 	replica := commitReplica(t, s.Server, s.admin)
@@ -134,6 +146,32 @@ func TestAProcedureThatRollsBackStillWaitsForWhatItFound(t *testing.T) {
 	s.unanswered(anyLoss, `DO $$BEGIN SET LOCAL tidemark.max_loss = 0; INSERT INTO k VALUES (1) ON CONFLICT DO NOTHING; ROLLBACK; END$$`)
 	commitExpect(t, s.session(noLoss+`; SET tidemark.max_loss_timeout = 1`),
 		`DO $$BEGIN CREATE TEMP TABLE mine (a int UNIQUE); INSERT INTO mine VALUES (1), (1); END$$`, "23505")
+	s.tell(0)
+	for retry, want := range retries {
+		commitExpect(t, s.session(noLoss), retry, want)
+	}
+}
+
+func TestARetrysOwnErrorWaitsForWhatItFound(t *testing.T) {
+	s := startLossServer(t)
+	s.Exec(`CREATE FUNCTION pay_once() RETURNS void LANGUAGE plpgsql SET tidemark.max_loss = 0
+		AS $$BEGIN INSERT INTO k VALUES (1); EXCEPTION WHEN unique_violation THEN RAISE 'paid before'; END$$`)
+	commitAwait(t, s.admin, `clock > boot_ceiling FROM tidemark.state()`)
+	s.tell(0)
+	commitExpect(t, s.session(anyLoss), `SELECT pay(1)`, "")
+	retries := map[string]string{
+		`SELECT pay_once()`: "P0001",
+		`DO $$BEGIN PERFORM FROM k; RAISE 'paid before' USING ERRCODE = '55000'; END$$`: "55000",
+		`DO $$BEGIN ASSERT NOT EXISTS (TABLE k); END$$`:                                 "P0004",
+		`INSERT INTO t SELECT 1 / (1 - count(*)) FROM k`:                                "22012",
+	}
+	for retry := range retries {
+		s.unanswered(noLoss, retry)
+	}
+	s.unanswered(anyLoss, `SELECT pay_once()`)
+	// These tell of no row, or come from a plain read, or from a session without the setting.
+	commitExpect(t, s.session(noLoss+`; SET tidemark.max_loss_timeout = 1`), payment+`; TABLE missing`, "42P01", `SELECT 1 / (1 - count(*)) FROM k`, "22012")
+	commitExpect(t, s.session(anyLoss), `DO $$BEGIN PERFORM FROM k; RAISE 'paid before'; END$$`, "P0001")
 	s.tell(0)
 	for retry, want := range retries {
 		commitExpect(t, s.session(noLoss), retry, want)
