@@ -815,6 +815,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [T8900: a test of growth judged the speed of a base snapshot](bugs/T8900-a-test-of-growth-judged-speed.md)
 - [T9001: beside a full pool, a restarted agent left no connection for other machines](bugs/T9001-the-agent-takes-the-others-half.md)
 - [T9002: a rebuild returned before the primary took writes](bugs/T9002-a-rebuild-returns-before-writes-resume.md)
+- [T9103: a retry was told of a commit that no second machine had heard of](bugs/T9103-a-retry-is-told-of-an-unheard-commit.md)
 - [T9301: the way back opened with half of a transfer, after a rejoin had guessed](bugs/T9301-the-way-back-after-a-guess.md)
 - [T9302: a rejoin believed a home on an old disk](bugs/T9302-a-rejoin-believes-an-old-disk.md)
 - [T9303: a rejoin rolled back a part whose home was not in the configuration](bugs/T9303-a-home-that-is-not-configured.md)

@@ -101,6 +101,46 @@ func hearingExpectWaitsForPartner(t *testing.T, s *pgtest.Server, admin, app *pg
 	s.Exec(`SET tidemark.internal = on; INSERT INTO t VALUES (1)`)
 }
 
+// A commit is visible while its reply is held, and after its client has been cut off.
+func TestARetryIsToldOfNoCommitThatThePartnerHasNotHeardOf(t *testing.T) {
+	s, admin, retry := commitPrimary(t)
+	s.Exec(`CREATE UNIQUE INDEX ON t (a); CREATE FUNCTION paid() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT max(a) FROM t); END'`)
+	peer := hearingPeer(s)
+	var note hearingNote
+	key := 0
+	for _, cutOff := range []bool{false, true} {
+		for _, byFunction := range []bool{false, true} {
+			key++
+			pay := fmt.Sprintf(`INSERT INTO t VALUES (%d)`, key)
+			look, want := pay, "23505"
+			if byFunction {
+				look, want = `SELECT paid()`, fmt.Sprint(key)
+			}
+			hearingGrant(t, admin, "p", hearingSecret)
+			app := s.Connect("app")
+			first, firstWant := frozenSend(t, app, pay), ""
+			// Questions may also come before the commit.
+			for note = hearingNext(t, peer, note); commitAsk(t, admin, `SELECT count(*) FROM t`) != fmt.Sprint(key); note = hearingNext(t, peer, note) {
+				hearingCall(t, peer, hearingSecret, note.Question, 0)
+			}
+			if cutOff {
+				commitExpect(t, admin, fmt.Sprintf(`SELECT pg_terminate_backend(%d, 60000)`, app.PgConn().PID()), "t")
+				firstWant = "cut off"
+			}
+			second := frozenSend(t, retry, look)
+			frozenAwaitWait(t, admin, retry, "Extension", second)
+			pgtest.Eventually(t, "both are answered once the partner has heard", func() bool {
+				note = hearingCall(t, peer, hearingSecret, note.Question, 0)
+				return len(first) > 0 && len(second) > 0
+			})
+			hearingExpect(t, first, firstWant)
+			hearingExpect(t, second, want)
+			// With nothing unheard, nobody is asked.
+			commitExpect(t, retry, look, want)
+		}
+	}
+}
+
 func TestAServerThatItsPartnerKnowsToBeLateRefusesNewWrites(t *testing.T) {
 	s, admin, app := commitPrimary(t)
 	peer := hearingPeer(s)

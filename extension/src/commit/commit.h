@@ -155,6 +155,7 @@ extern void tm_receipt_give(bool succeeded, int64 ts, int64 floor);
 extern void tm_reply_init(void);
 extern void tm_reply_hold(int64 reign, bool needs_listener, XLogRecPtr own_record);
 extern void tm_reply_await(void);
+extern bool tm_reply_is_heard_anew(void);
 
 /* secured.c */
 extern Size tm_secured_size(void);

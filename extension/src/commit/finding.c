@@ -11,9 +11,11 @@
  *
  *	1. They are on the synchronous replica.  As a rule PostgreSQL shows no commit
  *	   before that, but it does if the wait was cancelled, and after a restart.
- *	2. With tidemark.max_loss, they are near enough to the secured watermark.
+ *	2. A second machine has heard of them.  A commit is visible while its reply
+ *	   is held for that, and stays so if its client is cut off.
+ *	3. With tidemark.max_loss, they are near enough to the secured watermark.
  *
- * Only a leader that holds its lease can vouch for the second.  A deposed one may be
+ * Only a leader that holds its lease can vouch for the third.  A deposed one may be
  * told the watermark of its successor, which lacks its last commits.  On the standby
  * the newest published sync point stands in for the watermark.  A replica of the
  * primary knows neither, and refuses.
@@ -105,6 +107,21 @@ is_visible_in_flight(int backend, int64 floor)
 		!TransactionIdIsValid(((volatile PGPROC *) GetPGProcByNumber(backend))->xid) && pg_atomic_read_u64(&flight->floor) == floor;
 }
 
+/* Waits until each commit that is visible holds its reply, or has been acknowledged or cut off. */
+static bool
+await_visible_flights(void)
+{
+	for (int backend = 0; backend < MaxBackends; backend++)
+	{
+		int64		floor = tm_get(&tm_flights[backend].floor);
+
+		while (floor != 0 && is_visible_in_flight(backend, floor))
+			if (!pause_while_leased())
+				return false;
+	}
+	return true;
+}
+
 /*
  * Step 1.  It raises no error.  The wait ends with the lease, which is not renewed without the replica.  The first ceiling of the
  * clock is durable only once the replica has all the log of the server's earlier lives.
@@ -116,20 +133,56 @@ await_replica(void)
 
 	if (tm_mode() != TM_ARMED || (!tm_has_replica() && !tm_require_replica))
 		return true;
-	for (int backend = 0; backend < MaxBackends; backend++)
-	{
-		int64		floor = tm_get(&tm_flights[backend].floor);
-
-		while (floor != 0 && is_visible_in_flight(backend, floor))
-			if (!pause_while_leased())
-				return false;
-	}
+	if (!await_visible_flights())
+		return false;
 	until = tm_monotonic() + REPLICA_PATIENCE_US;
 	pg_read_barrier();
 	while (tm_get(&tm_shared->ceiling) == 0 ||
 		   (tm_get(&tm_secured->in_doubt_through) != 0 && !tm_is_durable(tm_get(&tm_secured->in_doubt_through))))
 		if (tm_monotonic() >= until || !pause_while_leased())
 			return false;
+	return true;
+}
+
+static bool
+is_any_reply_held(void)
+{
+	pg_memory_barrier();
+	for (int backend = 0; backend < MaxBackends; backend++)
+		if (((volatile TmFlight *) &tm_flights[backend])->holds_reply)
+			return true;
+	return false;
+}
+
+/* Step 2.  It raises no error, and asks nobody unless a reply is held or has been given up. */
+static bool
+await_listener(void)
+{
+	TmHearing  *hearing = &tm_shared->hearing;
+	int64		doubted;
+	int64		given_up;
+	bool		held;
+
+	if (tm_mode() != TM_ARMED || !tm_hearing_is_required())
+		return true;
+	if (!await_visible_flights())
+		return false;
+	/* Only what step 1 has found on the replica may be told to a listener, who would else turn that replica away. */
+	doubted = tm_get(&tm_secured->in_doubt_through);
+	if (doubted != 0 && (tm_has_replica() || tm_require_replica) && !tm_is_durable(doubted))
+		return false;
+	held = is_any_reply_held();
+	pg_read_barrier();
+	given_up = Max(tm_get(&hearing->given_up), doubted);
+	if (!held && given_up <= tm_get(&hearing->found))
+		return true;
+	if (tm_fence_verdict(TM_NEED_LEASE, 0) != TM_ALLOWED)
+		return false;
+	if (doubted > tm_get(&hearing->found))
+		tm_acknowledge(doubted, tm_get(&tm_shared->reign));
+	if (!tm_reply_is_heard_anew())
+		return false;
+	tm_raise(&hearing->found, given_up);
 	return true;
 }
 
@@ -217,6 +270,8 @@ tm_finding_before_commit(void)
 		return;
 	if (!await_replica())
 		refuse("It may show a commit that its synchronous replica lacks.", "");
+	if (!await_listener())
+		refuse("It may show a commit that no other machine has heard of.", "");
 	tm_max_loss_ask(tm_max_loss_ms);
 	if (likely(tm_max_loss_asked() == TM_ANY_LOSS))
 		return;
@@ -242,7 +297,7 @@ tm_finding_before_conflict(void)
 	/* A function can raise it after a mere look, and a procedure after its write has been rolled back. */
 	if (!tm_writes().fenced && !(finding.possible && tm_serves_application()))
 		return true;
-	if (!await_replica())
+	if (!await_replica() || !await_listener())
 		return false;
 	tm_max_loss_ask(tm_max_loss_ms);
 	if (tm_max_loss_asked() == TM_ANY_LOSS)

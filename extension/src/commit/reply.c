@@ -137,12 +137,36 @@ tm_reply_await(void)
 		return;
 	HOLD_INTERRUPTS();
 	if (!await_listener())
+	{
+		tm_raise(&tm_shared->hearing.given_up, tm_get(&tm_shared->hearing.through));
+		pg_write_barrier();
 		tm_cut_off_client(held.by_setting ? "No renewal of the lease followed the commit, and tidemark.commit_awaits_renewal is on." :
 						  "No other machine heard of the commit while the lease lasted.");
+	}
 	ConditionVariableCancelSleep();
 	held.serial = 0;
 	tm_flights[MyProcNumber].holds_reply = false;
 	RESUME_INTERRUPTS();
+}
+
+/* Waits as a reply does, for a client who has committed nothing but is to learn of others' commits.  It raises no error. */
+bool
+tm_reply_is_heard_anew(void)
+{
+	bool		heard;
+
+	Assert(held.serial == 0);
+	held.serial = tm_get(&tm_shared->last_token) + 1;
+	held.reign = tm_get(&tm_shared->reign);
+	held.since = tm_monotonic();
+	held.by_setting = tm_commit_awaits_renewal;
+	HOLD_INTERRUPTS();
+	ask_by_connection();
+	heard = await_connection();
+	ConditionVariableCancelSleep();
+	held.serial = 0;
+	RESUME_INTERRUPTS();
+	return heard;
 }
 
 static void

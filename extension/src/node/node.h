@@ -100,6 +100,8 @@ typedef struct TmHearing
 	TmListeners listeners;		/* of the newest lease */
 	pg_atomic_uint32 required;	/* theirs, to be read without the lock */
 	pg_atomic_uint64 through;	/* flushed; no reply has told of a record that ends later */
+	pg_atomic_uint64 given_up;	/* what that was when a reply was last given up */
+	pg_atomic_uint64 found;		/* how much of that has been heard since; see finding.c */
 	pg_atomic_uint64 asked;		/* the number of the last question to the partner */
 	pg_atomic_uint64 answered;
 	pg_atomic_uint64 unheard_since; /* on the monotonic clock, or 0 */
