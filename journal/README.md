@@ -809,5 +809,6 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [T5204: a revocation at a rebuilt desk disowns what an earlier one vouched for (a lead of t-ops)](bugs/T5204-a-revocation-disowns-an-earlier-ones-archive.md)
 - [T5205: a restore failed for want of a function that it had left out](bugs/T5205-a-row-needs-an-object-that-is-left-out.md)
 - [T5301: a statement with an old snapshot reached a partition that was being detached](bugs/T5301-an-old-snapshot-meets-a-detach.md)
+- [T6201: step 1 of the upgrade stalled at a false mismatch](bugs/T6201-an-upgrade-stalls-at-a-false-mismatch.md)
 - [T6801: a detached partition kept a column that no dump has](bugs/T6801-column-inherited-from-nothing.md)
 - [T8900: a test of growth judged the speed of a base snapshot](bugs/T8900-a-test-of-growth-judged-speed.md)

@@ -14,7 +14,6 @@ found by models' tests, and are in this code. Only the following is known of the
 | T6107, T6102, T6501, T7103 | Ranked among the worst |
 | T6003, T6004 | Ranked with N99 and T5003, which give old rows in plain reads |
 | T6005 | A sibling of it: a rejoin amid migrations got no sync point for 100 s (`ship/overlap.go`) |
-| T6201 | Step 1 of the upgrade can stall at a false report that role memberships differ |
 | T6202 | The changelog's advice to copy a node again after the upgrade could spread lost rights on the language `sql` |
 | T6103, T6650, T6651, T7105, T7106 and others | Nothing |
 

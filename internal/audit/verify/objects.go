@@ -33,7 +33,8 @@ func objectOf(step *wire.CopyStep) object {
 	return object{step.Kind, step.Schema, strings.TrimPrefix(step.Name, step.Schema+".")}
 }
 
-// inventory is what one server has besides rows.
+// inventory is what one server has besides rows. Each agent describes its own server, and during an upgrade the two are of different
+// releases. So an object's text may depart from the former release's only once the extension is updated.
 type inventory struct {
 	digests  map[object]fleet.Digest
 	ownRoles []string // which are left out, with the privileges that they have
@@ -60,8 +61,7 @@ const readRoles = `
 	SELECT 'PASSWORD', rolname, rolpassword FROM roles WHERE rolpassword IS NOT NULL AND rolcanlogin
 	UNION ALL
 	SELECT 'MEMBERSHIP', format('%s in %s', rolname, roleid::regrole),
-	       (bool_or(admin_option), bool_or(coalesce((to_jsonb(m) ->> 'inherit_option')::boolean, rolinherit)),
-	        bool_or(coalesce((to_jsonb(m) ->> 'set_option')::boolean, true)))::text
+	       (bool_or(admin_option), bool_or((to_jsonb(m) ->> 'inherit_option')::boolean), bool_or((to_jsonb(m) ->> 'set_option')::boolean))::text
 	FROM pg_auth_members m JOIN roles r ON r.oid = member GROUP BY 2
 	UNION ALL
 	SELECT 'SETTING', format('%s for %s%s', split_part(setting, '=', 1), coalesce(rolname, 'every role'), CASE WHEN setdatabase <> 0 THEN ' in this database' END), setting
@@ -81,11 +81,11 @@ const readSQLUsers = `
 
 // readMembers describes the objects of the replicated extensions, which pg_dump leaves to their scripts. A
 // superuser may have changed one before enrolment, or the twins' packages may differ. The same goes for text search in
-// pg_catalog, and for functions that were put there. Nor does pg_dump show the triggers of foreign keys.
+// pg_catalog, and for functions that were put there. Nor does pg_dump show the triggers of foreign keys. $2 says that the extension is updated.
 const readMembers = `
-	WITH members AS (
+	WITH portable AS (SELECT $2::bool), members AS (
 		SELECT classid, objid FROM pg_depend JOIN pg_extension e ON e.oid = refobjid JOIN pg_namespace n ON n.oid = extnamespace
-		WHERE refclassid = e.tableoid AND deptype = 'e' AND NOT ` + initcopy.LocalExtension + ` AND NOT ` + initcopy.ImpliedMember + `)` + describeMembers + `
+		WHERE refclassid = e.tableoid AND deptype = 'e' AND NOT ` + initcopy.LocalExtension + ` AND NOT ($2 AND ` + initcopy.ImpliedMember + `))` + describeMembers + `
 	UNION ALL
 	SELECT 'CATALOG FUNCTION', oid::regprocedure::text, pg_get_functiondef(oid) FROM pg_proc p
 	WHERE pronamespace = 'pg_catalog'::regnamespace AND oid >= 16384 AND prokind <> 'a'
@@ -102,7 +102,8 @@ const readMembers = `
 	WHERE contype = 'f' AND tgenabled <> 'O' AND nspname !~ '^pg_' AND nspname <> ALL ((SELECT excluded_schemas FROM tidemark.node)::name[])
 	GROUP BY tgrelid`
 
-// describeMembers gives the kind, name and definition of each object in a relation members (classid, objid).
+// describeMembers gives the kind, name and definition of each object in a relation members (classid, objid). If the one value of
+// the relation portable is true, it leaves out the constraints that only later versions of PostgreSQL make for a NOT NULL.
 const describeMembers = `
 	SELECT 'EXTENSION FUNCTION', oid::regprocedure::text, pg_get_functiondef(oid)
 	FROM members JOIN pg_proc p ON (p.tableoid, oid) = (classid, objid) WHERE prokind <> 'a'
@@ -126,13 +127,13 @@ const describeMembers = `
 	SELECT 'EXTENSION TYPE', t.oid::regtype::text, (typnotnull, pg_get_expr(typdefaultbin, 0), typreceive, typsend, typsubscript,
 		ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
 		ARRAY(SELECT attname || ' ' || format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
-		ARRAY(SELECT conname || ' ' || pg_get_constraintdef(k.oid) FROM pg_constraint k WHERE contypid = t.oid AND contype <> 'n' ORDER BY 1))::text
+		ARRAY(SELECT conname || ' ' || pg_get_constraintdef(k.oid) FROM pg_constraint k WHERE contypid = t.oid AND NOT (contype = 'n' AND (TABLE portable)) ORDER BY 1))::text
 	FROM members JOIN pg_type t ON (t.tableoid, t.oid) = (classid, objid)
 	UNION ALL
 	SELECT 'EXTENSION TABLE', c.oid::regclass::text, (
 		ARRAY(SELECT (attname, attnotnull, attidentity, attgenerated, pg_get_expr(adbin, adrelid))::text
 		      FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
-		ARRAY(SELECT conname || ' ' || pg_get_constraintdef(k.oid) FROM pg_constraint k WHERE conrelid = c.oid AND conparentid = 0 AND contype <> 'n' ORDER BY 1),
+		ARRAY(SELECT conname || ' ' || pg_get_constraintdef(k.oid) FROM pg_constraint k WHERE conrelid = c.oid AND conparentid = 0 AND NOT (contype = 'n' AND (TABLE portable)) ORDER BY 1),
 		ARRAY(SELECT (ev_enabled, pg_get_ruledef(r.oid))::text FROM pg_rewrite r WHERE ev_class = c.oid ORDER BY 1),
 		ARRAY(SELECT inhparent::regclass FROM pg_inherits WHERE inhrelid = c.oid ORDER BY inhseqno))::text
 	FROM members JOIN pg_class c ON (c.tableoid, c.oid) = (classid, objid) WHERE relkind IN ('r', 'p', 'f')

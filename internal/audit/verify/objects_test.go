@@ -31,6 +31,37 @@ func TestTheOrderInWhichTablesWereMadeIsNoDifference(t *testing.T) {
 	}
 }
 
+// In step 1 of an upgrade the twin's agent may still be of format 2. These are the texts that it hashes.
+func TestObjectsAreDescribedAsByTheFormerReleaseUntilTheUpdate(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	server.Exec(`CREATE ROLE readers; CREATE ROLE clerk IN ROLE readers;
+		CREATE EXTENSION citext; CREATE DOMAIN needed AS int NOT NULL; ALTER EXTENSION citext ADD DOMAIN needed`)
+	server.Exec(`SELECT tidemark.enrol('d', 'c', 'n', 'standby', 1, 'shard_*', '{}')`)
+	conn := server.Connect(pgserver.Superuser)
+	var major int
+	pgtest.Must(t, conn.QueryRow(t.Context(), `SELECT current_setting('server_version_num')::int / 10000`).Scan(&major))
+	membership, arrays, notNull := "(f,,)", "", ""
+	if major >= 16 {
+		membership = "(f,t,t)"
+	}
+	if major >= 17 {
+		arrays, notNull = "type public.citext[]", "needed_not_null"
+	}
+	for _, c := range []struct{ what, want string }{
+		{`min(text) FILTER (WHERE name = 'clerk in readers')`, membership},
+		{`min(name) FILTER (WHERE name = 'type public.citext[]')`, arrays},
+		{`min(substring(text FROM 'needed_not_null'))`, notNull},
+	} {
+		var got string
+		pgtest.Must(t, conn.QueryRow(t.Context(), `SELECT coalesce(`+c.what+`, '') FROM (`+readRoles+` UNION ALL (`+readMembers+`)) o (kind, name, text)`,
+			[]string{}, false).Scan(&got))
+		if got != c.want {
+			t.Errorf("%s is %q, and the former release has %q", c.what, got, c.want)
+		}
+	}
+}
+
 func TestAChangeToAnyObjectOfAnExtensionIsADifference(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
