@@ -2,7 +2,10 @@ package client_test
 
 import (
 	"context"
+	"database/sql"
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -65,6 +68,8 @@ func TestAStatementIsPreparedAnewAfterItsColumnChangesType(t *testing.T) {
 func TestAWidenedColumnGetsTheWholeValue(t *testing.T) {
 	c, servers := startNodes(t, "a")
 	noon := time.Date(2027, 1, 9, 12, 0, 0, 0, time.UTC)
+	const uuid = "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"
+	servers[0].Exec("CREATE DOMAIN shard_x.rough AS real")
 	for i, column := range []struct {
 		narrow, wide string
 		small, large any
@@ -77,6 +82,11 @@ func TestAWidenedColumnGetsTheWholeValue(t *testing.T) {
 		{"bigint", "numeric", 1.0, 1.5, "1.5"},
 		{"int", "text", "1", "00501", "00501"},
 		{"numeric", "text", "1", "00501", "00501"},
+		{"int", "text", "1", sql.NullString{String: "00501", Valid: true}, "00501"},
+		{"uuid", "text", uuid, strings.ToUpper(uuid), strings.ToUpper(uuid)},
+		{"boolean", "text", "true", "yes", "yes"},
+		{"jsonb", "json", []byte("1"), []byte(`{"b":1,"a":2}`), `{"b":1,"a":2}`},
+		{"shard_x.rough", "numeric", 1.0, 1234567.89, "1234567.89"},
 	} {
 		store := func(value any) (stored string) {
 			batch := &pgx.Batch{}
@@ -93,6 +103,30 @@ func TestAWidenedColumnGetsTheWholeValue(t *testing.T) {
 		if got := store(column.large); got != column.want {
 			t.Errorf("after a change from %s to %s, %s was stored as %q", column.narrow, column.wide, column.want, got)
 		}
+	}
+}
+
+func TestTransactGivesAWidenedColumnTheWholeValue(t *testing.T) {
+	c, servers := startNodes(t, "a")
+	const insert = "INSERT INTO shard_x.t (amount) VALUES ($1)"
+	store := func(amount float64) (stored string) {
+		ctx := t.Context()
+		_, err := c.Transact(ctx, []string{"shard_x"}, pgx.TxOptions{}, func(tx client.Tx) error {
+			q, batch := tx.On("shard_x"), &pgx.Batch{}
+			batch.Queue(insert+" RETURNING a", amount)
+			_, err := q.Exec(ctx, insert, amount)
+			_, copyErr := q.CopyFrom(ctx, pgx.Identifier{"shard_x", "t"}, []string{"amount"}, pgx.CopyFromRows([][]any{{amount}}))
+			return errors.Join(err, copyErr, q.QueryRow(ctx, insert+" RETURNING 1", amount).Scan(new(int)), q.SendBatch(ctx, batch).Close(),
+				q.QueryRow(ctx, "WITH gone AS (DELETE FROM shard_x.t RETURNING amount) SELECT string_agg(amount::text, ' ') FROM gone").Scan(&stored))
+		})
+		pgtest.Must(t, err)
+		return stored
+	}
+	servers[0].Exec("ALTER TABLE shard_x.t ADD amount real")
+	store(1)
+	servers[0].Exec("ALTER TABLE shard_x.t ALTER amount TYPE numeric(14, 2)")
+	if got := store(1234567.89); got != "1234567.89 1234567.89 1234567.89 1234567.89" {
+		t.Errorf("1234567.89 was stored as %s", got)
 	}
 }
 

@@ -89,9 +89,6 @@ func preparedOn(conn *pgx.Conn) *prepared {
 	p, ok := conn.PgConn().CustomData()[key].(*prepared)
 	if !ok {
 		p = &prepared{forgotten: map[string]bool{}}
-		if conn.Config().DefaultQueryExecMode == pgx.QueryExecModeCacheStatement {
-			p.statements = map[string]*pgconn.StatementDescription{}
-		}
 		conn.PgConn().CustomData()[key] = p
 	}
 	return p

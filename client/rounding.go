@@ -2,44 +2,61 @@ package client
 
 import (
 	"reflect"
+	"regexp"
 
 	"github.com/jackc/pgx/v5/pgtype"
 )
 
-// mayRound says whether an argument can lose digits, leading zeros, a time of day or a zone by being sent as its parameter's type. That is harmless
+// firstOwnType is the lowest OID of a type that is not built in. It may be a domain over any other.
+const firstOwnType = 16384
+
+var printedUUID = regexp.MustCompile(`^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$`)
+
+// mayRound says whether an argument can lose digits, its spelling, a time of day or a zone by being sent as its parameter's type. That is harmless
 // only while the column has that type too, and no error tells when a migration has widened it.
 func mayRound(types []uint32, args []any) bool {
 	for i, arg := range args[:min(len(args), len(types))] {
+		kind := kindOf(arg)
+		isFloat := kind == reflect.Float32 || kind == reflect.Float64
 		switch types[i] {
+		case pgtype.TextOID, pgtype.TextArrayOID, pgtype.VarcharOID, pgtype.VarcharArrayOID, pgtype.JSONOID:
+			continue // these keep a string as it is
+		case pgtype.UUIDOID:
+			if text, ok := arg.(string); ok && printedUUID.MatchString(text) {
+				continue
+			}
 		case pgtype.Float4OID, pgtype.Float4ArrayOID, pgtype.DateOID, pgtype.DateArrayOID,
 			pgtype.TimeOID, pgtype.TimeArrayOID, pgtype.TimestampOID, pgtype.TimestampArrayOID:
 			return true
 		case pgtype.Float8OID, pgtype.Float8ArrayOID:
-			if !holdsFloats(arg) {
+			if !isFloat {
 				return true
 			}
 		case pgtype.Int2OID, pgtype.Int2ArrayOID, pgtype.Int4OID, pgtype.Int4ArrayOID, pgtype.Int8OID, pgtype.Int8ArrayOID:
-			if holdsFloats(arg) || kindOf(arg) == reflect.String {
+			if isFloat {
 				return true
 			}
-		case pgtype.NumericOID, pgtype.NumericArrayOID:
-			if kindOf(arg) == reflect.String {
+		case pgtype.JSONBOID:
+			if kind == reflect.Uint8 { // JSON's text, as bytes
 				return true
 			}
+		}
+		if kind == reflect.String || types[i] >= firstOwnType {
+			return true
 		}
 	}
 	return false
 }
 
-func holdsFloats(arg any) bool {
-	kind := kindOf(arg)
-	return kind == reflect.Float32 || kind == reflect.Float64
-}
-
-// kindOf looks through pointers and slices.
+// kindOf looks through pointers, slices, and the types such as sql.NullString and pgtype.Text that pair a value with Valid.
 func kindOf(arg any) reflect.Kind {
-	for t := reflect.TypeOf(arg); t != nil; t = t.Elem() {
-		if kind := t.Kind(); kind != reflect.Pointer && kind != reflect.Slice {
+	for t := reflect.TypeOf(arg); t != nil; {
+		switch kind := t.Kind(); {
+		case kind == reflect.Pointer || kind == reflect.Slice:
+			t = t.Elem()
+		case kind == reflect.Struct && t.NumField() == 2 && t.Field(1).Name == "Valid":
+			return t.Field(0).Type.Kind()
+		default:
 			return kind
 		}
 	}

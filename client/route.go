@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 )
@@ -28,6 +29,18 @@ func parseEndpoints(server Server, shared Config) ([]*endpoint, error) {
 	first.ValidateConnect = nil // we choose the server ourselves
 	first.OnNotice = keepReceipt
 	first.Tracer = shared.Tracer
+	// pgx's caches keep a parameter's type after a migration has changed it, and then round values in silence. So a statement of Transact
+	// is described anew each time, inside its transaction. Commit has a cache of its own, which knows when to distrust a statement.
+	mode := first.DefaultQueryExecMode
+	if mode == pgx.QueryExecModeCacheStatement || mode == pgx.QueryExecModeCacheDescribe {
+		first.DefaultQueryExecMode = pgx.QueryExecModeDescribeExec
+	}
+	all.AfterConnect = func(_ context.Context, conn *pgx.Conn) error {
+		if mode == pgx.QueryExecModeCacheStatement {
+			preparedOn(conn).statements = map[string]*pgconn.StatementDescription{}
+		}
+		return nil
+	}
 	hosts := append([]*pgconn.FallbackConfig{{Host: first.Host, Port: first.Port, TLSConfig: first.TLSConfig}}, first.Fallbacks...)
 
 	var endpoints []*endpoint

@@ -18,7 +18,8 @@ type Part struct {
 }
 
 // Commit runs the parts in the order given, as one transaction. On one node that takes one round trip; on two, four.
-// The first part's node is the home. A part takes up to two more if a parameter's type could round its value, as real and date do.
+// The first part's node is the home. A part takes up to two more if a parameter's type could alter its value, as real and date do,
+// and most types given a string.
 //
 // Functions queued with a statement get its result, once for each attempt. The commit is already on its way by then,
 // so their errors cannot be relied on to stop it: make the statement itself fail, or use Transact. The batches must not
@@ -87,6 +88,8 @@ func (tx Tx) On(shard string) Querier {
 //
 // Of the options, IsoLevel, AccessMode and DeferrableMode are used, and hold on each node separately. With pgx.ReadOnly,
 // several nodes need no two-phase commit.
+//
+// A query, a statement with arguments or a batch takes two round trips, since its parameters' types are asked for each time.
 func (c *Client) Transact(ctx context.Context, shards []string, options pgx.TxOptions, work func(Tx) error) (Receipt, error) {
 	return Protected{client: c}.Transact(ctx, shards, options, work)
 }

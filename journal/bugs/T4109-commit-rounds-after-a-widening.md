@@ -10,6 +10,6 @@
 
 **What else was tried or considered.** Sending such values as text would cost no round trip, but pgx then gives a time in UTC, and so another date. Asking for the types in the same pipeline is too late, since the commit is in it.
 
-**The cost.** One more round trip for such a statement. `Transact` uses pgx's own cache, and PgBouncer keeps its own statements, so those behave as they do without Tidemark.
+**The cost.** One more round trip for such a statement. PgBouncer keeps its own statements, which behave as they do without Tidemark. For `Transact`, see [T5108](T5108-the-client-still-narrows-after-a-migration.md).
 
 **The test.** `TestAWidenedColumnGetsTheWholeValue`.

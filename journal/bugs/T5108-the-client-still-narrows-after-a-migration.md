@@ -1,6 +1,6 @@
 # T5108: The client still narrows after a migration (S12; T4109 in other forms)
 
-**Mended for numbers in `Commit`, open in `Transact`.** Found by a model's independent test of the fixes to SQL, copies and the Go package. The cause is from reading the code.
+**Mended.** Found by a model's independent test of the fixes to SQL, copies and the Go package. The cause is from reading the code.
 
 Harm: Commit stores "00501" as 501 after int to text. Transact stores 1234567.89 as 1234570.00 after real to numeric. Both say Committed.
 
@@ -8,8 +8,15 @@ Cause: client/rounding.go:21 looks only for floats given to an integer. client/t
 
 Commit: none. Broken before too; 82d87655 misses them.
 
-**The fix.** `Commit` prepares a statement anew if it gives a string to an integer or a `numeric`, which costs up to two round trips. `TestAWidenedColumnGetsTheWholeValue` shows it.
+**The fix.** `Transact` no longer uses pgx's caches: each statement, batch or `CopyFrom` is described anew inside its transaction, whose locks then keep the types as they are (`client/route.go`).
 
-**What remains.** No fix has been tried for `Transact`. By the code, `Commit` also still normalises a string as another former type would, such as `uuid`.
+`Commit` prepares a statement anew if it gives a string to any type but `text`, `varchar` and `json`. A `uuid` in the form that PostgreSQL prints is exempt. It does so too for bytes given to `jsonb`, and for any type that is not built in,
+since that may be a domain over `real` (`client/rounding.go`).
 
-**The test** of `Transact` is `test/known-bugs/T5108-the-client-still-narrows-after-a-migration`, which is expected to fail.
+**What else was considered.** `Transact` could distrust only some statements, as `Commit` does. But pgx does not show the types that it has cached.
+
+**The cost.** In `Transact`, a query, a batch or a statement with arguments takes two round trips in place of one, and is planned each time. In `Commit`, such a statement takes up to two more.
+
+**What is left.** `Commit` trusts a type that holds its argument whole. If the column then changes to an unrelated type, as from `bytea` to `text`, the server's cast decides what is stored.
+
+**The tests** are `TestTransactGivesAWidenedColumnTheWholeValue` and `TestAWidenedColumnGetsTheWholeValue`.
