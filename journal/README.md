@@ -812,3 +812,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [T6201: step 1 of the upgrade stalled at a false mismatch](bugs/T6201-an-upgrade-stalls-at-a-false-mismatch.md)
 - [T6801: a detached partition kept a column that no dump has](bugs/T6801-column-inherited-from-nothing.md)
 - [T8900: a test of growth judged the speed of a base snapshot](bugs/T8900-a-test-of-growth-judged-speed.md)
+- [T9501: a copy gives two generated columns one cast](bugs/T9501-two-generated-columns-get-one-cast.md)

@@ -1,6 +1,7 @@
 package initcopy
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -70,7 +71,8 @@ var castIfDoubtful = `
 		ELSE c.oid >= 16384 AND NOT (same AND EXISTS (SELECT FROM pg_depend WHERE (classid, objid) = (c.tableoid, c.oid) AND deptype IN ('e', 'i'))) END`
 
 // doubtfulCasts gives the casts that a statement must be lent. Should it convert the same types in two ways, it gets the current one.
-func (r meaningReader) doubtfulCasts(ctx context.Context, trees []tree) (casts []cast, err error) {
+// outdated says that some conversion is not the one that the catalog has now.
+func (r meaningReader) doubtfulCasts(ctx context.Context, trees []tree) (casts []cast, outdated bool, err error) {
 	var all []conversion
 	tree{items: trees}.eachNode(func(node tree) {
 		if c, converts := conversionOf(node); converts {
@@ -81,10 +83,11 @@ func (r meaningReader) doubtfulCasts(ctx context.Context, trees []tree) (casts [
 		if _, known := r.casts[c]; !known {
 			rows, _ := r.q.Query(ctx, castIfDoubtful, c.source, c.ofArray, c.target, c.method, c.function)
 			if r.casts[c], err = pgx.CollectRows(rows, pgx.RowToStructByPos[usedCast]); err != nil {
-				return nil, err
+				return nil, false, err
 			}
 		}
 		for _, used := range r.casts[c] {
+			outdated = outdated || !used.Current
 			if at := slices.IndexFunc(casts, func(c cast) bool { return c.Source == used.Source && c.Target == used.Target }); at < 0 {
 				casts = append(casts, used.cast)
 			} else if used.Current {
@@ -92,7 +95,7 @@ func (r meaningReader) doubtfulCasts(ctx context.Context, trees []tree) (casts [
 			}
 		}
 	}
-	return casts, nil
+	return casts, outdated, nil
 }
 
 // queueLoan puts the cast in the place of the one that the server has, if any. number tells a statement's casts apart, and is no cast's OID.
@@ -110,4 +113,52 @@ func (c cast) queueReturn(statements *pgx.Batch, number uint32) {
 	statements.Queue(`DELETE FROM pg_cast WHERE oid = $1`, number)
 	statements.Queue(`UPDATE pg_cast SET castsource = to_regtype($2), casttarget = to_regtype($3) WHERE castsource = 0 AND casttarget = $1`,
 		number, c.Source, c.Target)
+}
+
+// A dump casts each argument of a call to its exact type, unless the function takes any type. Then a later implicit cast lets other
+// functions of that name fit too: with one from an enum to text, 'is '::text || state is ambiguous.
+
+// implicitCast has its names as SQL spells them.
+type implicitCast struct {
+	Source string `json:"source"`
+	Target string `json:"target"`
+}
+
+const (
+	ownImplicitCasts = `
+		SELECT castsource, casttarget FROM pg_cast c WHERE oid >= 16384 AND castcontext = 'i'
+		AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid) = (c.tableoid, c.oid) AND deptype IN ('e', 'i'))`
+	setCastContext = `UPDATE pg_cast SET castcontext = $3::text::"char" WHERE castsource = to_regtype($1) AND casttarget = to_regtype($2)`
+)
+
+// implicitCastsOfCalls is given the function of each call, and beside it the type of each argument. The cast of an element also converts an array.
+var implicitCastsOfCalls = `
+	SELECT DISTINCT castsource::regtype::text, casttarget::regtype::text
+	FROM unnest($1::oid[], $2::oid[]) calls (function, argument) JOIN pg_proc f ON f.oid = function
+	CROSS JOIN LATERAL ` + baseType("argument") + ` a
+	LEFT JOIN LATERAL ` + baseType("(SELECT typelem FROM pg_type WHERE oid = a.oid)") + ` element ON true
+	JOIN (` + ownImplicitCasts + `) c ON castsource IN (a.oid, element.oid)
+	WHERE EXISTS (SELECT FROM pg_type t WHERE t.oid = ANY (f.proargtypes) AND typtype = 'p') ORDER BY 1, 2`
+
+// implicitCasts gives the casts that could make a call in the trees ambiguous.
+func (r meaningReader) implicitCasts(ctx context.Context, trees []tree) ([]implicitCast, error) {
+	if !r.hasImplicit {
+		return nil, nil
+	}
+	var functions, types []uint32
+	tree{items: trees}.eachNode(func(call tree) {
+		function := cmp.Or(call.field("opfuncid").number(), call.field("funcid").number(), call.field("aggfnoid").number(), call.field("winfnoid").number())
+		for _, argument := range slices.Concat(call.field("aggdirectargs").items, call.field("args").items) {
+			if kind := argument.kind(); kind == "TARGETENTRY" {
+				argument = argument.field("expr")
+			} else if kind == "NAMEDARGEXPR" {
+				argument = argument.field("arg")
+			}
+			if typ, _ := argument.resultOrElementType(); function != 0 {
+				functions, types = append(functions, function), append(types, typ)
+			}
+		}
+	})
+	rows, _ := r.q.Query(ctx, implicitCastsOfCalls, functions, types)
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[implicitCast])
 }

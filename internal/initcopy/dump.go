@@ -45,7 +45,7 @@ func DumpSchema(ctx context.Context, server config.Server, q database.Querier, e
 		return nil, err
 	}
 	keepExpressions(dump.steps)
-	if err := dump.amend(ctx, q, keepCatalog, keepListSettings, keepOrphanedChecks, keepMeanings, keepIndexOrder, keepMarks); err != nil {
+	if err := dump.amend(ctx, q, keepCatalog, keepListSettings, keepOrphanedChecks, keepMeanings, keepFieldNames, keepIndexOrder, keepMarks); err != nil {
 		return nil, err
 	}
 	return dump.steps, nil

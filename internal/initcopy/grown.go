@@ -19,6 +19,9 @@ import (
 // laterColumn begins the aliases that are made up for later columns. Canonical leaves them out.
 const laterColumn = "tidemark_later_"
 
+// record is the OID of the type of a row that has no named one.
+const record = 2249
+
 // rowType is a table, a view or a composite type as it is now. Its fields include the dropped ones.
 type rowType struct {
 	relation string // as SQL spells it
@@ -40,6 +43,7 @@ type fromColumn struct {
 
 // fromItem is a table, a function or a join, with its columns in the order of its list of aliases.
 type fromItem struct {
+	entry   tree // in the range table
 	alias   string
 	isTable bool
 	columns []fromColumn
@@ -51,6 +55,7 @@ type growth struct {
 	items  []fromItem
 	joined []string       // the columns of joins. One that USING names passes its name down to both sides.
 	built  []earlierRow   // the types of which ROW() builds an earlier form
+	whole  []fromItem     // those whose whole row is used, and has no named type
 	hidden map[string]int // how many columns each relation shows
 }
 
@@ -105,11 +110,8 @@ func (g *growth) readFrom(ctx context.Context, query tree) (items []fromItem, er
 		}
 	}
 	for i, entry := range query.field("rtable").items {
-		item := fromItem{alias: entry.field("eref").field("aliasname").word, isTable: entry.field("rtekind").word == "0"}
-		var stored []string
-		for _, name := range entry.field("eref").field("colnames").items {
-			stored = append(stored, strings.TrimSuffix(strings.TrimPrefix(name.word, `"`), `"`))
-		}
+		item := fromItem{entry: entry, alias: entry.field("eref").field("aliasname").word, isTable: entry.field("rtekind").word == "0"}
+		stored := entry.field("eref").columnNames()
 		var r rowType
 		if join, isJoin := joins[i+1]; isJoin {
 			side := func(name string) []fromColumn { return items[join.field(name).field("rtindex").number()-1].columns }
@@ -164,7 +166,6 @@ func joinColumns(entry tree, stored []string, left, right []fromColumn) []fromCo
 
 // read goes through a tree. outer has the items of each query around it, the innermost last.
 func (g *growth) read(ctx context.Context, node tree, outer [][]fromItem) error {
-	const record = 2249
 	switch kind := node.kind(); {
 	case kind == "QUERY":
 		items, err := g.readFrom(ctx, node)
@@ -177,6 +178,7 @@ func (g *growth) read(ctx context.Context, node tree, outer [][]fromItem) error 
 		if level < 0 || at < 0 || at >= len(outer[level]) {
 			break
 		}
+		g.whole = append(g.whole, outer[level][at])
 		for _, c := range outer[level][at].columns {
 			if c.number == 0 {
 				g.hidden[c.laterIn.Relation] = c.laterIn.Columns

@@ -17,6 +17,7 @@ import (
 //     without that schema in the path, they fail, or take the operator of another type: citext is then compared as text.
 //   - A call may have become ambiguous since it was written, or a newer function of that name may fit it better.
 //   - The cast between two types may be another by now (casts.go), and a table may have more columns (grown.go).
+//   - The fields of a whole row may have names that no text can give them (fields.go).
 //
 // So a dump notes what such a statement means (see keepMeanings), and this file makes it mean that. A longer search path would not
 // do, since it also lets in every other function and operator of that schema. Instead the catalog is changed around the statement, in
@@ -34,8 +35,14 @@ type meaning struct {
 	Rivals []rival `json:"rivals,omitempty"`
 	// Casts take the place of the server's own.
 	Casts []cast `json:"casts,omitempty"`
+	// Implicit are casts through which a call could fit more functions than it did.
+	Implicit []implicitCast `json:"implicit,omitempty"`
 	// Rows are the relations whose later columns are hidden.
 	Rows []earlierRow `json:"rows,omitempty"`
+	// Valid are the checks that the statements add as NOT VALID, though they are valid.
+	Valid []check `json:"valid,omitempty"`
+	// Fields are written into the queries that the statements have stored.
+	Fields []storedFields `json:"fields,omitempty"`
 }
 
 // earlierRow is a relation, as SQL spells it, with only its first columns.
@@ -121,7 +128,13 @@ const (
 )
 
 // queue has run queue the statements, between the changes to the catalog and their undoing.
-func (p passage) queue(statements *pgx.Batch, hideRivals bool, run func(sql string)) {
+func (p passage) queue(statements *pgx.Batch, w way, run func(sql string)) {
+	for _, c := range p.Valid {
+		defer statements.Queue(markValid, c.Name, c.Of)
+	}
+	for _, f := range p.Fields {
+		defer f.queue(statements)
+	}
 	for _, o := range p.Operators {
 		statements.Queue(moveOperator, o.Name, o.Types, o.Schema, "pg_catalog")
 		defer statements.Queue(moveOperator, o.Name, o.Types, "pg_catalog", o.Schema)
@@ -136,10 +149,10 @@ func (p passage) queue(statements *pgx.Batch, hideRivals bool, run func(sql stri
 			END IF; END $$`)
 	}
 	for i, r := range p.Rivals {
-		if change := `UPDATE pg_proc SET pronargdefaults = $4 WHERE` + isFunction; hideRivals && r.Defaults > 0 {
+		if change := `UPDATE pg_proc SET pronargdefaults = $4 WHERE` + isFunction; w.hideRivals && r.Defaults > 0 {
 			statements.Queue(change, r.Schema, r.Name, r.Types, 0)
 			defer statements.Queue(change, r.Schema, r.Name, r.Types, r.Defaults)
-		} else if rename := `UPDATE pg_proc SET proname = $4 WHERE` + isFunction; hideRivals {
+		} else if rename := `UPDATE pg_proc SET proname = $4 WHERE` + isFunction; w.hideRivals {
 			hidden := "tidemark_hidden_" + strconv.Itoa(i)
 			statements.Queue(rename, r.Schema, r.Name, r.Types, hidden)
 			defer statements.Queue(rename, r.Schema, hidden, r.Types, r.Name)
@@ -148,6 +161,12 @@ func (p passage) queue(statements *pgx.Batch, hideRivals bool, run func(sql stri
 	for i, c := range p.Casts {
 		c.queueLoan(statements, uint32(i+1))
 		defer c.queueReturn(statements, uint32(i+1))
+	}
+	if w.weakenCasts {
+		for _, c := range p.Implicit {
+			statements.Queue(setCastContext, c.Source, c.Target, "a")
+			defer statements.Queue(setCastContext, c.Source, c.Target, "i")
+		}
 	}
 	for _, r := range p.Rows {
 		statements.Queue(hideColumns, r.Relation, r.Columns)

@@ -138,6 +138,72 @@ func TestACopyConvertsValuesAsThePrimaryDoes(t *testing.T) {
 		`SELECT array_agg(c ORDER BY c) FROM pg_cast, concat(castsource::regtype, casttarget::regtype, castfunc::regproc, castcontext) c`)
 }
 
+func TestACopyGivesEachCheckAndDefaultTheCastOfItsDay(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app`, `SET ROLE app;
+		CREATE TYPE state AS ENUM ('new', 'void'); CREATE TYPE pair AS (s state);
+		CREATE FUNCTION label(state) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN ''other''; END';
+		CREATE TABLE t (s state CONSTRAINT "an ""old"" one" CHECK (s::text <> 'void'), "a, b" text COLLATE "C" DEFAULT 'new'::state::text NOT NULL);
+		CREATE TABLE heir (CONSTRAINT "an ""old"" one" CHECK (s::text <> 'void'), CHECK (s::text <> 'own') NO INHERIT) INHERITS (t);
+		CREATE TABLE parted (s state CHECK (s::text = 'new')) PARTITION BY LIST (s); CREATE TABLE part PARTITION OF parted DEFAULT;
+		CREATE TABLE typed OF pair (CHECK (s::text = 'new'));
+		CREATE DOMAIN live AS state CHECK (VALUE::text <> 'void');
+		INSERT INTO t VALUES ('new'); INSERT INTO heir VALUES ('new'); INSERT INTO parted VALUES ('new');
+		CREATE CAST (state AS text) WITH FUNCTION label;
+		ALTER TABLE t ADD label text GENERATED ALWAYS AS (s::text) STORED, ADD late text DEFAULT 'new'::state::text;
+		ALTER TABLE parted ADD CHECK (s::text = 'other'); ALTER TABLE typed ADD CHECK (s::text = 'other');
+		ALTER DOMAIN live ADD CHECK (VALUE::text = label('new'));
+		CREATE CAST (state AS varchar) WITH FUNCTION label; CREATE TABLE undone (s state CHECK (s::varchar = 'other')); DROP CAST (state AS varchar);
+		ALTER TABLE undone ADD CHECK (s::varchar = 'new')`)
+	w.finish()
+	w.mustMeanTheSame(`'new'::public.live`)
+	w.mustBeEqual()
+}
+
+func TestACopyIsNotConfusedByALaterImplicitCast(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `
+		CREATE TYPE state AS ENUM ('new'); CREATE DOMAIN stage AS state;
+		CREATE TABLE t (s state CHECK ('is ' || s = 'is new'), d stage, n int); INSERT INTO t VALUES ('new', 'new', 1);
+		CREATE VIEW v AS SELECT 'is ' || s AS joined, s::text AS converted FROM t; CREATE VIEW domained AS SELECT d || '!'::text FROM t;
+		CREATE VIEW counted AS SELECT 'number ' || n FROM t;
+		CREATE FUNCTION label(state) RETURNS text IMMUTABLE RETURN 'other';
+		CREATE CAST (state AS text) WITH FUNCTION label AS IMPLICIT; CREATE CAST (int AS text) WITH INOUT AS IMPLICIT;
+		CREATE FUNCTION size(anyelement) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN length($1); END';
+		CREATE INDEX needs_the_cast ON t (size(s)); ALTER TABLE t ADD CHECK (length(s) = 5)`)
+	w.finish()
+	w.mustMeanTheSame(`SELECT v FROM public.v`, `TABLE public.domained`, `TABLE public.counted`,
+		`SELECT array_agg(c ORDER BY c) FROM pg_cast, concat(castsource::regtype, casttarget::regtype, castfunc::regproc, castcontext) c`)
+}
+
+func TestACopyKeepsTheNamesOfTheFieldsOfWholeRows(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `
+		CREATE TABLE t AS SELECT 1 AS id, 10 AS net, 2 AS tax; CREATE TABLE u AS SELECT 1 AS id, 0 AS gone, 2 AS old, 3 AS net;
+		CREATE FUNCTION visible() RETURNS SETOF u LANGUAGE sql AS 'TABLE public.u';
+		CREATE VIEW renamed AS SELECT row_to_json(j) FROM (t JOIN u USING (id)) j;
+		CREATE VIEW numbered AS SELECT row_to_json(x) FROM visible() WITH ORDINALITY x;
+		CREATE VIEW twice AS WITH c AS (SELECT 1 AS a, 2 AS a) SELECT row_to_json(r) AS r, (SELECT row_to_json(r) FROM (SELECT 3 AS b, 4 AS b) r) AS inside,
+			row_to_json(c) AS c FROM (SELECT sum(net), sum(tax) FROM t) r, c;
+		CREATE VIEW merged AS SELECT row_to_json(r) FROM t FULL JOIN u USING (id), LATERAL (SELECT u.id) r;
+		CREATE VIEW shared AS SELECT row_to_json(ROW(7, row_to_json(j))) FROM t JOIN u USING (id) AS j;
+		CREATE VIEW odd AS SELECT row_to_json("1 :colnames (é") FROM (SELECT 1 AS "a ""\)} é", 2 AS "a ""\)} é", 3 AS "<>") "1 :colnames (é";
+		CREATE VIEW plain AS SELECT row_to_json(r) FROM (SELECT id, net FROM t) r;
+		CREATE MATERIALIZED VIEW kept AS SELECT row_to_json(r) FROM (SELECT 1 AS a, 2 AS a) r WITH NO DATA; CREATE TABLE log (j json);
+		CREATE RULE logged AS ON DELETE TO u DO INSERT INTO log SELECT row_to_json(r) FROM (SELECT 1 AS a, 2 AS a) r;
+		CREATE FUNCTION sums(t, int[]) RETURNS json RETURN (SELECT row_to_json(r) FROM (SELECT 1 AS a, 2 AS a) r);
+		CREATE POLICY own ON t USING ((SELECT to_jsonb(j) ? 'old' FROM (u CROSS JOIN (SELECT) s) j))
+			WITH CHECK ((SELECT to_jsonb(j) ? 'old' FROM (u CROSS JOIN (SELECT) s) j));
+		CREATE ROLE app; GRANT SELECT ON t, u TO app; ALTER TABLE t ENABLE ROW LEVEL SECURITY;
+		CREATE FUNCTION allowed() RETURNS bigint LANGUAGE sql SECURITY DEFINER AS 'SELECT count(*) FROM public.t'; ALTER FUNCTION allowed OWNER TO app;
+		ALTER TABLE u RENAME old TO new; ALTER TABLE u DROP gone, ADD late int`)
+	w.finish()
+	w.mustMeanTheSame(`TABLE public.renamed`, `TABLE public.numbered`, `SELECT v FROM public.twice v`, `TABLE public.merged`, `TABLE public.shared`,
+		`TABLE public.odd`, `TABLE public.plain`, `public.sums(NULL, NULL)`, `public.allowed()`, `SELECT count(*) FROM pg_cast`,
+		`SELECT count(*) FROM pg_rewrite WHERE ev_action::text ~ ':colnames [(]"a" "a"[)]. :rtekind'`,
+		`SELECT array_agg(definition ORDER BY viewname) FROM pg_views WHERE schemaname = 'public'`)
+}
+
 func TestACopyKeepsTheSearchPathThatAFunctionTookFromItsSession(t *testing.T) {
 	t.Parallel()
 	w := startTwins(t, `CREATE SCHEMA billing; CREATE SCHEMA "Billing"; CREATE SCHEMA "it's, ""Odd""";

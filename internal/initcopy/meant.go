@@ -16,8 +16,8 @@ import (
 const firstUserOID = 16384
 
 // doubtfulTrees gives the stored expressions whose text might mean something else: those with an operator that is not built in, a
-// function that shares its name, a function in FROM, a whole row or a cast. Each comes with its object, and with the object whose step
-// creates it if it has none of its own.
+// function that shares its name, a function in FROM, a whole row or a cast. With an application's implicit cast, any may.
+// Each comes with its object, and with the object whose step creates it if it has none of its own.
 const doubtfulTrees = `
 	SELECT class, oid, whole_class::oid, whole, tree FROM (
 		SELECT tableoid, oid, 'pg_class'::regclass, adrelid, adbin::text FROM pg_attrdef
@@ -34,7 +34,8 @@ const doubtfulTrees = `
 		UNION ALL SELECT tableoid, oid, 0, 0, stxexprs::text FROM pg_statistic_ext
 	) trees (class, oid, whole_class, whole, tree)
 	WHERE oid >= 16384 AND tree <> '' AND (tree LIKE ANY (ARRAY['%{RANGETBLFUNCTION %', '%:varattno 0 %', '%{ROWEXPR %',
-		'%{COERCEVIAIO %', '%{RELABELTYPE %', '%{ARRAYCOERCEEXPR %', '%{CONVERTROWTYPEEXPR %', '%:funcformat 1 %', '%:funcformat 2 %']) OR EXISTS (
+		'%{COERCEVIAIO %', '%{RELABELTYPE %', '%{ARRAYCOERCEEXPR %', '%{CONVERTROWTYPEEXPR %', '%:funcformat 1 %', '%:funcformat 2 %'])
+		OR EXISTS (` + ownImplicitCasts + `) OR EXISTS (
 		SELECT FROM pg_depend WHERE (classid, objid) = (class, trees.oid) AND (refclassid = 'pg_operator'::regclass OR
 			refclassid = 'pg_proc'::regclass AND EXISTS (
 				SELECT FROM pg_proc f JOIN pg_proc r USING (proname, pronamespace) WHERE f.oid = refobjid AND r.oid <> f.oid))))
@@ -65,14 +66,15 @@ const rivalsOfCalls = `
 
 // keepMeanings reads from the catalog what the expressions of each step mean, and adds a note to a step whose text cannot say it.
 func keepMeanings(ctx context.Context, q database.Querier, dump *script) (err error) {
-	all := map[*wire.CopyStep]string{}
+	all := map[*wire.CopyStep][]expression{}
 	var part, whole address
 	var text string
 	rows, _ := q.Query(ctx, doubtfulTrees)
 	if _, err := pgx.ForEachRow(rows, []any{&part.class, &part.oid, &whole.class, &whole.oid, &text}, func() error {
 		// With no step, it is not dumped: it is in an excluded schema, or an extension's script or a parent's trigger makes it.
 		if step := cmp.Or(dump.of[part], dump.of[whole]); step != nil {
-			all[step] += " " + text
+			trees, _ := parseTrees(text)
+			all[step] = append(all[step], expression{part, trees})
 		}
 		return nil
 	}); err != nil {
@@ -80,36 +82,68 @@ func keepMeanings(ctx context.Context, q database.Querier, dump *script) (err er
 	}
 	r := meaningReader{q: q, casts: map[conversion][]usedCast{}}
 	if err := q.QueryRow(ctx, `
-		SELECT ARRAY(SELECT DISTINCT f.oid FROM pg_proc f JOIN pg_proc r USING (proname, pronamespace) WHERE r.oid <> f.oid AND r.oid >= 16384)`).
-		Scan(&r.overloaded); err != nil {
+		SELECT ARRAY(SELECT DISTINCT f.oid FROM pg_proc f JOIN pg_proc r USING (proname, pronamespace) WHERE r.oid <> f.oid AND r.oid >= 16384),
+		       EXISTS (`+ownImplicitCasts+`)`).
+		Scan(&r.overloaded, &r.hasImplicit); err != nil {
 		return err
 	}
-	for step, text := range all {
-		trees, _ := parseTrees(text)
-		if step.Sql, err = r.amended(ctx, step, trees); err != nil {
+	for step, expressions := range all {
+		if step.Sql, err = r.amended(ctx, step, expressions); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (r meaningReader) amended(ctx context.Context, step *wire.CopyStep, trees []tree) (string, error) {
-	create, alter, found := splitPolicy(step)
-	if !found || len(trees) != 2 {
-		return r.withNote(ctx, step.Sql, trees)
+// expression is what one object has stored.
+type expression struct {
+	of    address
+	trees []tree
+}
+
+func treesOf(expressions []expression) (trees []tree) {
+	for _, e := range expressions {
+		trees = append(trees, e.trees...)
 	}
-	first, err := r.withNote(ctx, create, trees[:1])
-	if err != nil {
-		return "", err
+	return trees
+}
+
+// piece is statements with the trees that they store.
+type piece struct {
+	sql   string
+	trees []tree
+	valid []check // which they add as NOT VALID
+}
+
+// amended gives a step's text with its notes. Expressions that may have been written at different times get a statement each.
+func (r meaningReader) amended(ctx context.Context, step *wire.CopyStep, expressions []expression) (string, error) {
+	trees := treesOf(expressions)
+	pieces := []piece{{sql: step.Sql, trees: trees}}
+	if create, alter, found := splitPolicy(step); found && len(trees) == 2 {
+		pieces = []piece{{sql: create, trees: trees[:1]}, {sql: alter, trees: trees[1:]}}
+	} else if len(expressions) > 1 {
+		var err error
+		if pieces, err = r.splitByAge(ctx, step, expressions); err != nil {
+			return "", err
+		}
 	}
-	second, err := r.withNote(ctx, alter, trees[1:])
-	if first == create && second == alter {
+	var texts []string
+	changed := false
+	for _, p := range pieces {
+		text, err := r.withNote(ctx, p)
+		if err != nil {
+			return "", err
+		}
+		changed = changed || text != p.sql
+		if len(pieces) > 1 && clauseAt(text, noteStart) < 0 {
+			text += noteStart + "{}" // or the next note would be about this piece too
+		}
+		texts = append(texts, text)
+	}
+	if !changed {
 		return step.Sql, nil
 	}
-	if clauseAt(first, noteStart) < 0 {
-		first += noteStart + "{}" // or the second's note would be about both
-	}
-	return first + "\n" + second, err
+	return strings.Join(texts, "\n"), nil
 }
 
 // splitPolicy gives a statement for each of a policy's two expressions, which may have been written at different times.
@@ -129,9 +163,10 @@ func splitPolicy(step *wire.CopyStep) (create, alter string, found bool) {
 
 // meaningReader remembers what it has asked about casts, since every shard makes the same few conversions.
 type meaningReader struct {
-	q          database.Querier
-	casts      map[conversion][]usedCast
-	overloaded []uint32 // the functions that share their name with one that is not built in
+	q           database.Querier
+	casts       map[conversion][]usedCast
+	overloaded  []uint32 // the functions that share their name with one that is not built in
+	hasImplicit bool     // the application has an implicit cast
 }
 
 // uses is what the expressions of one step refer to.
@@ -188,12 +223,15 @@ func (u *uses) addUnnamed(comparison tree) {
 }
 
 // withNote gives a statement with what it needs to mean the same as its trees.
-func (r meaningReader) withNote(ctx context.Context, sql string, trees []tree) (_ string, err error) {
-	var m meaning
+func (r meaningReader) withNote(ctx context.Context, p piece) (_ string, err error) {
+	sql, trees, m := p.sql, p.trees, meaning{Valid: p.valid}
 	if sql, m.Rows, err = keepEarlierRows(ctx, r.q, sql, trees); err != nil {
 		return "", err
 	}
-	if m.Casts, err = r.doubtfulCasts(ctx, trees); err != nil {
+	if m.Casts, _, err = r.doubtfulCasts(ctx, trees); err != nil {
+		return "", err
+	}
+	if m.Implicit, err = r.implicitCasts(ctx, trees); err != nil {
 		return "", err
 	}
 	var u uses
@@ -210,7 +248,7 @@ func (r meaningReader) withNote(ctx context.Context, sql string, trees []tree) (
 			return "", err
 		}
 	}
-	if len(m.Operators)+len(m.Rivals)+len(m.Casts)+len(m.Rows) == 0 {
+	if len(m.Operators)+len(m.Rivals)+len(m.Casts)+len(m.Implicit)+len(m.Rows)+len(m.Valid) == 0 {
 		return sql, nil
 	}
 	note, err := json.Marshal(m)

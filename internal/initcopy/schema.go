@@ -20,6 +20,7 @@ const perTransaction = 50
 const (
 	insufficientPrivilege = "42501"
 	invalidParameterValue = "22023"
+	ambiguousFunction     = "42725"
 )
 
 // useDumpedPath sets the search path that pg_dump's statements were written for.
@@ -49,6 +50,8 @@ type way struct {
 	passOverCode bool
 	// hideRivals leaves a call only the function that it has on the primary. See meaning.
 	hideRivals bool
+	// weakenCasts lets the implicit casts that make a call ambiguous serve only in assignments.
+	weakenCasts bool
 }
 
 // try runs a step in the first way that works. attempt must change nothing if it fails.
@@ -57,11 +60,17 @@ type way struct {
 // also inlines or folds the functions in a generated column, a check, an exclusion constraint or a partition key, and their bodies may
 // name others without a schema. Only a step that fails for that gets the owner's path, since its own names are meant for none.
 //
-// Rivals are hidden last, since the body of a function that the step runs may call one.
+// Rivals and implicit casts are hidden last, since the body of a function that the step runs may need one.
 func (s step) try(attempt func(way) error) error {
-	err := s.tryFrom(way{}, attempt)
+	var w way
+	err := s.tryFrom(w, attempt)
 	if MayComeFromCode(err) && slices.ContainsFunc(s.passages, func(p passage) bool { return len(p.Rivals) > 0 }) {
-		return s.tryFrom(way{hideRivals: true}, attempt)
+		w.hideRivals = true
+		err = s.tryFrom(w, attempt)
+	}
+	if database.ServerError(err).Code == ambiguousFunction && slices.ContainsFunc(s.passages, func(p passage) bool { return len(p.Implicit) > 0 }) {
+		w.weakenCasts = true
+		err = s.tryFrom(w, attempt)
 	}
 	return err
 }
@@ -78,7 +87,7 @@ func (s step) tryFrom(w way, attempt func(way) error) error {
 			w.ownersPath = true
 		case MayComeFromCode(err) && !w.passOverCode:
 			// With no code to run, it may not need its owner, who may lack the right to create it.
-			w = way{passOverCode: true, hideRivals: w.hideRivals}
+			w = way{passOverCode: true, hideRivals: w.hideRivals, weakenCasts: w.weakenCasts}
 		default:
 			return err
 		}
@@ -237,7 +246,7 @@ func (s step) queue(statements *pgx.Batch, w way) {
 		s.queueText(statements, w, s.SQL)
 	}
 	for _, p := range s.passages {
-		p.queue(statements, w.hideRivals, func(sql string) { s.queueText(statements, w, sql) })
+		p.queue(statements, w, func(sql string) { s.queueText(statements, w, sql) })
 	}
 }
 

@@ -65,6 +65,19 @@ func (t tree) number() uint32 {
 	return uint32(n)
 }
 
+// columnNames gives those of an alias or a ROW().
+func (t tree) columnNames() (names []string) {
+	for _, name := range t.field("colnames").items {
+		names = append(names, strings.TrimSuffix(strings.TrimPrefix(name.word, `"`), `"`))
+	}
+	return names
+}
+
+// is tells a node from another with the same content.
+func (t tree) is(other tree) bool {
+	return len(t.items) > 0 && len(other.items) > 0 && &t.items[0] == &other.items[0]
+}
+
 func (t tree) eachNode(visit func(tree)) {
 	if t.isNode {
 		visit(t)

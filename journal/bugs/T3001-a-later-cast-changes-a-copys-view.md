@@ -12,7 +12,7 @@ and a domain's check, which a dump creates before any cast.
 **The fix.** One rule serves this bug and [T3002](T3002-a-copys-view-shows-a-made-up-column.md): a statement is read back in the catalog that it was written for. The dump notes the casts in a step's stored expressions, and
 the step is lent exactly those inside its transaction (`internal/initcopy/casts.go`).
 
-**What is left.** One `CREATE TABLE` may have checks or defaults from before and after a cast changed. Their texts are alike, and all get the current cast.
+**What is left.** One `CREATE TABLE` may have checks or defaults from before and after a cast changed. That is [T5104](T5104-a-copy-gives-a-check-the-later-cast.md).
 
 **The cost.** A step that uses an application's own cast runs alone. A dump reads every stored expression that has a cast.
 

@@ -1,6 +1,6 @@
 # T4602: a copy renames a field of a join's whole row
 
-2027-01-09. Open; no fix has been tried yet.
+2027-01-09. Mended.
 
 **Found by** a first version of the test for [T3002](T3002-a-copys-view-shows-a-made-up-column.md), which also renamed a column.
 
@@ -8,6 +8,12 @@
 
 **The cause.** The row takes its names from the stored query, and the dump prints today's. Two columns of one name probably fare alike, since the dump numbers the second.
 
-**A fix to try.** Aliases in the text cannot repeat a name, and `verify` would blame them. The step could instead write the primary's names into the stored query that it has made.
+**The fix.** Aliases in the text cannot repeat a name that is used, and `verify` would blame them. So the dump notes the primary's names, and the step writes them into the query that it has stored, in its
+transaction (`internal/initcopy/fields.go`). That covers views, rules, policies and the bodies of SQL functions.
 
-**The test** is `test/known-bugs/T4602-a-copy-renames-a-field-of-a-joins-row`.
+**What is left.** A list of names is found by its alias and its place. If the query that was read back has another number of such lists, they stay as the text gave them. No query with an item in `FROM` is known to do so.
+A comparison of two aliases of `USING` does, since it is read back field by field.
+
+**The cost.** A few more statements for each such object, and one more member in a dump's notes.
+
+**The test** is `TestACopyKeepsTheNamesOfTheFieldsOfWholeRows`.

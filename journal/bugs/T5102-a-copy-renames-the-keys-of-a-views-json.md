@@ -1,6 +1,6 @@
 # T5102: A copy renames the keys of a view's JSON (A8, A5)
 
-**Open.** No fix has been tried. Found by a model's independent test of the fixes to SQL, copies and the Go package. The cause is from reading the code.
+**Mended.** Found by a model's independent test of the fixes to SQL, copies and the Go package. The cause is from reading the code.
 
 Harm: {"id":1} becomes {"id_1":1}, and {"sum":10,"sum":2} becomes {"sum":10,"sum_1":2}. verify --schemas passes. The same on 18 for equal names.
 
@@ -10,4 +10,6 @@ Cause: PostgreSQL prints made-up aliases, and internal/initcopy/grown.go:208 kee
 
 Commit: none. Broken before too.
 
-**The test** is `test/known-bugs/T5102-a-copy-renames-the-keys-of-a-views-json`, which is expected to fail.
+**The fix** is that of [T4602](T4602-a-copy-renames-a-field-of-a-joins-row.md): the primary's names are written into the copy's stored query. It has the same cost.
+
+**The test** is `TestACopyKeepsTheNamesOfTheFieldsOfWholeRows`.

@@ -1,6 +1,6 @@
 # T5103: A later implicit cast stops every copy (A8, L7; T3001 in another form)
 
-**Open.** No fix has been tried. Found by a model's independent test of the fixes to SQL, copies and the Go package. The cause is from reading the code.
+**Mended.** Found by a model's independent test of the fixes to SQL, copies and the Go package. The cause is from reading the code.
 
 Harm: the copy fails with "operator is not unique", and sync points stop. They resumed once the view and the cast were dropped on the primary.
 
@@ -10,4 +10,9 @@ Cause: internal/initcopy/casts.go:73 looks only at conversions that a tree has. 
 
 Commit: none. Broken before too.
 
-**The test** is `test/known-bugs/T5103-a-later-implicit-cast-stops-every-copy`, which is expected to fail.
+**The fix.** The dump notes the application's implicit casts from the type of any argument of a function that takes any type. If the step fails as ambiguous, it runs again while those serve only in assignments
+(`internal/initcopy/casts.go`). They are not weakened at once, since the body of a function that the step runs may need one.
+
+**The cost.** Such a step runs alone. If the application has an implicit cast, a dump reads every stored expression.
+
+**The test** is `TestACopyIsNotConfusedByALaterImplicitCast`.
