@@ -810,6 +810,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [T5205: a restore failed for want of a function that it had left out](bugs/T5205-a-row-needs-an-object-that-is-left-out.md)
 - [T5301: a statement with an old snapshot reached a partition that was being detached](bugs/T5301-an-old-snapshot-meets-a-detach.md)
 - [T6201: step 1 of the upgrade stalled at a false mismatch](bugs/T6201-an-upgrade-stalls-at-a-false-mismatch.md)
+- [T6202: the changelog's copy after the upgrade spread lost rights](bugs/T6202-a-copy-after-the-upgrade-spreads-lost-rights.md)
 - [T6801: a detached partition kept a column that no dump has](bugs/T6801-column-inherited-from-nothing.md)
 - [T8900: a test of growth judged the speed of a base snapshot](bugs/T8900-a-test-of-growth-judged-speed.md)
 - [T9501: a copy gives two generated columns one cast](bugs/T9501-two-generated-columns-get-one-cast.md)

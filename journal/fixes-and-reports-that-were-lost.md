@@ -14,10 +14,9 @@ found by models' tests, and are in this code. Only the following is known of the
 | T6107, T6102, T6501, T7103 | Ranked among the worst |
 | T6003, T6004 | Ranked with N99 and T5003, which give old rows in plain reads |
 | T6005 | A sibling of it: a rejoin amid migrations got no sync point for 100 s (`ship/overlap.go`) |
-| T6202 | The changelog's advice to copy a node again after the upgrade could spread lost rights on the language `sql` |
 | T6103, T6650, T6651, T7105, T7106 and others | Nothing |
 
-T6201 and T6202 have entries of their own if they were shown again.
+Two of the 26 were shown again and mended: [T6201](bugs/T6201-an-upgrade-stalls-at-a-false-mismatch.md) and [T6202](bugs/T6202-a-copy-after-the-upgrade-spreads-lost-rights.md).
 
 These leads came from the same work, and were not followed:
 
