@@ -809,6 +809,8 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [T5204: a revocation at a rebuilt desk disowns what an earlier one vouched for (a lead of t-ops)](bugs/T5204-a-revocation-disowns-an-earlier-ones-archive.md)
 - [T5205: a restore failed for want of a function that it had left out](bugs/T5205-a-row-needs-an-object-that-is-left-out.md)
 - [T5301: a statement with an old snapshot reached a partition that was being detached](bugs/T5301-an-old-snapshot-meets-a-detach.md)
+- [T6201: step 1 of the upgrade stalled at a false mismatch](bugs/T6201-an-upgrade-stalls-at-a-false-mismatch.md)
+- [T6202: the changelog's copy after the upgrade spread lost rights](bugs/T6202-a-copy-after-the-upgrade-spreads-lost-rights.md)
 - [T6801: a detached partition kept a column that no dump has](bugs/T6801-column-inherited-from-nothing.md)
 - [T8001: a retry's own error told of a commit that was not secured](bugs/T8001-a-retry-that-raises-its-own-error.md)
 - [T8750: a read on the standby before a volatile function skipped the wait of max_loss](bugs/T8750-a-read-before-the-function.md)
@@ -821,3 +823,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [T9303: a rejoin rolled back a part whose home was not in the configuration](bugs/T9303-a-home-that-is-not-configured.md)
 - [T9304: a home forgot the decision for a part on a node that the failover had retired](bugs/T9304-decisions-for-a-retired-node.md)
 - [T9701: the random faults added a node while `max_loss` was in use](bugs/T9701-random-faults-added-a-node-unsuspended.md)
+- [T9501: a copy gives two generated columns one cast](bugs/T9501-two-generated-columns-get-one-cast.md)
