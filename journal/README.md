@@ -810,4 +810,5 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [T5205: a restore failed for want of a function that it had left out](bugs/T5205-a-row-needs-an-object-that-is-left-out.md)
 - [T5301: a statement with an old snapshot reached a partition that was being detached](bugs/T5301-an-old-snapshot-meets-a-detach.md)
 - [T6801: a detached partition kept a column that no dump has](bugs/T6801-column-inherited-from-nothing.md)
+- [T8500: a failed base snapshot stayed in the status after none was due](bugs/T8500-a-failed-base-snapshot-stays-in-the-status.md)
 - [T8900: a test of growth judged the speed of a base snapshot](bugs/T8900-a-test-of-growth-judged-speed.md)

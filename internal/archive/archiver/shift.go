@@ -314,6 +314,10 @@ func (s *shift) review(ctx context.Context) {
 				_, err := s.archive.Expire(ctx, s.server.Node, s.config.Retention.Archive, time.Now())
 				return err
 			})
+		case s.justBased && anchored && s.cursor.Number >= s.newest.Number:
+			// No base snapshot is due any more, so no later attempt would clear the last one's failure.
+			s.basePause = backoff{}
+			s.update(func(p *Progress) { p.choreErr = nil })
 		}
 	}
 

@@ -39,7 +39,7 @@ func (a archiveNotes) ArchiveUsers(_ context.Context, _ fleet.ClusterName, addre
 // newShift is a standby's, with an archive in a folder and no server.
 func newShift(t *testing.T, folder string) *shift {
 	cfg := &config.Config{Deployment: "d", StateDir: t.TempDir(), Archive: config.Archive{URL: "file://" + folder}}
-	server := config.Server{Name: "west-n0", Cluster: "west", Node: "n0"}
+	server := config.Server{Name: "west-n0", Cluster: "west", Node: "n0", Conninfo: "host=" + t.TempDir()}
 	pgtest.Must(t, os.Mkdir(filepath.Join(cfg.StateDir, "west-n0"), 0o700))
 	store, err := archive.Open(cfg)
 	pgtest.Must(t, err)
@@ -140,6 +140,34 @@ func TestAnExpiryThatKeepsFailingDelaysNoBaseSnapshot(t *testing.T) {
 	s.chores.Wait()
 	if s.baseAt.Number == 0 {
 		t.Error("no base snapshot was started")
+	}
+}
+
+func TestAFailedBaseSnapshotIsReportedOnlyWhileOneIsDue(t *testing.T) {
+	s := newShift(t, t.TempDir())
+	s.config.Archive.BaseEvery, s.config.Retention.Archive = time.Hour, 1000*time.Hour
+	began := archive.Point{Number: 10, U: 100}
+	s.cursor, s.newest = archive.Point{Number: 20, U: 200}, archive.Point{Number: 30, U: 300}
+	s.catalog = &archive.Catalog{Bases: []archive.Base{{At: began}}, Segments: []archive.Segment{{From: began, To: s.cursor}}}
+	s.expiredAt = time.Now()
+	afterFailure := func(baseAt archive.Point) error {
+		s.baseAt = baseAt
+		s.startChore(func() error { return syscall.ENOSPC })
+		s.chores.Wait()
+		s.collectChore()
+		s.basePause.until = time.Time{}
+		s.review(t.Context())
+		return s.Progress().Err
+	}
+	if afterFailure(began) == nil {
+		t.Error("the failure is forgotten while later sync points may still need a base snapshot")
+	}
+	s.newest = s.cursor
+	if err := afterFailure(began); err != nil {
+		t.Errorf("no base snapshot is due, and the status says: %v", err)
+	}
+	if afterFailure(archive.Point{}) == nil {
+		t.Error("a failure of expiry is forgotten")
 	}
 }
 
