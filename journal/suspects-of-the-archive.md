@@ -7,7 +7,7 @@
 | Lead | Verdict |
 |---|---|
 | A base snapshot is dumped from a standby whose schema differs | Mended for objects that only the standby has, and marked for the rest: [T3304](bugs/T3304-a-standbys-own-object-gets-into-restores.md). |
-| A restart forgets the dump of a change by hand | Marked: [T4501](bugs/T4501-a-restart-forgets-a-dump.md). |
+| A restart forgets the dump of a change by hand | Mended: [T4501](bugs/T4501-a-restart-forgets-a-dump.md). |
 | A signer with an agent's key forges an instant | Marked: [T4503](bugs/T4503-an-agents-key-swaps-ids.md). |
 
 ## Not shown

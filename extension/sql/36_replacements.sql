@@ -16,6 +16,9 @@ CREATE TABLE tidemark.failed_changes (
 -- The transactions in which an operator has changed this server's schema by hand, and whether a base snapshot has that yet.
 CREATE TABLE tidemark.hand_changes (made_by xid8 NOT NULL, archived boolean NOT NULL);
 
+-- The schema just after some changes by hand, as of the batch at u and sealed with the node's key, until a base snapshot has it.
+CREATE TABLE tidemark.hand_dumps (u bigint PRIMARY KEY, covers xid8[] NOT NULL, sealed bytea NOT NULL);
+
 CREATE FUNCTION tidemark.note_failed_change(id text, commit_ts bigint, change bytea, tried_at timestamptz, error text) RETURNS void
     LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
     INSERT INTO tidemark.failed_changes AS f (id, commit_ts, role, statements, error)

@@ -1,15 +1,20 @@
 # T4501: a restart forgets the dump of a change by hand
 
-2027-01-09. Open; no fix has been tried yet.
+2027-01-09. Mended for a restart, a new leader and a plain failover.
 
 **Found by** a model's independent test of the operator's tools, as a lead from reading. It is what [T604](T604-a-change-by-hand.md) left.
 
 **How it showed.** With the archive away, a function was made by hand on both sides, a statement used it, and another followed. The standby's agent restarted. A sync point between the two
 statements then could not be restored, and `archive check` passed. Without the restart it restored.
 
-**The cause.** The dump from before the first statement is only in memory until its base snapshot begins. A new dump serves only for the sync points after the last statement.
-By our reading, a handoff before the snapshot is stored, and a change by hand while a failover catches up, do the same.
+**The cause.** The dump from before the first statement was only in memory until its base snapshot began. A new dump serves only for the sync points after the last statement.
+A failover before the snapshot was stored lost them all.
 
-**What a fix needs.** The dumps, sealed, in a table of the node, so that a new leader has them too. A promoted node must then stay closed until it has stored their snapshots, as it does for a copy's.
+**The fix.** The dumps wait in `tidemark.hand_dumps`, sealed with the node's key (`internal/archive/archiver/handdumps.go`). A node that a failover promotes stores their snapshots before it opens, as it does a copy's.
+A snapshot takes the newest dump from before its sync point, since one that went on after a restart does not note which dump it has used.
 
-**The test** is `test/known-bugs/T4501-a-restart-forgets-the-dump-of-a-change-by-hand`.
+**What is left,** by our reading: a switchover after a change on the standby alone, a failover to an earlier point, and a change that is made while a failover catches up.
+
+**The cost.** A table, new in version 3.0 of the extension. Such a failover keeps the node closed for as long as its base snapshots take, or until it is given `--accept-unarchived`.
+
+**The tests** are `TestTheDumpOfAChangeByHandOutlastsItsAgent` and `TestAFailoverStoresTheBaseSnapshotOfAChangeByHand`.

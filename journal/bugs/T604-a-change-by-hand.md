@@ -10,7 +10,7 @@
 The next base snapshot is due at once, at the first sync point after that dump (`internal/archive/archiver/byhand.go`).
 
 **What was tried or left.** The first version took a snapshot after any change by hand, which would put a passing mistake into the archive at once. The second dumped only when a session began, and the
-test lost the race with the retry. Those sync points still cannot be restored until the snapshot is stored, and a failover does not wait for it ([T4501](T4501-a-restart-forgets-a-dump.md)). [T3303](T3303-a-change-by-hand-is-forgotten-at-a-switchover.md) and [T3304](T3304-a-standbys-own-object-gets-into-restores.md) complete the rule.
+test lost the race with the retry. Those sync points still cannot be restored until the snapshot is stored, which a failover has waited for since [T4501](T4501-a-restart-forgets-a-dump.md). [T3303](T3303-a-change-by-hand-is-forgotten-at-a-switchover.md) and [T3304](T3304-a-standbys-own-object-gets-into-restores.md) complete the rule.
 
 **The cost.** A base snapshot for each such change, and one restart of the session. The table is new in version 3.0 of the extension.
 

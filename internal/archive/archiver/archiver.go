@@ -89,7 +89,6 @@ type Archiver struct {
 	// See RequireHandChangesKept.
 	handSeen       []uint64
 	handDumpWanted bool
-	handDumps      []*handDump // for which base snapshots are due, the oldest first
 
 	flushes []chan struct{} // at most one for each session that is waiting
 }

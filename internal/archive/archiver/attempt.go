@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark-db/tidemark/internal/archive"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/durable"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
@@ -70,7 +71,7 @@ func (t *baseTaker) resume(ctx context.Context, reign fleet.Epoch) (bool, error)
 	if stop, err := firstStop(ctx, t.conn, at.U); err != nil || stop != at {
 		return false, err
 	}
-	if intact, err := t.historyLeadsFrom(ctx, at.U); err != nil || !intact {
+	if intact, err := historyLeadsFrom(ctx, t.conn, at.U); err != nil || !intact {
 		return false, err
 	}
 	contents, err := history.ContentsAt(ctx, t.conn, at.U)
@@ -88,8 +89,8 @@ func (t *baseTaker) resume(ctx context.Context, reign fleet.Epoch) (bool, error)
 	return true, nil
 }
 
-func (t *baseTaker) historyLeadsFrom(ctx context.Context, u fleet.Timestamp) (intact bool, err error) {
-	err = t.conn.QueryRow(ctx, `
+func historyLeadsFrom(ctx context.Context, q database.Querier, u fleet.Timestamp) (intact bool, err error) {
+	err = q.QueryRow(ctx, `
 		SELECT EXISTS (SELECT FROM tidemark.batches WHERE u = $1) AND NOT EXISTS (SELECT FROM tidemark.batches WHERE u > $1 AND opens)
 		   AND EXISTS (SELECT FROM tidemark.node WHERE side = 'standby')`, int64(u)).Scan(&intact)
 	return intact, err

@@ -115,7 +115,7 @@ func (t *baseTaker) describe(ctx context.Context, earliest fleet.Timestamp) erro
 	if !hand.Ever || t.closesGap {
 		described, err = t.describeByCopy(ctx, earliest)
 	} else {
-		described, err = t.describeByHandDump(ctx, earliest)
+		described, err = t.describeByHandDump(ctx, earliest, hand)
 	}
 	if err != nil || described {
 		return err

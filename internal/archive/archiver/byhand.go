@@ -6,13 +6,11 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
-	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // An operator may change the schema by hand, as when a statement has failed on the standby. No history has that change, so a restore
@@ -20,40 +18,16 @@ import (
 // on such a change: when it was made for a node that had stopped at a row, when a statement has been replayed since, or when it has been
 // made on both sides. twins.go has the part that takes a look at the primary.
 
-// noteArchived keeps one row of those that a base snapshot now has.
+// noteArchived keeps one row of those that a base snapshot now has, and no dump that has only such changes.
 func noteArchived(ctx context.Context, q database.Querier, covered []uint64) (err error) {
 	if len(covered) > 0 {
 		_, err = q.Exec(ctx, `
-			WITH gone AS (DELETE FROM tidemark.hand_changes WHERE archived OR made_by = ANY ($1) RETURNING made_by)
+			WITH gone AS (DELETE FROM tidemark.hand_changes WHERE archived OR made_by = ANY ($1) RETURNING made_by),
+			dumps AS (DELETE FROM tidemark.hand_dumps
+			          WHERE NOT covers && ARRAY(SELECT made_by FROM tidemark.hand_changes WHERE NOT archived AND made_by <> ALL ($1)))
 			INSERT INTO tidemark.hand_changes SELECT made_by, true FROM gone LIMIT 1`, covered)
 	}
 	return err
-}
-
-// handDump is the schema just after some changes by hand, as of the batch at u.
-type handDump struct {
-	covers []uint64
-	u      fleet.Timestamp
-	schema *wire.CopySchema
-}
-
-// mostHandDumps bounds the dumps that wait in memory, each for a base snapshot of its own.
-const mostHandDumps = 16
-
-// keptDumps gives nil if none is waiting.
-func (a *Archiver) keptDumps() (oldest, newest *handDump) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if len(a.handDumps) == 0 {
-		return nil, nil
-	}
-	return a.handDumps[0], a.handDumps[len(a.handDumps)-1]
-}
-
-func (a *Archiver) forgetDump(dump *handDump) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.handDumps = slices.DeleteFunc(a.handDumps, func(d *handDump) bool { return d == dump })
 }
 
 // RequireHandChangesKept fails, once, if the schema has been changed by hand since KeepHandChanges last looked. A batch that replays a
@@ -83,8 +57,11 @@ func (a *Archiver) KeepHandChanges(ctx context.Context, q database.Querier, hasF
 	}
 	hand, err := history.ReadHandChanges(ctx, q)
 	a.update(func(*Progress) { a.handSeen = hand.Pending })
-	_, kept := a.keptDumps()
-	if err != nil || len(hand.Pending) == 0 || kept != nil && slices.Equal(kept.covers, hand.Pending) {
+	if err != nil || len(hand.Pending) == 0 {
+		return err
+	}
+	waiting, err := waitingDumps(ctx, q, hand)
+	if err != nil || len(waiting) > 0 && slices.Equal(waiting[len(waiting)-1].covers, hand.Pending) {
 		return err
 	}
 	last, err := LastStop(ctx, q)
@@ -92,45 +69,66 @@ func (a *Archiver) KeepHandChanges(ctx context.Context, q database.Querier, hasF
 		return err
 	}
 	var needless *handDump
-	if kept != nil {
+	if len(waiting) > 0 {
+		kept := &waiting[len(waiting)-1]
 		if changed, err := lastSchemaChange(ctx, q, kept.u); err != nil {
 			return err
 		} else if changed == kept.u { // no statement rests on it
 			needless = kept
 		}
 	}
-	fresh := &handDump{covers: hand.Pending}
+	if needless == nil && len(waiting) >= mostHandDumps {
+		return errors.New("too many earlier changes by hand are waiting for their base snapshots")
+	}
+	fresh := handDump{covers: hand.Pending}
 	if fresh.u, err = lastSchemaChange(ctx, q, last.U); err != nil {
 		return err
 	}
-	if fresh.schema, err = initcopy.Describe(ctx, a.server); err != nil {
+	schema, err := initcopy.Describe(ctx, a.server)
+	if err != nil {
 		return err
 	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.handDumps = slices.DeleteFunc(a.handDumps, func(d *handDump) bool { return d == needless })
-	if len(a.handDumps) == mostHandDumps {
-		return errors.New("too many earlier changes by hand are waiting for their base snapshots")
+	if err := a.storeDump(ctx, q, fresh, schema); err != nil || needless == nil || needless.u == fresh.u {
+		return err
 	}
-	a.handDumps = append(a.handDumps, fresh)
-	return nil
+	return forgetDump(ctx, q, *needless)
 }
 
-// describeByHandDump is describe for the first sync point after the dump that KeepHandChanges has made. The result is false if there is none
-// to which the node's history leads.
-func (t *baseTaker) describeByHandDump(ctx context.Context, earliest fleet.Timestamp) (bool, error) {
-	kept, _ := t.keptDumps()
-	if kept == nil {
-		return false, nil
+// chooseDump gives the newest dump from before earliest, or else the oldest. It gives nil if the node's history leads from none.
+//
+// An older one may still wait because its base snapshot was not noted, as after a restart. It lacks what the later statements rest on.
+func (t *baseTaker) chooseDump(ctx context.Context, earliest fleet.Timestamp, hand history.HandChanges) (chosen *handDump, err error) {
+	waiting, err := waitingDumps(ctx, t.conn, hand)
+	if err != nil {
+		return nil, err
 	}
-	if intact, err := t.historyLeadsFrom(ctx, kept.u); err != nil {
+	for _, dump := range waiting {
+		intact, err := historyLeadsFrom(ctx, t.conn, dump.u)
+		if err == nil && !intact {
+			err = forgetDump(ctx, t.conn, dump)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if intact && (chosen == nil || dump.u < earliest) {
+			chosen = &dump
+		}
+	}
+	return chosen, nil
+}
+
+// describeByHandDump is describe for the first sync point after a dump that KeepHandChanges has made. The result is false if there is none
+// to which the node's history leads.
+func (t *baseTaker) describeByHandDump(ctx context.Context, earliest fleet.Timestamp, hand history.HandChanges) (bool, error) {
+	kept, err := t.chooseDump(ctx, earliest, hand)
+	if err != nil || kept == nil {
 		return false, err
-	} else if !intact {
-		t.forgetDump(kept)
-		return false, nil
 	}
 	t.covers = kept.covers
-	schema := proto.CloneOf(kept.schema)
+	schema, err := t.readDump(ctx, t.conn, *kept)
+	if err != nil {
+		return false, err
+	}
 	return true, readHistory(ctx, t.conn, func(tx pgx.Tx) error {
 		then, err := history.ContentsAt(ctx, tx, kept.u)
 		if err == nil {
@@ -149,19 +147,18 @@ func (t *baseTaker) describeByHandDump(ctx context.Context, earliest fleet.Times
 
 // lookForHandChanges sets handBaseAfter or sharedBaseAfter if a base snapshot is due for some.
 func (s *shift) lookForHandChanges(ctx context.Context) error {
-	kept, _ := s.keptDumps()
 	hand, err := history.ReadHandChanges(ctx, s.conn)
 	if err != nil {
 		return err
 	}
-	if kept != nil && !slices.Contains(hand.Pending, kept.covers[len(kept.covers)-1]) {
-		s.forgetDump(kept)
+	if s.handDumps, err = waitingDumps(ctx, s.conn, hand); err != nil {
+		return err
 	}
-	switch kept, _ := s.keptDumps(); {
+	switch {
 	case len(hand.Pending) == 0:
 		s.handBaseAfter = 0
-	case kept != nil:
-		s.handBaseAfter = kept.u
+	case len(s.handDumps) > 0:
+		s.handBaseAfter = s.handDumps[0].u
 	case s.handBaseAfter == 0:
 		// A new shift cannot tell which came first, so any statement in the node's history counts then.
 		err := s.conn.QueryRow(ctx, `SELECT coalesce(min(u) - 1, 0) FROM tidemark.history WHERE u > $1 AND table_id = 0`, int64(s.handLookedAt)).Scan(&s.handBaseAfter)

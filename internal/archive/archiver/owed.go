@@ -3,12 +3,15 @@ package archiver
 import (
 	"context"
 
+	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
 )
 
 // OwedBase is for a node that has settled at the base of role's reign, and is about to open as its primary. If published sync points
-// need a base snapshot of it, the result takes that snapshot. Otherwise it is nil. It does not ask the archive, which may hang.
+// need base snapshots of it, after a copy or a change by hand, the result takes those. Otherwise it is nil.
+// It does not ask the archive, which may hang.
 func (a *Archiver) OwedBase(ctx context.Context, role fleet.Role) (take func(context.Context) error, err error) {
 	if !a.Enabled() {
 		return nil, nil
@@ -18,12 +21,12 @@ func (a *Archiver) OwedBase(ctx context.Context, role fleet.Role) (take func(con
 		return nil, err
 	}
 	defer database.Close(conn)
-	from, err := UnbasedFrom(ctx, conn, role)
-	if err != nil || from == 0 {
+	first, err := a.unbasedCopy(ctx, conn, role)
+	if err != nil {
 		return nil, err
 	}
-	first, err := FirstUnbroken(ctx, conn)
-	if err != nil || first.Number == 0 || a.Progress().Through.Number >= first.Number {
+	dumps, err := owedDumps(ctx, conn)
+	if err != nil || first.Number == 0 && len(dumps) == 0 {
 		return nil, err
 	}
 	return func(ctx context.Context) error {
@@ -35,6 +38,52 @@ func (a *Archiver) OwedBase(ctx context.Context, role fleet.Role) (take func(con
 			return err
 		}
 		defer a.relist.Store(true)
-		return s.takeBase(ctx, first, false, true)
+		if first.Number != 0 {
+			if err := s.takeBase(ctx, first, false, true); err != nil {
+				return err
+			}
+		}
+		for _, dump := range dumps {
+			if err := s.takeBase(ctx, archive.Point{U: dump.u + 1}, false, false); err != nil {
+				return err
+			}
+		}
+		return nil
 	}, nil
+}
+
+// unbasedCopy gives the first sync point of a history that has no base snapshot yet, or zero.
+func (a *Archiver) unbasedCopy(ctx context.Context, q database.Querier, role fleet.Role) (archive.Point, error) {
+	if from, err := UnbasedFrom(ctx, q, role); err != nil || from == 0 {
+		return archive.Point{}, err
+	}
+	first, err := FirstUnbroken(ctx, q)
+	if err != nil || a.Progress().Through.Number >= first.Number {
+		return archive.Point{}, err
+	}
+	return first, nil
+}
+
+// owedDumps gives the waiting dumps from which the node's history leads to a later sync point.
+func owedDumps(ctx context.Context, q database.Querier) (owed []handDump, err error) {
+	hand, err := history.ReadHandChanges(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	waiting, err := waitingDumps(ctx, q, hand)
+	if err != nil || len(waiting) == 0 {
+		return nil, err
+	}
+	last, err := LastStop(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	for _, dump := range waiting {
+		if intact, err := historyLeadsFrom(ctx, q, dump.u); err != nil {
+			return nil, err
+		} else if intact && dump.u < last.U {
+			owed = append(owed, dump)
+		}
+	}
+	return owed, nil
 }

@@ -241,7 +241,7 @@ func (r *round) storeBacklogs(ctx context.Context) (share, error) {
 }
 
 func (r *round) requireHistory(ctx context.Context) error {
-	intact, err := r.historyLeadsFrom(ctx, r.base.At.U)
+	intact, err := historyLeadsFrom(ctx, r.conn, r.base.At.U)
 	if err != nil || intact || r.ofOutline {
 		return err
 	}

@@ -54,6 +54,7 @@ type shift struct {
 	gapSince                    time.Time
 	handBaseAfter, handLookedAt fleet.Timestamp          // see lookForHandChanges
 	handPending                 atomic.Pointer[[]uint64] // as of that look
+	handDumps                   []handDump               // likewise
 	sharedBaseAfter             fleet.Timestamp
 	sharedChanges               atomic.Pointer[sharedChanges] // see watchTwins
 	merging                     bool                          // keepMerged has been started
@@ -330,8 +331,11 @@ func (s *shift) review(ctx context.Context) {
 	case s.baseAt.Number != 0:
 		prunable = min(prunable, s.baseAt.U)
 	}
-	if kept, _ := s.keptDumps(); kept != nil && standby {
-		prunable = min(prunable, kept.u)
+	if standby {
+		prunable = min(prunable, s.handLookedAt) // a dump may have been made since
+		if len(s.handDumps) > 0 {
+			prunable = min(prunable, s.handDumps[0].u)
+		}
 	}
 	restore := s.restoreTime(base)
 	s.update(func(p *Progress) {

@@ -75,6 +75,59 @@ func TestEachOfTwoChangesByHandIsKeptWhileNoBaseSnapshotCanBeStored(t *testing.T
 	s.expect(moments...)
 }
 
+// changeByHandUnarchived takes the archive away, and gives a sync point whose schema no new dump can show.
+func (s *site) changeByHandUnarchived() (between moment, bringArchiveBack func()) {
+	s.Helper()
+	s.archived()
+	folder := filepath.Join(s.Dir, "archive")
+	pgtest.Must(s.T, os.Rename(folder, folder+"-away"))
+	const function = `CREATE FUNCTION public.reference() RETURNS text RETURN 'x'`
+	s.byHand("east", function)
+	s.byHand("west", function)
+	s.write(`ALTER TABLE shard_0000.notes ALTER note SET DEFAULT public.reference()`)
+	between = s.note("between two statements")
+	s.write(`ALTER TABLE shard_0000.notes ADD amount int`)
+	s.fresh()
+	return between, func() { pgtest.Must(s.T, os.Rename(folder+"-away", folder)) }
+}
+
+func TestTheDumpOfAChangeByHandOutlastsItsAgent(t *testing.T) {
+	s := startSite(t, rig.Options{}, createNotes)
+	between, bringArchiveBack := s.changeByHandUnarchived()
+	west := s.Leaders("west")[0]
+	pgtest.Must(t, s.Kill(t.Context(), "agent:"+west.Name))
+	bringArchiveBack()
+	pgtest.Must(t, s.Start(t.Context(), "agent:"+west.Name))
+	pgtest.Eventually(t, "a base snapshot has the change", func() bool {
+		return ask[bool](s, west, `SELECT bool_and(archived) FROM tidemark.hand_changes`)
+	})
+	s.expect(between)
+	if ask[bool](s, west, `SELECT EXISTS (SELECT FROM tidemark.hand_dumps)`) {
+		t.Error("the dump is kept after its base snapshot")
+	}
+}
+
+func TestAFailoverStoresTheBaseSnapshotOfAChangeByHand(t *testing.T) {
+	s := startSite(t, rig.Options{}, createNotes)
+	between, bringArchiveBack := s.changeByHandUnarchived()
+	_ = s.load.Abort()
+	pgtest.Must(t, s.Kill(t.Context(), "east"))
+	const failover = "failover --yes --to west --accept-loss"
+	pgtest.Eventually(t, "the node stays closed, and the command says why", func() bool {
+		code, said := s.try(nil, failover, "--deadline 10s")
+		if code == 0 {
+			t.Fatal("the failover has given up sync points unasked")
+		}
+		return strings.Contains(said, "before it has stored a base snapshot")
+	})
+	bringArchiveBack()
+	pgtest.Eventually(t, "the failover ends", func() bool {
+		code, _ := s.try(nil, failover)
+		return code == 0
+	})
+	s.expect(between)
+}
+
 func TestRowsThatRestOnAChangeByHandOnBothSidesAreRestored(t *testing.T) {
 	s := startSite(t, rig.Options{}, createNotes, `CREATE UNIQUE INDEX once ON shard_0000.notes (note)`)
 	s.note("twice")
