@@ -219,6 +219,11 @@ func (a *Authority) Revoke(name string) error {
 	if err = cmp.Or(a.requireSharedFiles(), err); err != nil {
 		return err
 	}
+	if slices.ContainsFunc(issued, func(h Holder) bool { return h.Role == Agent }) {
+		if err := AddVouched(a.dir, nil); err != nil { // while the list still shows whether this is the first agent
+			return err
+		}
+	}
 	serials := []*big.Int{serialOfName(name)}
 	for _, holder := range issued {
 		serials = append(serials, holder.certificate.SerialNumber)
@@ -226,11 +231,15 @@ func (a *Authority) Revoke(name string) error {
 	return a.revoke(serials)
 }
 
-// AddVouched adds to the end of a folder's VouchedFile, which it creates if need be. Package archive knows the format.
+// AddVouched adds to the end of a folder's VouchedFile. Package archive knows the format. The file takes the place of that on every
+// machine, so a new one is begun only if no agent can have been revoked yet.
 func AddVouched(dir string, more []byte) error {
 	path := filepath.Join(dir, VouchedFile)
 	vouched, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) {
+		err = requireNoAgentRevoked(dir)
+	}
+	if err != nil {
 		return err
 	}
 	return writeFile(path, append(vouched, more...), 0o644)

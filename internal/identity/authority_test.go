@@ -29,3 +29,36 @@ func TestNoFileForEveryMachineIsWrittenWithoutTheOneThatItReplaces(t *testing.T)
 		}
 	}
 }
+
+func TestTheListOfVouchedBlocksIsNotBegunAgain(t *testing.T) {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, lost := range [][]string{{VouchedFile}, {VouchedFile, issuedDir}} {
+		dir := t.TempDir()
+		a, err := OpenAuthority(dir, "d")
+		must(err)
+		must(a.Issue(Applicant{Role: Operator, Name: "alice"}, DefaultLifetime))
+		must(a.Issue(Applicant{Role: Agent, Name: "first", Cluster: "west", Node: "n0"}, DefaultLifetime))
+		must(a.Revoke("alice"))
+		must(a.Revoke("first"))
+		must(AddVouched(dir, []byte("blocks")))
+		for _, name := range lost {
+			must(os.RemoveAll(filepath.Join(dir, name)))
+		}
+		must(a.Issue(Applicant{Role: Operator, Name: "bob"}, DefaultLifetime))
+		must(a.Issue(Applicant{Role: Agent, Name: "second", Cluster: "west", Node: "n1"}, DefaultLifetime))
+		must(a.Revoke("bob"))
+		if err := a.Revoke("second"); !problem.Has(err, problem.BadConfig) {
+			t.Errorf("without %v, the revocation of an agent gave %v", lost, err)
+		}
+		if err := AddVouched(dir, []byte("more")); !problem.Has(err, problem.BadConfig) {
+			t.Errorf("without %v, vouching gave %v", lost, err)
+		}
+		must(os.WriteFile(filepath.Join(dir, VouchedFile), nil, 0o600))
+		must(a.Revoke("second"))
+	}
+}

@@ -4,7 +4,10 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"math/big"
+	"path/filepath"
 	"time"
+
+	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
 // The authority's folder may have been made again from a copy, and then lacks some of the certificates that a name was given. So a revocation
@@ -47,4 +50,25 @@ func (r Revocations) Has(certificate *x509.Certificate) bool {
 	}
 	who, err := Of(certificate)
 	return err == nil && certificate.NotBefore.Add(backdate).Before(r.ofName(who.Name))
+}
+
+// requireNoAgentRevoked is for a folder without a VouchedFile. An entry of which the folder has no record may be an agent's.
+func requireNoAgentRevoked(dir string) error {
+	revoked, err := ReadRevocations(dir)
+	if err != nil || revoked.entries == 0 {
+		return err
+	}
+	issued, _ := readHolders(filepath.Join(dir, issuedDir), ".crt") // without them, every entry is unknown
+	for _, holder := range issued {
+		if holder.Role != Agent {
+			delete(revoked.latest, holder.certificate.SerialNumber.String())
+			delete(revoked.latest, serialOfName(holder.Name).String())
+		}
+	}
+	if len(revoked.latest) == 0 {
+		return nil
+	}
+	return problem.New(problem.BadConfig, "cannot add to %s: %s lacks it, and an agent may have been revoked before", VouchedFile, dir).
+		WithDetail("A new file would disown what that agent has signed in the archive.").
+		WithHint("Copy it from one of the deployment's machines, and run this again. If none has it, create it empty.")
 }
