@@ -2,21 +2,26 @@ package witness
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"sync"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
 // etcd takes no listener of ours for Raft. So it listens on the loopback interface, and a door at the member's own address passes
-// connections on. TLS goes through untouched. The door does two things that etcd does not:
+// connections on. The door does three things that etcd does not:
 //
 //   - It bounds the connections, so that a stranger cannot take the member's file descriptors.
 //   - It stays shut while the member is alone in its etcd. A founder with a disk from that time would otherwise answer the leader
 //     of the members that have joined since, and name entries that the leader lacks. That ends the leader with a panic.
+//   - It checks the caller's certificate as every other port does. etcd knows a revoked one only by its serial number, which the
+//     list may lack. So the caller's TLS ends at the door, which shows etcd the member's own certificate.
 
 const (
 	// An honest member needs about ten connections.
@@ -29,6 +34,7 @@ const (
 type door struct {
 	inner  string // etcd's own address
 	isOpen func() bool
+	keys   *identity.Keyring // nil in plain text
 
 	mu     sync.Mutex
 	all    int
@@ -109,8 +115,13 @@ func (d *door) pass(ctx context.Context, outer net.Conn) {
 		inner.Close()
 	}
 	defer context.AfterFunc(ctx, end)()
+	defer end()
+	caller, etcd, err := d.secure(ctx, outer, inner)
+	if err != nil {
+		return
+	}
 	var copying sync.WaitGroup
-	for _, way := range [][2]net.Conn{{outer, inner}, {inner, outer}} {
+	for _, way := range [][2]net.Conn{{caller, etcd}, {etcd, caller}} {
 		copying.Go(func() {
 			defer end()
 			// With the bare connections, each way would take two more descriptors for a pipe.
@@ -118,4 +129,27 @@ func (d *door) pass(ctx context.Context, outer net.Conn) {
 		})
 	}
 	copying.Wait()
+}
+
+// secure fails unless the caller is a member with a good certificate. It gives the two ends, between which bytes may pass.
+func (d *door) secure(ctx context.Context, outer, inner net.Conn) (caller, etcd net.Conn, err error) {
+	if d.keys == nil {
+		return outer, inner, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	settings := d.keys.ServerTLS()
+	settings.VerifyConnection = func(state tls.ConnectionState) error {
+		who, err := d.keys.Verify(state.PeerCertificates)
+		if err == nil && who.Role != identity.Etcd {
+			return fmt.Errorf("%v is no member of etcd", who)
+		}
+		return err
+	}
+	server := tls.Server(outer, settings)
+	if err := server.HandshakeContext(ctx); err != nil {
+		return nil, nil, err
+	}
+	client := tls.Client(inner, d.keys.ClientTLS(identity.Etcd, d.keys.Identity().Name))
+	return server, client, client.HandshakeContext(ctx)
 }

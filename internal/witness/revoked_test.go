@@ -2,7 +2,11 @@ package witness
 
 import (
 	"context"
+	"crypto/tls"
 	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -74,4 +78,43 @@ func TestARevokedMemberLosesItsClientsAndItsPeers(t *testing.T) {
 	pgtest.Must(t, authority.Issue(identity.Processes(cfg)[0], time.Hour))
 	await("east serves with its new certificate", servedBy("east", "west", "north"))
 	await("east has a leader again", hasLeader(true))
+}
+
+func TestRaftsPortRefusesARevokedCertificateOfWhichTheAuthorityHasNoRecord(t *testing.T) {
+	t.Parallel()
+	cfg := newConfig(t)
+	east, west := cfg.Etcd[0], identity.Processes(cfg)[1]
+	cfg.Etcd = cfg.Etcd[:1]
+	var member sync.WaitGroup
+	t.Cleanup(member.Wait)
+	member.Go(func() { _ = Run(t.Context(), cfg, east, false, slog.New(slog.DiscardHandler)) })
+	// caller keeps the certificate that the name has now.
+	caller := func(name string) (getsIn func() bool) {
+		file := identity.File(cfg.TLS.Dir, name)
+		pair, err := tls.LoadX509KeyPair(file, file)
+		pgtest.Must(t, err)
+		client := http.Client{Timeout: pgtest.Patience, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{
+			InsecureSkipVerify:   true,
+			GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &pair, nil },
+		}}}
+		return func() bool {
+			reply, err := client.Get("https://" + east.Peer + "/version")
+			return err == nil && reply.Body.Close() == nil && reply.StatusCode == http.StatusOK
+		}
+	}
+	older := caller(west.Name)
+	pgtest.Eventually(t, "a member gets in", older)
+	if caller("operator")() {
+		t.Error("an operator gets in")
+	}
+
+	pgtest.Must(t, os.RemoveAll(filepath.Join(cfg.TLS.Dir, "issued")))
+	time.Sleep(time.Second) // a certificate's dates are in whole seconds
+	authority, err := identity.OpenAuthority(cfg.TLS.Dir, cfg.Deployment)
+	pgtest.Must(t, err)
+	pgtest.Must(t, authority.Issue(west, time.Hour))
+	pgtest.Must(t, authority.Revoke(west.Name))
+	pgtest.Must(t, authority.Issue(west, time.Hour))
+	newer := caller(west.Name)
+	pgtest.Eventually(t, "only the new certificate gets in", func() bool { return !older() && newer() && !older() })
 }

@@ -162,7 +162,7 @@ func (m *process) run(ctx context.Context, group *errgroup.Group) error {
 		return cannotStart(err)
 	}
 	// The door outlasts etcd, which hands its leadership over as it closes.
-	raft := &door{inner: etcd.Peers[0].Addr().String(), isOpen: func() bool {
+	raft := &door{inner: etcd.Peers[0].Addr().String(), keys: m.keys, isOpen: func() bool {
 		return !m.pulses.read().Alone || len(etcd.Server.Cluster().Members()) > 1
 	}}
 	doorOpen, shutDoor := context.WithCancel(context.WithoutCancel(ctx))

@@ -1,6 +1,6 @@
 # T2206: a revocation that revokes nothing
 
-2027-01-09. Mended, but for Raft's port.
+2027-01-09. Mended.
 
 **Found by** a model's independent test of the operator's tools. The cause is from reading the code.
 
@@ -13,7 +13,9 @@ Cause: internal/identity/authority.go:150, `Issued` knows only the folder `issue
 **The fix.** Since T3302 nobody is revoked without the old list. A revocation now also lists the name, as a serial number that is its hash, and that revokes every certificate of the name from before
 that second (`internal/identity/revoked.go`). The list keeps its format, and a former release passes over the entry. What such a key has signed in the archive is vouched for as with any other.
 
-**What is left.** etcd checks the certificates at Raft's port itself, by serial number, and our door passes TLS through untouched. So the entry for the name has no effect on a connection
-that a revoked member makes there. The script in `test/known-bugs` now shows this rest.
+**Raft's port.** etcd checks certificates by serial number alone, and our door passed TLS through untouched, so the entry for the name had no effect there at first. The door now ends the caller's TLS,
+admits only a member whose certificate is good, and connects to etcd with the member's own (`internal/witness/door.go`).
 
-**The test** is in `internal/cli/revoke_test.go`, whose first revocation is now made without the records.
+**The cost.** Raft's messages are encrypted once more, on the loopback interface.
+
+**The tests** are `TestRaftsPortRefusesARevokedCertificateOfWhichTheAuthorityHasNoRecord`, and that in `internal/cli/revoke_test.go`, whose first revocation is made without the records.
