@@ -19,6 +19,9 @@ CREATE TABLE tidemark.hand_changes (made_by xid8 NOT NULL, archived boolean NOT 
 -- The schema just after some changes by hand, as of the batch at u and sealed with the node's key, until a base snapshot has it.
 CREATE TABLE tidemark.hand_dumps (u bigint PRIMARY KEY, covers xid8[] NOT NULL, sealed bytea NOT NULL);
 
+-- Has a row from an update of the extension until the node has stored a base snapshot with a new dump, for the batches above after.
+CREATE TABLE tidemark.dump_owed (after bigint NOT NULL);
+
 CREATE FUNCTION tidemark.note_failed_change(id text, commit_ts bigint, change bytea, tried_at timestamptz, error text) RETURNS void
     LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
     INSERT INTO tidemark.failed_changes AS f (id, commit_ts, role, statements, error)

@@ -15,6 +15,10 @@ ALTER TABLE tidemark.markers ADD departs boolean;
 -- By hand: changes to rows.
 SELECT tidemark.hide_own_tables();
 
+-- A dump of 2.0 may not restore, and 2.0 noted no change by hand. So no schema from before now serves for a later base snapshot.
+INSERT INTO tidemark.dump_owed SELECT greatest(1, (SELECT max(u) FROM tidemark.batches)) FROM tidemark.node;
+INSERT INTO tidemark.hand_changes SELECT pg_current_xact_id(), true FROM tidemark.node;
+
 -- A step down under 2.0 retired no publication. Only a server that has been the primary has an epoch.
 SELECT tidemark.retire_publications(ARRAY(SELECT relid::oid FROM tidemark.tables WHERE n.epoch > 0)) FROM tidemark.node n WHERE side = 'standby';
 

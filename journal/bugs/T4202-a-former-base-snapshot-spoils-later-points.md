@@ -4,8 +4,13 @@
 
 **How it showed.** With Q42's schema, or after T604's step, points of format 3 could not be restored, and every check passed.
 
-**The cause.** They rest on the last base snapshot, and the upgrade takes no new one.
+**The cause.** They rested on the last base snapshot, and the upgrade took no new one.
 
-**The fix.** **Open, and none was tried.** The changelog has users take one. A fix would mark each dump with its format, and make a base snapshot due while the newest lacks that mark. It must also keep `describeByCopy` and `describeByArchive` from handing the old dump on.
+**The fix.** The extension's update leaves a row in `tidemark.dump_owed` on every enrolled server. While a standby has it, a base snapshot is due at the first sync point after the update, and only one
+with a new dump removes it (`internal/archive/archiver/upgraded.go`). The schema of the copy or of the archive is not handed on meanwhile. Nothing in the archive changes its format.
 
-**The test.** `test/known-bugs/T4202`, which is expected to fail.
+**What is left.** Those sync points rest on the old snapshot until the new one is stored. They stay on it if a handoff comes first, and so do those before a migration that precedes the dump.
+
+**The cost.** One base snapshot of each node after the upgrade, and one more when the other side first becomes the standby.
+
+**The test.** `TestSyncPointsAfterTheUpgradeRestOnANewBaseSnapshot`.

@@ -55,6 +55,29 @@ func TestTheChangelogsStepsRepairWhatTheFormerReleaseGotWrong(t *testing.T) {
 	}
 }
 
+// The former release takes no base snapshot after a change by hand, so its last one leads to no later sync point.
+func TestSyncPointsAfterTheUpgradeRestOnANewBaseSnapshot(t *testing.T) {
+	t.Parallel()
+	s := startRelease(t, format2Commit, "--nodes", "1")
+	pgtest.Eventually(t, "the first base snapshot is stored", func() bool { return s.tidemark(s.former, "archive", "check").Run() == nil })
+	for _, cluster := range []string{"west", "east"} {
+		pgtest.Must(t, trial.Exec(t.Context(), s.lab.Leaders(cluster)[0].AdminConninfo, `SET tidemark.internal = on`,
+			`CREATE FUNCTION public.fee() RETURNS int RETURN 5`))
+	}
+	s.replicate("made", `CREATE TABLE shard_0000.notes (id serial PRIMARY KEY, note text, cents int DEFAULT public.fee())`)
+	s.must(s.labTool(s.present, "upgrade"))
+	s.replicate("upgraded")
+	var first point
+	clock := s.askLeader("east", `SELECT tidemark.clock()`)
+	pgtest.Eventually(t, "a sync point follows the upgrade", func() bool {
+		first = s.head(s.present)
+		return s.askLeader("west", fmt.Sprintf(`SELECT count(*) FROM tidemark.markers WHERE number <= %d AND u > %d`, first.Number, clock)) > 0
+	})
+	pgtest.Eventually(t, "a base snapshot has a new dump", func() bool { return s.askLeader("west", `SELECT count(*) FROM tidemark.dump_owed`) == 0 })
+	into := strings.TrimSpace(s.must(s.labTool(s.present, "spare", "after")))
+	s.must(s.tidemark(s.present, "restore", "--point", fmt.Sprint(first.Number), "--wait", pgtest.Patience.String(), "--into", into))
+}
+
 const orderInFrancs = `INSERT INTO shard_0000.orders (currency) VALUES ('CHF')`
 
 // replicate runs statements in east, and waits until west has them.

@@ -55,6 +55,8 @@ type baseTaker struct {
 	resumed []share
 	// covers are the changes by hand that its schema has. After a restart that is not known, and another snapshot follows.
 	covers []uint64
+	// owesDump says that an upgrade had asked for a dump when it began, and dumped that it has one. A restart forgets both likewise.
+	owesDump, dumped bool
 }
 
 // takeBase stores a base snapshot at the first stop from earliest on whose schema is known.
@@ -97,7 +99,7 @@ func (s *shift) takeBase(ctx context.Context, earliest archive.Point, waitsForTw
 	})
 	inBooks := noteBased(ctx, t.conn, t.base.At.U)
 	inEtcd := s.ledger.NoteBase(ctx, s.server.Cluster, s.server.Node, store.BaseNote{Reign: s.role.Reign, Stored: t.base.At.U})
-	if err := errors.Join(inBooks, inEtcd, noteArchived(ctx, t.conn, t.covers)); err != nil {
+	if err := errors.Join(inBooks, inEtcd, noteArchived(ctx, t.conn, t.covers), t.noteDumped(ctx)); err != nil {
 		s.log.Warn("could not note a base snapshot, so a failover may ask for it while the archive is away", "error", err)
 	}
 	s.log.Info("stored a base snapshot", "point", t.base.At.Number, "parts", len(t.manifest.Parts), "took", time.Since(started).Round(time.Millisecond))
@@ -106,10 +108,15 @@ func (s *shift) takeBase(ctx context.Context, earliest archive.Point, waitsForTw
 
 // describe chooses the sync point, and fills in all of the manifest but its parts.
 func (t *baseTaker) describe(ctx context.Context, earliest fleet.Timestamp) error {
+	owedAfter, err := dumpOwedAfter(ctx, t.conn)
+	if err != nil {
+		return err
+	}
 	hand, err := history.ReadHandChanges(ctx, t.conn)
 	if err != nil {
 		return err
 	}
+	t.owesDump = owedAfter != 0
 	var described bool
 	// The copy's schema lacks what was done by hand, but nothing else serves for the sync points before that.
 	if !hand.Ever || t.closesGap {
@@ -120,7 +127,7 @@ func (t *baseTaker) describe(ctx context.Context, earliest fleet.Timestamp) erro
 	if err != nil || described {
 		return err
 	}
-	if err = t.describeByDump(ctx, earliest, hand); err == nil || len(hand.Pending) > 0 || t.closesGap || ctx.Err() != nil {
+	if err = t.describeByDump(ctx, earliest, hand); err == nil || len(hand.Pending) > 0 || t.owesDump || t.closesGap || ctx.Err() != nil {
 		return err
 	}
 	// Every schema change ends a dump, and they may never pause for long enough.
@@ -177,7 +184,7 @@ func (t *baseTaker) describeByDump(ctx context.Context, earliest fleet.Timestamp
 	if err != nil {
 		return err
 	}
-	t.covers = hand.Pending
+	t.covers, t.dumped = hand.Pending, true
 	return readHistory(ctx, t.conn, func(tx pgx.Tx) error {
 		if after, err := lastSchemaChange(ctx, tx, before); err != nil {
 			return err

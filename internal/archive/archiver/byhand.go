@@ -124,7 +124,7 @@ func (t *baseTaker) describeByHandDump(ctx context.Context, earliest fleet.Times
 	if err != nil || kept == nil {
 		return false, err
 	}
-	t.covers = kept.covers
+	t.covers, t.dumped = kept.covers, true
 	schema, err := t.readDump(ctx, t.conn, *kept)
 	if err != nil {
 		return false, err
@@ -143,6 +143,11 @@ func (t *baseTaker) describeByHandDump(ctx context.Context, earliest fleet.Times
 		addDefinitions(schema, then)
 		return t.seal(ctx, tx, schema)
 	})
+}
+
+func (s *shift) hasPendingHandChanges() bool {
+	pending := s.handPending.Load()
+	return pending != nil && len(*pending) > 0
 }
 
 // lookForHandChanges sets handBaseAfter or sharedBaseAfter if a base snapshot is due for some.

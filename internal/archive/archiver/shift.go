@@ -55,6 +55,7 @@ type shift struct {
 	handBaseAfter, handLookedAt fleet.Timestamp          // see lookForHandChanges
 	handPending                 atomic.Pointer[[]uint64] // as of that look
 	handDumps                   []handDump               // likewise
+	dumpOwedAfter               fleet.Timestamp          // see upgraded.go
 	sharedBaseAfter             fleet.Timestamp
 	sharedChanges               atomic.Pointer[sharedChanges] // see watchTwins
 	merging                     bool                          // keepMerged has been started
@@ -134,6 +135,9 @@ func (s *shift) step(ctx context.Context, flush bool) error {
 		}
 	}
 	if err := s.lookForHandChanges(ctx); err != nil {
+		return err
+	}
+	if s.dumpOwedAfter, err = dumpOwedAfter(ctx, s.conn); err != nil {
 		return err
 	}
 	if s.cursor.Number == 0 && newest.U >= s.catalog.Horizon {
@@ -300,13 +304,16 @@ func (s *shift) review(ctx context.Context) {
 		expiryDue := time.Since(s.expiredAt) >= s.surveyEvery() && s.expiryPause.isOver()
 		// A base snapshot that fails, or takes longer than the period, is due again at once, and must leave expiry a turn.
 		outdated := s.cursor.U.Sub(base.At.U) >= period || base == s.unsealedBase && s.cursor.Number > base.At.Number
-		baseDue := outdated && !(s.justBased && expiryDue)
+		owesDump := s.dumpOwedAfter != 0 && s.cursor.U > max(s.dumpOwedAfter, base.At.U)
+		baseDue := (outdated || owesDump) && !(s.justBased && expiryDue)
 		byHand := cmp.Or(s.handBaseAfter, s.sharedBaseAfter)
 		switch {
 		case !s.gapSince.IsZero() && !twinOwes:
 			s.startBase(ctx, run.From)
 		case standby && anchored && byHand != 0 && s.cursor.U > max(byHand, base.At.U):
 			s.startBase(ctx, archive.Point{Number: base.At.Number + 1, U: max(byHand, base.At.U) + 1}) // as early as it can be
+		case standby && anchored && baseDue && owesDump && !s.hasPendingHandChanges(): // which older rows may not fit
+			s.startBase(ctx, archive.Point{Number: base.At.Number + 1, U: max(s.dumpOwedAfter, base.At.U) + 1})
 		case standby && anchored && baseDue:
 			s.startBase(ctx, s.cursor)
 		case standby && anchored && expiryDue:
