@@ -35,7 +35,7 @@ Stop applications from committing across nodes first: nothing finishes their aba
 			if err := d.transport.RequireOperator("remove Tidemark"); err != nil {
 				return err
 			}
-			removal, err := enrol.PlanRemoval(cmd.Context(), d.config, d.store)
+			removal, err := enrol.PlanRemoval(cmd.Context(), d.config, d.store, d.transport)
 			if err != nil {
 				return err
 			}

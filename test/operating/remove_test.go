@@ -106,6 +106,53 @@ func TestRemovalDoesNotFreeAPrimaryThatMayHaveBeenDeposed(t *testing.T) {
 	d.exec(d.connect(d.Leaders("east")[0].Conninfo), update)
 }
 
+// The standby has the only copy of the payment, and could never be promoted after a removal.
+func TestRemovalOpensNoServerThatLacksAcknowledgedCommits(t *testing.T) {
+	t.Parallel()
+	d := &deployment{Lab: labtest.Start(t, rig.Options{Nodes: 1, Shards: 1}), t: t}
+	ctx, east := t.Context(), d.Leaders("east")[0]
+	d.awaitPoint()
+	must(t, d.SnapshotDisk(ctx, "server:east"))
+	pgtest.Eventually(t, "a payment is made", func() bool {
+		return trial.Exec(ctx, east.Conninfo, `CREATE TABLE IF NOT EXISTS public.payments AS SELECT 1 AS id`) == nil
+	})
+	d.awaitPoint()
+	expectRefusal := func(code string) {
+		t.Helper()
+		pgtest.Eventually(t, "the removal is refused for "+code, func() bool {
+			_, err := d.Output(ctx, "remove", "--yes", "--accept-unarchived")
+			if err == nil {
+				t.Fatalf("in spite of %s, the removal went ahead", code)
+			}
+			return strings.Contains(err.Error(), code) && strings.Contains(err.Error(), `"tidemark failover"`)
+		})
+		d.refuses(east.AdminConninfo, []string{fenced}, `CREATE TABLE public.refunds ()`)
+	}
+	must(t, d.RollBackDisk(ctx, "server:east"))
+	expectRefusal("old_disk")
+	must(t, d.EmptyDisk(ctx, "server:east"))
+	expectRefusal("not_enrolled")
+
+	// An operator who wants that disk all the same releases it by hand.
+	must(t, d.Kill(ctx, "agent:east"))
+	must(t, trial.Exec(ctx, east.AdminConninfo, `ALTER SYSTEM SET tidemark.require_enrolment = off`, `SELECT pg_reload_conf()`))
+	d.says("This ends replication", "remove", "--dry-run")
+	d.tidemark("remove", "--yes", "--accept-unarchived")
+}
+
+// So it is after a release by hand, once the agent has ended the waiver.
+func TestRemovalOpensAWholeDiskThatHasLostOnlyItsEnrolment(t *testing.T) {
+	t.Parallel()
+	d := &deployment{Lab: labtest.Start(t, rig.Options{Nodes: 1, Shards: 1}), t: t}
+	east := d.Leaders("east")[0]
+	const create = `CREATE TABLE public.payments ()`
+	d.awaitPoint()
+	d.exec(d.connect(east.AdminConninfo), `SET tidemark.internal = on; DELETE FROM tidemark.node`)
+	d.refuses(east.Conninfo, []string{fenced}, create)
+	d.tidemark("remove", "--yes", "--accept-unarchived")
+	d.exec(d.connect(east.Conninfo), create)
+}
+
 // To the server, the step is a pause in which its monotonic clock stood still, and a forced failover may have passed.
 func TestRemovalTakesNoLeaseThatIsInDoubtForItsProof(t *testing.T) {
 	t.Parallel()

@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/promote"
 	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/transport"
 )
 
 // Removal takes a deployment out of service, and leaves its primary as plain PostgreSQL.
@@ -30,7 +31,7 @@ import (
 //  4. The agents archive the last sync points. This comes after the release, so that an archive which is away costs no writes.
 //  5. The deployment is erased from etcd, which ends the archivers.
 //
-// etcd's word that this cluster is the primary is not enough for step 2. See proveReign.
+// etcd's word that this cluster is the primary is not enough for step 2. See proveReign and requireWholeDisks.
 //
 // If it stops half way, it can be run again.
 type Removal struct {
@@ -41,15 +42,17 @@ type Removal struct {
 	// is called if there are any, and may still refuse.
 	WithoutStandby func() error
 
-	config *config.Config
-	store  *store.Store
-	// primaries has a connection for each of nodes.
+	config    *config.Config
+	store     *store.Store
+	transport *transport.Transport
+	// Each of nodes has its leader in servers, and a connection to that in primaries.
 	nodes     []config.Node
+	servers   []config.Server
 	primaries []*pgx.Conn
 }
 
 // PlanRemoval connects to every node of the primary, and changes nothing. The caller closes the result.
-func PlanRemoval(ctx context.Context, cfg *config.Config, s *store.Store) (*Removal, error) {
+func PlanRemoval(ctx context.Context, cfg *config.Config, s *store.Store, t *transport.Transport) (*Removal, error) {
 	role, err := s.Role(ctx)
 	if err != nil {
 		return nil, err
@@ -65,9 +68,9 @@ func PlanRemoval(ctx context.Context, cfg *config.Config, s *store.Store) (*Remo
 		return nil, problem.New(problem.BadConfig, "cannot find node %q in %s, so it would stay fenced", role.Nodes[i], cfg.Path).
 			WithHint("Use the deployment's current file.")
 	}
-	r := &Removal{Role: role, config: cfg, store: s, nodes: nodes, primaries: make([]*pgx.Conn, len(nodes))}
+	r := &Removal{Role: role, config: cfg, store: s, transport: t, nodes: nodes, servers: make([]config.Server, len(nodes)), primaries: make([]*pgx.Conn, len(nodes))}
 	if err := each(nodes, func(i int, node config.Node) (err error) {
-		r.primaries[i], err = r.connectPrimary(ctx, node)
+		r.primaries[i], r.servers[i], err = r.connectPrimary(ctx, node)
 		return err
 	}); err != nil {
 		r.Close()
@@ -77,33 +80,37 @@ func PlanRemoval(ctx context.Context, cfg *config.Config, s *store.Store) (*Remo
 		r.Close()
 		return nil, err
 	}
+	if err := r.requireWholeDisks(ctx); err != nil {
+		r.Close()
+		return nil, err
+	}
 	return r, nil
 }
 
 // connectPrimary takes the leader that etcd has admitted. A deposed one must keep its fence.
-func (r *Removal) connectPrimary(ctx context.Context, node config.Node) (*pgx.Conn, error) {
+func (r *Removal) connectPrimary(ctx context.Context, node config.Node) (*pgx.Conn, config.Server, error) {
 	leader, err := r.store.Leader(ctx, r.Role.Primary, node.Name)
 	if err != nil {
-		return nil, err
+		return nil, config.Server{}, err
 	}
 	if admitted := slices.DeleteFunc(slices.Clone(node.Servers), func(s config.Server) bool { return s.Name != leader.Server }); len(admitted) > 0 {
 		node.Servers = admitted
 	}
 	conn, server, err := database.ConnectLeader(ctx, node, "remove")
 	if err != nil {
-		return nil, err
+		return nil, config.Server{}, err
 	}
 	if err = database.CheckIdentity(ctx, conn, r.config.Deployment, server); problem.Has(err, database.NotEnrolled) {
-		return conn, nil
+		return conn, server, nil
 	} else if err != nil {
-		return conn, err
+		return conn, server, err
 	}
 	state, err := database.ReadState(ctx, conn)
 	if err == nil && (state.Side != fleet.Primary || state.Reign != r.Role.Reign) {
 		err = problem.New(problem.Refused, "cannot release %q: it has not finished the last handoff", server.Name).
 			WithHint(`Start its agent, and wait until "tidemark status" shows it writable.`)
 	}
-	return conn, err
+	return conn, server, err
 }
 
 // Close drops the connections.
@@ -125,6 +132,9 @@ func (r *Removal) Run(ctx context.Context, waiting func()) (head fleet.Marker, l
 		return head, nil, err
 	}
 	// The operator may have been long in answering.
+	if err := r.requireWholeDisks(ctx); err != nil {
+		return head, nil, err
+	}
 	if _, err := r.proveReign(ctx); err != nil {
 		return head, nil, err
 	}
