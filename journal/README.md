@@ -814,4 +814,6 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [T9001: beside a full pool, a restarted agent left no connection for other machines](bugs/T9001-the-agent-takes-the-others-half.md)
 - [T9002: a rebuild returned before the primary took writes](bugs/T9002-a-rebuild-returns-before-writes-resume.md)
 - [T9201: `remove` opened a server that was fenced for an old or empty disk](bugs/T9201-a-removal-opened-an-old-disk.md)
+- [T9202: a released clone of the standby repeated ids](bugs/T9202-a-clone-of-the-standby-repeated-ids.md)
 - [T9701: the random faults added a node while `max_loss` was in use](bugs/T9701-random-faults-added-a-node-unsuspended.md)
+- [T9801: a dump of the standby has stale sequences](bugs/T9801-a-dump-of-the-standby-has-stale-sequences.md)

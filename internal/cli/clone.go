@@ -19,7 +19,9 @@ func releaseCloneCommand(o *options) *cobra.Command {
 makes such a copy plain PostgreSQL, for a rehearsal or a test. It deletes the copy's enrolment and slot, and turns off
 tidemark.require_enrolment and synchronous_standby_names there. CONNINFO leads to the copy, as a superuser.
 
-It is refused for a server that the configuration lists, under whatever address. Keep applications away from the copy.`,
+It is refused for a server that the configuration lists, under whatever address. Keep applications away from the copy.
+
+It is also refused for a copy of a standby's server, whose sequences are behind its rows. Use "tidemark restore" instead.`,
 		Example: `  tidemark release-clone "host=rehearsal dbname=payments user=postgres"`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -5,7 +5,9 @@ import (
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/lab/labtest"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/rig"
 )
 
 func TestACloneIsFencedUntilItIsReleased(t *testing.T) {
@@ -32,4 +34,21 @@ func TestACloneIsFencedUntilItIsReleased(t *testing.T) {
 	d.exec(d.connect(origin.Conninfo), update)
 	d.refuses(d.Leaders("west")[0].Conninfo, []string{fenced}, update)
 	d.awaitPoint()
+}
+
+// A standby's sequences are set only when it is promoted.
+func TestACloneOfTheStandbyIsNotReleased(t *testing.T) {
+	t.Parallel()
+	d := &deployment{Lab: labtest.Start(t, rig.Options{Nodes: 1, Shards: 1}), t: t}
+	d.exec(d.connect(d.Leaders("east")[0].Conninfo), `CREATE TABLE public.payments (id serial); INSERT INTO public.payments DEFAULT VALUES`)
+	d.awaitPoint()
+	clone := pgtest.New(t)
+	must(t, clone.Install.MakeDir(clone.Dir))
+	must(t, clone.Install.Run("pg_basebackup", "-D", clone.Dir, "-d", d.Leaders("west")[0].AdminConninfo, "--checkpoint=fast", "--no-sync"))
+	clone.Boot()
+
+	if _, err := d.Output(t.Context(), "release-clone", "--yes", clone.Conninfo("postgres")); err == nil || !strings.Contains(err.Error(), `"tidemark restore"`) {
+		t.Errorf("release-clone gave %v", err)
+	}
+	d.refuses(clone.Conninfo("app"), []string{fenced}, `INSERT INTO public.payments DEFAULT VALUES`)
 }

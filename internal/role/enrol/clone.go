@@ -31,6 +31,10 @@ func FindClone(ctx context.Context, cfg *config.Config, conninfo string) (*Clone
 		c.Close()
 		return nil, err
 	}
+	if err := c.checkSide(ctx); err != nil {
+		c.Close()
+		return nil, err
+	}
 	return c, nil
 }
 
@@ -80,6 +84,22 @@ func (c *Clone) checkUnlisted(ctx context.Context, cfg *config.Config) error {
 		return problem.New(problem.Refused, "cannot release this server: it is %q of the deployment, and no clone", server.Name).
 			WithHint(`"tidemark status" says why it is fenced. To take Tidemark out altogether, run "tidemark remove".`)
 	})
+}
+
+// checkSide refuses a copy of a standby's server. Only a promotion makes that fit for writes: it settles the tables at a sync point,
+// and sets the sequences, which until then stay where they were at the node's copy or last handoff.
+func (c *Clone) checkSide(ctx context.Context) error {
+	var standby bool
+	err := c.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tidemark.node WHERE side = 'standby')`).Scan(&standby)
+	if err != nil && database.ServerError(err).Code != "42P01" {
+		return err
+	}
+	if !standby {
+		return nil
+	}
+	return problem.New(problem.Refused, "cannot release this server: it is a copy of a standby's server").
+		WithDetail("Its sequences are behind its rows, so they would repeat values, and it may be between two sync points. Nothing was changed.").
+		WithHint(`Run "tidemark restore" for a copy that takes writes, or copy a server of the primary.`)
 }
 
 // Release makes the clone plain PostgreSQL that takes writes. It is safe to repeat.
