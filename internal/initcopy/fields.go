@@ -70,7 +70,9 @@ func keepFieldNames(ctx context.Context, q database.Querier, dump *script) error
 		if err := g.read(ctx, tree{items: trees}, nil); err != nil {
 			return err
 		}
-		s.Lists = fieldLists(tree{items: trees}, g.whole)
+		if s.Lists = fieldLists(tree{items: trees}, g.whole); len(s.Lists) == 0 {
+			continue // the row has no fields
+		}
 		note, err := json.Marshal(meaning{Fields: []storedFields{s.storedFields}})
 		if err != nil {
 			return err

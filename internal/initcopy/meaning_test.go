@@ -188,7 +188,7 @@ func TestACopyKeepsTheNamesOfTheFieldsOfWholeRows(t *testing.T) {
 		CREATE VIEW merged AS SELECT row_to_json(r) FROM t FULL JOIN u USING (id), LATERAL (SELECT u.id) r;
 		CREATE VIEW shared AS SELECT row_to_json(ROW(7, row_to_json(j))) FROM t JOIN u USING (id) AS j;
 		CREATE VIEW odd AS SELECT row_to_json("1 :colnames (é") FROM (SELECT 1 AS "a ""\)} é", 2 AS "a ""\)} é", 3 AS "<>") "1 :colnames (é";
-		CREATE VIEW plain AS SELECT row_to_json(r) FROM (SELECT id, net FROM t) r;
+		CREATE VIEW plain AS SELECT row_to_json(r) FROM (SELECT id, net FROM t) r; CREATE VIEW empty AS SELECT row_to_json(r) FROM (SELECT) r;
 		CREATE MATERIALIZED VIEW kept AS SELECT row_to_json(r) FROM (SELECT 1 AS a, 2 AS a) r WITH NO DATA; CREATE TABLE log (j json);
 		CREATE RULE logged AS ON DELETE TO u DO INSERT INTO log SELECT row_to_json(r) FROM (SELECT 1 AS a, 2 AS a) r;
 		CREATE FUNCTION sums(t, int[]) RETURNS json RETURN (SELECT row_to_json(r) FROM (SELECT 1 AS a, 2 AS a) r);
