@@ -814,3 +814,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [T6801: a detached partition kept a column that no dump has](bugs/T6801-column-inherited-from-nothing.md)
 - [T8900: a test of growth judged the speed of a base snapshot](bugs/T8900-a-test-of-growth-judged-speed.md)
 - [T9501: a copy gives two generated columns one cast](bugs/T9501-two-generated-columns-get-one-cast.md)
+- [T9502: a copy renames a column that a view defines for a function](bugs/T9502-a-copy-renames-a-defined-column.md)
