@@ -829,3 +829,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [T9202: a released clone of the standby repeated ids](bugs/T9202-a-clone-of-the-standby-repeated-ids.md)
 - [T9701: the random faults added a node while `max_loss` was in use](bugs/T9701-random-faults-added-a-node-unsuspended.md)
 - [T9801: a dump of the standby has stale sequences](bugs/T9801-a-dump-of-the-standby-has-stale-sequences.md)
+- [T9502: a copy renames a column that a view defines for a function](bugs/T9502-a-copy-renames-a-defined-column.md)
