@@ -1,9 +1,13 @@
 # T5006: a deposed leader blocks a forced failover
 
-**Open.** No fix has been tried. Found by a model's independent test of the fixes to the standby and to rebuilds. The cause is from reading the code.
+**Found by** a model's independent test of the fixes to the standby and to rebuilds.
 
-Harm: no node opens. Trigger: a standby node's old leader has restarted and is not yet a replica; east and the witness are lost; `failover --force --accept-closed-nodes`.
+**How it showed.** A standby node's old leader had restarted and was not yet a replica. East and the witness were lost. `failover --force --accept-closed-nodes` was refused, so no node opened.
 
-Cause: internal/role/rebuild/rebuild.go:258 counts any server that answers as a replica. Not caused by 535c38d5, but T2008 still shows in this form. Way round: have that server down.
+**Cause.** A rebuild fences a leader on its own disk alone if the operator does without its replicas. But any other server of the node that answered counted as a replica, and the commit then waited for it.
 
-**The test** is `test/known-bugs/T5006-a-deposed-leader-blocks-a-forced-failover`, which is expected to fail.
+**Fix.** A server that answers counts only if the leader has a synchronous replica connected. Asking whether that server is in recovery would have mended the script, but not a replica that has lost its leader.
+
+**Test.** `TestAServerThatAnswersButDoesNotReplicateBlocksNoForcedFailover` has such a replica, and fails without the fix. The script, with the old leader, holds.
+
+**Cost.** None. The consent is the same.

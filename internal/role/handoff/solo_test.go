@@ -2,6 +2,7 @@ package handoff_test
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -39,6 +40,20 @@ func TestAForcedFailoverOpensTheNodesThatHaveTheirReplicas(t *testing.T) {
 	ctx := t.Context()
 	o.awaitPoint("east")
 	pgtest.Must(t, o.Kill(ctx, "west-n1-b"))
+	o.expectForcedFailoverToOpenN0()
+}
+
+func TestAServerThatAnswersButDoesNotReplicateBlocksNoForcedFailover(t *testing.T) {
+	o := start(t, rig.Options{Nodes: 2, Shards: 2, Replicas: 1, Tune: shortLease})
+	o.awaitPoint("east")
+	replica := o.Servers()[slices.IndexFunc(o.Servers(), func(s rig.Server) bool { return s.Name == "west-n1-b" })]
+	pgtest.Must(t, trial.Exec(t.Context(), replica.AdminConninfo, "ALTER SYSTEM SET primary_conninfo = ''", "SELECT pg_reload_conf()"))
+	pgtest.Eventually(t, "the replica has left", func() bool { return o.ask("west", 1, "SELECT count(*) FROM pg_stat_replication") == 0 })
+	o.expectForcedFailoverToOpenN0()
+}
+
+func (o operator) expectForcedFailoverToOpenN0() {
+	t, ctx := o.t, o.t.Context()
 	o.awaitPoint("east")
 	pgtest.Must(t, o.Kill(ctx, "east", "witness"))
 	// The command cannot end well, since one node stays closed. On a busy machine it may also pass its deadline before it has begun.

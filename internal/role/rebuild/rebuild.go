@@ -264,13 +264,14 @@ func (b Rebuilder) Check(ctx context.Context, plan Plan) error {
 }
 
 // goesSolo reports whether a leader of the standby is fenced on its own disk alone, because the operator does without all its replicas.
+// A server that answers is of no use unless the leader's commits reach it.
 // They get the fence with its log. One that is promoted first is like a node of --without that has come back.
 func (b Rebuilder) goesSolo(e evidence, leader record) bool {
 	replicas := slices.DeleteFunc(slices.Clone(e.servers), func(r record) bool {
 		return r.Cluster != leader.Cluster || r.Node != leader.Node || r.Name == leader.Name
 	})
 	counts := func(r record) bool {
-		return r.err == nil || !b.AcceptClosedNodes && !slices.Contains(b.Without, string(r.Name))
+		return r.err == nil && leader.replicates || !b.AcceptClosedNodes && !slices.Contains(b.Without, string(r.Name))
 	}
 	return leader.state.Side == fleet.Standby && len(replicas) > 0 && !slices.ContainsFunc(replicas, counts)
 }

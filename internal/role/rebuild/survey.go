@@ -82,14 +82,15 @@ type record struct {
 	damaged []store.DamagedTable // in quarantine, on a standby
 
 	// These are a leader's.
-	state   lease.Observation
-	solo    bool                             // see goesSolo
-	readyAt fleet.Timestamp                  // its batches below this are of a copy that was not whole yet
-	sealed  map[fleet.Timestamp]fleet.Digest // its newest batches
-	links   map[fleet.Timestamp]fleet.Digest // of the chain of commits, at those
-	noted   []fleet.Marker                   // proposals that it stored before they were sent to etcd, if they were
-	mended  []fleet.Timestamp                // batches with a repair
-	held    []fleet.Timestamp                // batches with a schema change, which are prepared until they are published
+	state      lease.Observation
+	replicates bool                             // a replica is connected that its commits can wait for
+	solo       bool                             // see goesSolo
+	readyAt    fleet.Timestamp                  // its batches below this are of a copy that was not whole yet
+	sealed     map[fleet.Timestamp]fleet.Digest // its newest batches
+	links      map[fleet.Timestamp]fleet.Digest // of the chain of commits, at those
+	noted      []fleet.Marker                   // proposals that it stored before they were sent to etcd, if they were
+	mended     []fleet.Timestamp                // batches with a repair
+	held       []fleet.Timestamp                // batches with a schema change, which are prepared until they are published
 }
 
 func (b Rebuilder) gather(ctx context.Context, askEtcd bool) (evidence, error) {
@@ -237,8 +238,9 @@ func (r *record) readEnrolled(ctx context.Context, conn *pgx.Conn) (err error) {
 	if err := conn.QueryRow(ctx, `
 		SELECT coalesce((SELECT ready_at FROM tidemark.copy), 0), ARRAY(
 			SELECT split_part(gid, ':', 2)::bigint FROM pg_prepared_xacts WHERE gid LIKE 'tidemark-apply:%' AND database = current_database()),
-			ARRAY(SELECT u FROM tidemark.mends WHERE u IS NOT NULL)`).
-		Scan(&r.readyAt, &r.held, &r.mended); err != nil {
+			ARRAY(SELECT u FROM tidemark.mends WHERE u IS NOT NULL),
+			EXISTS (SELECT FROM pg_stat_replication WHERE sync_priority > 0 AND pid NOT IN (SELECT active_pid FROM pg_replication_slots WHERE slot_type = 'logical' AND active))`).
+		Scan(&r.readyAt, &r.held, &r.mended, &r.replicates); err != nil {
 		return err
 	}
 	if r.noted, err = history.Proposals(ctx, conn); err != nil {
