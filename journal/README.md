@@ -818,6 +818,15 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [T8900: a test of growth judged the speed of a base snapshot](bugs/T8900-a-test-of-growth-judged-speed.md)
 - [T9001: beside a full pool, a restarted agent left no connection for other machines](bugs/T9001-the-agent-takes-the-others-half.md)
 - [T9002: a rebuild returned before the primary took writes](bugs/T9002-a-rebuild-returns-before-writes-resume.md)
+- [T8101: a slot of another output plugin sends a dropped table's rows as deletes](bugs/T8101-another-plugin-sends-a-drop-as-deletes.md)
+- [T8103: a subscription resumes past rows that a rejoin undid](bugs/T8103-a-subscription-resumes-past-undone-rows.md)
+- [T9901: before its first lease, a restarted server tells a retry of a commit that nobody has heard of](bugs/T9901-a-finding-before-the-first-lease.md)
+- [T9905: with max_loss, the standby closed the connection in place of an ordinary error](bugs/T9905-the-standby-closes-the-connection-at-an-error.md)
+- [T9906: with max_loss, a retried migration was told of a commit that could be lost](bugs/T9906-a-retried-migration-is-told-early.md)
+- [T9907: with max_loss, an error under a savepoint waits with its transaction's locks](bugs/T9907-an-error-under-a-savepoint-keeps-locks.md)
+- [T9921: a rejoin committed a part on a decision that the home's replica lacked](bugs/T9921-a-commit-that-the-replica-lacks.md)
+- [T9922: a rejoin guesses without consent if the home has an empty disk](bugs/T9922-a-guess-without-consent.md)
+- [T9923: a rejoin believed a retired home on an old disk](bugs/T9923-a-retired-home-on-an-old-disk.md)
 - [T9103: a retry was told of a commit that no second machine had heard of](bugs/T9103-a-retry-is-told-of-an-unheard-commit.md)
 - [T9301: the way back opened with half of a transfer, after a rejoin had guessed](bugs/T9301-the-way-back-after-a-guess.md)
 - [T9302: a rejoin believed a home on an old disk](bugs/T9302-a-rejoin-believes-an-old-disk.md)

@@ -39,3 +39,14 @@ The same again at 1a158a83, with the later fixes. No run had a violation.
 | Age p99, ms | 384, 140, 136 | 149, 141, 148 |
 | Primary's CPU, µs a transfer | 958, 891, 856 | 1,030, 986, 999 |
 | Agents' CPU, µs a transfer | 412, 396, 375 | 607, 579, 592 |
+
+And at ba89c80c. The host was contended in all runs of 4978ca28 and in the last of the newer commit, so these show only that the later fixes left the median about where it was. No run had a violation.
+
+| | 4978ca28 | ba89c80c |
+|---|---|---|
+| Seconds for which the CPUs waited for the host | 39, 59, 49 | 0, 2, 109 |
+| Commit p50, ms | 4.46, 5.56, 4.86 | 3.62, 4.06, 4.25 |
+| Commit p99, ms | 112, 157, 296 | 16.3, 21.6, 2,711 |
+| Age p99, ms | 411, 165, 190 | 254, 144, 153 |
+| Primary's CPU, µs a transfer | 1,020, 1,019, 987 | 950, 1,029, 1,035 |
+| Agents' CPU, µs a transfer | 470, 488, 464 | 561, 602, 587 |

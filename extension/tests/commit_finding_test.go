@@ -177,3 +177,32 @@ func TestARetrysOwnErrorWaitsForWhatItFound(t *testing.T) {
 		commitExpect(t, s.session(noLoss), retry, want)
 	}
 }
+
+func TestARetriedMigrationIsNotToldEarlyOfItsFirstAttempt(t *testing.T) {
+	s := startLossServer(t)
+	s.Exec(`GRANT CREATE ON SCHEMA public TO app`)
+	commitAwait(t, s.admin, `clock > boot_ceiling FROM tidemark.state()`)
+	commitExpect(t, s.session(anyLoss), `CREATE TABLE old ()`, "")
+	s.tell(0)
+	retries := map[string]string{`CREATE TABLE archive ()`: "42P07", `DROP TABLE old`: "42P01"}
+	for retry := range retries {
+		commitExpect(t, s.session(anyLoss), retry, "")
+		s.unanswered(noLoss, retry)
+	}
+	s.tell(0)
+	for retry, want := range retries {
+		commitExpect(t, s.session(noLoss), retry, want)
+	}
+}
+
+func TestTheStandbyGivesAFunctionsErrorIfASyncPointVouchesForItsRows(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "standby")
+	s.define(`CREATE TABLE k (a int PRIMARY KEY)`)
+	s.publish(1_000_000)
+	app := s.Connect("postgres")
+	const fails = `DO $$BEGIN PERFORM FROM k; RAISE 'not paid'; END$$`
+	commitExpect(t, app, noLoss, "", fails, "P0001", `DO $$BEGIN RAISE 'nothing was read'; END$$`, "P0001")
+	s.run(`INSERT INTO tidemark.batches (u, resume_lsn, mark, mark_lsn) VALUES (2000000, '0/0', 2000000, '0/0')`)
+	commitExpect(t, app, `SET tidemark.max_loss = '1s'`, "", fails, "P0001", noLoss, "", fails, "cut off")
+}

@@ -12,6 +12,6 @@ Waiting for the held replies alone would miss a client that was terminated, and 
 
 **Test.** `TestARetryIsToldOfNoCommitThatThePartnerHasNotHeardOf`. Its first form took the partner's first question for the commit's, and so retried too early.
 
-**What is left.** A server that has restarted remembers nothing of the replies that it gave up. Until its first lease, a volatile function there can find such a commit.
+**What is left.** A server that has restarted remembers nothing of the replies that it gave up. Until its first lease, a volatile function there can find such a commit: [T9901](T9901-a-finding-before-the-first-lease.md).
 
 **Cost.** Beside other commits, a unique violation, and a transaction that calls a volatile function of yours and writes nothing, take one round trip to the partner. That was not timed.

@@ -11,8 +11,8 @@ With the right disk the repeated rejoin called a report complete that had one ha
 the home shows is believed at once. The mark is a row in `tidemark.resuming` that has expired already. A live row would also let `resolve` answer without a lease, which a replaced leader must not.
 
 **Tests.** `TestAPartStaysPreparedUntilItsHomeCanTell`. The finder's script holds in both forms. Two older tests had a home without a lease and without an agent give a refusal, which is this bug.
-They now vouch for the home as its agent would, and assert what they did.
+They now vouch for the home as its agent would, and assert what they did. An independent review found the old tests wrong, and the new ones as strict.
 
-**What is left.** A home that the failover has retired has no agent at work, so its disk is still believed. The rule holds from `tidemark upgrade` on, since the function is the extension's.
+**What is left.** [T9922](T9922-a-guess-without-consent.md). A retired home was still believed at first, which was [T9923](T9923-a-retired-home-on-an-old-disk.md). The rule holds from `tidemark upgrade` on, since the function is the extension's.
 
 **Cost.** A rejoin needs the home's agent, and not only its server, to roll a part back. With `--discard-unreported` it waits up to 20 s for that.

@@ -11,3 +11,5 @@ never suspended it. So every run that drew `add-node` failed. No other fault of 
 so that its transfers reach the new node. The oracle is unchanged. It excuses only a transfer whose client got the warning of a suspension. No fault, weight or seed has changed.
 
 **Test.** The new scenario `max-loss-add-node` adds a node under that load in every run, and fails with the same refusal without the suspension. The seed above passes.
+
+An independent review found the old scenario wrong and the new one as strict. It noted that the new one judges "protected again" by status and acknowledgements, and not by receipts. 21 new seeds of `random` passed.

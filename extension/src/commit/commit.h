@@ -18,6 +18,7 @@ typedef struct TmWrites
 	bool		local;			/* temporary tables or maintenance */
 	bool		own;			/* something, with tidemark.internal on */
 	bool		possible;		/* it ran code that could have chosen to write */
+	bool		migrates;		/* it has run a utility statement that writes */
 } TmWrites;
 
 /* What the home reads from a ticket. */
@@ -73,6 +74,8 @@ extern bool tm_serves_application(void);
 extern void tm_finding_note(void);
 extern bool tm_finding_is_possible(void);
 extern void tm_finding_note_batch(int64 u, int64 (*published) (void));
+extern bool tm_finding_is_bounded(void);
+extern void tm_finding_note_published(int64 u);
 extern void tm_finding_doubt(XLogRecPtr end);
 extern void tm_finding_before_commit(void);
 extern bool tm_finding_before_conflict(void);

@@ -47,6 +47,7 @@ static struct
 	bool		began_on_primary;
 	int64		newest_batch;	/* that it has read on the standby, or 0 */
 	int64		(*published) (void);
+	int64		seen_published; /* the newest sync point that its snapshots have shown */
 }			finding;
 
 void
@@ -69,6 +70,19 @@ tm_finding_note_batch(int64 u, int64 (*published) (void))
 {
 	finding.newest_batch = Max(finding.newest_batch, u);
 	finding.published = published;
+}
+
+bool
+tm_finding_is_bounded(void)
+{
+	return tm_max_loss_ms != TM_ANY_LOSS || tm_max_loss_asked() != TM_ANY_LOSS;
+}
+
+/* No table can be read amid an error, so that has to do with the sync point that was published when the rows were read. */
+void
+tm_finding_note_published(int64 u)
+{
+	finding.seen_published = Max(finding.seen_published, u);
 }
 
 void
@@ -216,14 +230,27 @@ is_on_standby(void)
 	return node != NULL && strcmp(SPI_getvalue(node, columns, SPI_fnumber(columns, "side")), "standby") == 0;
 }
 
+static bool
+may_have_shown_lost_writes(void)
+{
+	return finding.began_on_primary || finding.newest_batch == TM_NEVER_PUBLISHED;
+}
+
+/* The sync point that vouches for what the transaction has read on the standby. */
+static int64
+goal_on_standby(void)
+{
+	return finding.newest_batch - tm_max_loss_asked() * INT64CONST(1000);
+}
+
 /* A batch is applied a moment before its sync point is published. */
 static void
 await_sync_point(void)
 {
-	int64		goal = finding.newest_batch - tm_max_loss_asked() * INT64CONST(1000);
+	int64		goal = goal_on_standby();
 	int64		until = tm_monotonic() + TM_STOPPED_AFTER_US;
 
-	if (finding.began_on_primary || finding.newest_batch == TM_NEVER_PUBLISHED)
+	if (may_have_shown_lost_writes())
 		refuse_for_max_loss("It was the primary, and may have shown commits that a failover has given up.");
 	while (finding.newest_batch != 0 && finding.published() < goal)
 	{
@@ -302,6 +329,8 @@ tm_finding_before_conflict(void)
 	tm_max_loss_ask(tm_max_loss_ms);
 	if (tm_max_loss_asked() == TM_ANY_LOSS)
 		return true;
+	if (tm_mode() == TM_STANDBY || finding.newest_batch != 0)
+		return !may_have_shown_lost_writes() && finding.seen_published >= goal_on_standby() && !tm_reign_has_changed();
 	tm_max_loss_before_conflict();
 	return tm_fence_verdict(TM_NEED_LEASE, 0) == TM_ALLOWED && !tm_reign_has_changed();
 }
@@ -310,5 +339,5 @@ tm_finding_before_conflict(void)
 bool
 tm_finding_before_error(void)
 {
-	return (tm_max_loss_ms == TM_ANY_LOSS && tm_max_loss_asked() == TM_ANY_LOSS) || tm_finding_before_conflict();
+	return !tm_finding_is_bounded() || tm_finding_before_conflict();
 }

@@ -205,7 +205,8 @@ is_refusal(const char *body, size_t length)
 /*
  * Can this error depend on the rows that its transaction has found?  A retry may catch a conflict and say "paid before"
  * under any SQLSTATE, or fail a check because of its first attempt.  So all errors can, but for the classes in which
- * the server speaks of the connection, the transaction, the statement's text or its own state.
+ * the server speaks of the connection, the transaction, the statement's text or its own state.  To a migration,
+ * an object that exists or is missing tells of its first attempt too.
  */
 static bool
 may_tell_of_rows(const char *body, size_t length)
@@ -216,6 +217,8 @@ may_tell_of_rows(const char *body, size_t length)
 		return false;
 	if (has_field(body, length, "Rexec_stmt_raise") && !is_refusal(body, length))
 		return true;
+	if (tm_writes().migrates && (has_field_start(body, length, "C42", 3) || has_field(body, length, "C3F000")))
+		return !has_field(body, length, "C42601") && !has_field(body, length, "C42501");
 	for (int i = 0; i < lengthof(silent); i++)
 		if (has_field_start(body, length, silent[i], strlen(silent[i])))
 			return false;

@@ -410,6 +410,8 @@ note_for_finding(Snapshot snapshot)
 	bool		rejoins = newest_value("reigns", "reigns_pkey", "todo", snapshot, &todo);
 
 	tm_finding_note_batch(rejoins ? TM_NEVER_PUBLISHED : newest_batch(snapshot), newest_published);
+	if (tm_finding_is_bounded())
+		tm_finding_note_published(newest_u("markers", "markers_pkey", snapshot));
 }
 
 /* "tables" are the replicated ones that are about to be read with this snapshot. */

@@ -46,12 +46,13 @@ func FinishDeposed(ctx context.Context, local *pgx.Conn, cluster config.Cluster,
 			return problem.New(problem.Unreachable, "could not learn the outcome of %q from its home: %w", p.GID, err).
 				WithHint(`Start that node with its own disk, its agent, and its replica if it has one. If it is gone for good, run "tidemark rejoin --discard-unreported".`)
 		}
-		if d.Timestamp == nil {
-			err = rollBack(ctx, local, p.GID, known, log)
-		} else {
-			_, err = finish(ctx, local, d, log)
+		// A commit that the home could not make durable may yet be lost with its leader.
+		if d.Timestamp == nil || err != nil {
+			if err := noteGuess(ctx, local, p.GID, known, log); err != nil {
+				return err
+			}
 		}
-		if err != nil {
+		if _, err := finish(ctx, local, d, log); err != nil {
 			return err
 		}
 	}
@@ -67,7 +68,7 @@ func VouchForDecisions(ctx context.Context, local *pgx.Conn) error {
 	return err
 }
 
-// HasGuessed reports whether a node has rolled back a part, of the last reign that it led, without knowing what the home had decided.
+// HasGuessed reports whether a node has ended a part, of the last reign that it led, without knowing what the home had decided.
 // It may then lack half of a transaction that the home holds.
 func HasGuessed(ctx context.Context, q database.Querier) (guessed bool, err error) {
 	err = q.QueryRow(ctx, `
@@ -76,17 +77,13 @@ func HasGuessed(ctx context.Context, q database.Querier) (guessed bool, err erro
 	return guessed, err
 }
 
-// rollBack ends a transaction that its home has not committed, as far as the home knows, which is through some reign. If that is not
-// ours, its client may have been told of success. So the node first notes that its report of lost writes may lack something.
-func rollBack(ctx context.Context, local *pgx.Conn, gid string, known int64, log *slog.Logger) error {
+// noteGuess comes before the end of a transaction whose home can speak only for the reigns through known. If ours is not among them,
+// the home may end up with the other outcome. So the node notes that its tables and its report of lost writes may have half of it.
+func noteGuess(ctx context.Context, local *pgx.Conn, gid string, known int64, log *slog.Logger) error {
 	noted, err := local.Exec(ctx, `UPDATE tidemark.node SET guessed_in = reign WHERE reign > $1`, known)
-	if err != nil {
-		return err
-	}
 	if noted.RowsAffected() > 0 {
-		log.Warn("rolling back a prepared transaction whose outcome is unknown; the report of lost writes will not list it", "gid", gid)
+		log.Warn("ending a prepared transaction whose outcome is unknown; the report of lost writes may have half of it", "gid", gid)
 	}
-	_, err = finish(ctx, local, decision{GID: gid}, log)
 	return err
 }
 
@@ -137,7 +134,10 @@ func lookUp(ctx context.Context, cluster config.Cluster, role fleet.Role, admitt
 	if known < 0 && member && settled.Timestamp == nil {
 		return settled, 0, errUnvouched
 	}
-	return settled, max(known, -known), nil // a former member has no agent at work that could vouch for it
+	if known < 0 && dropped {
+		return settled, 0, nil // it has no agent at work that could vouch for it
+	}
+	return settled, max(known, -known), nil // any other former member was sealed before it left
 }
 
 // readDecision gives a refusal if the home shows no decision.

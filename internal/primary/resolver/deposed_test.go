@@ -129,6 +129,9 @@ func TestADiscardStillFollowsACommitThatTheHomeShows(t *testing.T) {
 	}
 	pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, p.cluster, bothMembers, noRecord, true, slog.Default()))
 	p.expectRowsOnBoth("1")
+	if guessed, err := resolver.HasGuessed(t.Context(), conn); !guessed || err != nil {
+		t.Errorf("a commit that the home's replica may lack does not count as a guess: %v", err)
+	}
 }
 
 // vouch does what the home's agent does once it has checked its disk.
@@ -167,5 +170,20 @@ func TestAPartStaysPreparedUntilItsHomeCanTell(t *testing.T) {
 	p.expectRowsOnBoth("0")
 	if guessed, err := resolver.HasGuessed(t.Context(), conn); guessed || err != nil {
 		t.Errorf("the refusal of a home that was vouched for counts as a guess: %v", err)
+	}
+}
+
+func TestTheRefusalOfADroppedHomeIsAGuess(t *testing.T) {
+	p := startPair(t)
+	p.prepare()
+	p.home.Exec(`SELECT tidemark.void_lease(false)`)
+	conn, err := database.Connect(t.Context(), p.cluster.Nodes[0].Servers[0], "test")
+	pgtest.Must(t, err)
+	defer database.Close(conn)
+	role := fleet.Role{Nodes: []fleet.NodeName{"n0"}, Dropped: []fleet.NodeName{"n1"}}
+	pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, p.cluster, role, noRecord, false, slog.Default()))
+	p.expectRowsOnBoth("0")
+	if guessed, err := resolver.HasGuessed(t.Context(), conn); !guessed || err != nil {
+		t.Errorf("a disk that nobody has checked was believed: %v", err)
 	}
 }

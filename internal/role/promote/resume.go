@@ -24,7 +24,7 @@ func Intact(ctx context.Context, env lease.Env, q database.Querier, role fleet.R
 	if guessed, err := resolver.HasGuessed(ctx, q); err != nil {
 		return false, "", err
 	} else if guessed {
-		return false, "it has rolled back a prepared transaction whose outcome it did not know", nil
+		return false, "it has ended a prepared transaction whose outcome it did not know", nil
 	}
 	return true, "", nil
 }
