@@ -9,6 +9,6 @@ way back opened with 130 and 100.
 
 **Fix.** Any outcome that the home could not make durable is a guess.
 
-**Test.** `TestADiscardStillFollowsACommitThatTheHomeShows` now also demands the note.
+**Test.** `TestADiscardStillFollowsACommitThatTheHomeShows` now also demands the note. In the finder's script the way back is now refused, in words that the script does not know, so it says UNKNOWN.
 
 **Cost.** That node is named as incomplete, and its cluster can return only to a sync point.
