@@ -12,7 +12,7 @@ import (
 
 func removeCommand(o *options) *cobra.Command {
 	var c consent
-	var acceptUnarchived, withoutStandby bool
+	var acceptUnarchived, discardUnreported, withoutStandby bool
 	cmd := &cobra.Command{
 		Use:   "remove",
 		Short: "Take Tidemark out, and leave the primary as plain PostgreSQL",
@@ -40,6 +40,10 @@ Stop applications from committing across nodes first: nothing finishes their aba
 				return err
 			}
 			defer removal.Close()
+			removal.AcceptUnarchived, removal.DiscardUnreported = acceptUnarchived, discardUnreported
+			if err := removal.RequireConsent(cmd.Context()); err != nil {
+				return err
+			}
 			role := removal.Role
 			fmt.Fprintf(o.commentary(), "This ends replication from %s to %s for good, and erases the ledger's head and the record of handoffs.\n", role.Primary, role.Standby)
 			fmt.Fprintln(o.commentary(), "Afterwards no standby protects any commit, and one with tidemark.max_loss is refused: reset that setting first.")
@@ -52,7 +56,6 @@ Stop applications from committing across nodes first: nothing finishes their aba
 			if err := c.ask(cmd); err != nil {
 				return err
 			}
-			removal.AcceptUnarchived = acceptUnarchived
 			if withoutStandby {
 				removal.WithoutStandby = func() error { return o.fenceAllBut(cmd.Context(), d, role, role.Primary) }
 			}
@@ -75,6 +78,9 @@ Stop applications from committing across nodes first: nothing finishes their aba
 	// This ends a removal while the archive is away; the time saved was not measured. It is off because the last sync points are lost.
 	// Pass it if nobody will want to restore them. See journal/bugs/N74-a-removal-that-ended-the-archivers.md.
 	cmd.Flags().BoolVar(&acceptUnarchived, "accept-unarchived", false, "finish although some published sync points could then never be restored")
+	// This allows a removal between a failover and its rejoin; there is no gain to measure. It is off because the lost commits are then
+	// never listed. Pass it once the old primary's disks are saved or given up. See journal/bugs/T9203-a-removal-before-the-rejoin.md.
+	cmd.Flags().BoolVar(&discardUnreported, "discard-unreported", false, "go ahead although the old primary may hold commits that no rejoin has listed")
 	// This allows a removal while the standby is away; there is no gain to measure. It is off because a standby that has missed the
 	// removal can be promoted. Pass it if that standby is gone for good. See journal/bugs/N73b-a-standby-that-missed-the-removal.md.
 	cmd.Flags().BoolVar(&withoutStandby, "without-standby", false, "go ahead although nodes of the standby do not answer, on your word that nobody will promote them")

@@ -318,3 +318,28 @@ func TestNoFailoverComesBetweenASecondInitAndItsFirstSyncPoint(t *testing.T) {
 		t.Fatalf("the failover gave %v", err)
 	}
 }
+
+// Only a rejoin can list what a failover has lost, and none is possible after a removal.
+func TestRemovalAsksBeforeItGivesUpTheListOfLostWrites(t *testing.T) {
+	d := startWithPayments(t, rig.Options{Nodes: 1, Shards: 1})
+	must(t, d.Kill(t.Context(), "east"))
+	pgtest.Eventually(t, "the failover ends", func() bool {
+		_, err := d.Output(t.Context(), "failover", "--to", "west", "--yes", "--accept-loss")
+		return err == nil
+	})
+	must(t, d.Mend(t.Context()))
+	d.awaitRemovalRefused("--discard-unreported", "--accept-unarchived")
+	d.tidemark("remove", "--yes", "--accept-unarchived", "--discard-unreported")
+}
+
+// awaitRemovalRefused passes over other refusals, but no removal may succeed.
+func (d *deployment) awaitRemovalRefused(words string, flags ...string) {
+	d.t.Helper()
+	pgtest.Eventually(d.t, "the removal is refused with "+words, func() bool {
+		_, err := d.Output(d.t.Context(), append([]string{"remove", "--yes"}, flags...)...)
+		if err == nil {
+			d.t.Fatal("the removal went ahead")
+		}
+		return strings.Contains(err.Error(), words)
+	})
+}

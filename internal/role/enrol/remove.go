@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/promote"
+	"github.com/tidemark-db/tidemark/internal/role/rejoin"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/transport"
 )
@@ -38,6 +39,8 @@ type Removal struct {
 	Role fleet.Role
 	// AcceptUnarchived consents to sync points that can never be restored.
 	AcceptUnarchived bool
+	// DiscardUnreported consents to commits that a failover has lost, and that no rejoin will ever list.
+	DiscardUnreported bool
 	// WithoutStandby, if it is set, is the operator's word that the standby's nodes which do not answer will never be promoted. It
 	// is called if there are any, and may still refuse.
 	WithoutStandby func() error
@@ -113,6 +116,24 @@ func (r *Removal) connectPrimary(ctx context.Context, node config.Node) (*pgx.Co
 	return conn, server, err
 }
 
+// RequireConsent refuses a removal that would give up what the operator has not agreed to. It changes nothing.
+// A removal that has begun has asked already.
+func (r *Removal) RequireConsent(ctx context.Context) error {
+	if r.Role.Removed() {
+		return nil
+	}
+	head, err := r.store.Head(ctx)
+	if err != nil {
+		return err
+	}
+	if r.Role.AwaitsRejoin(head) && !r.DiscardUnreported {
+		return problem.New(rejoin.Unreported, "cannot remove Tidemark: %q has not rejoined since the failover, and may hold commits that nothing has listed", r.Role.Standby).
+			WithDetail("After a removal no command could list them. Nothing was changed.").
+			WithHint(`Run "tidemark rejoin --lost-writes FILE" first. If it cannot rejoin, save what you need with pg_dump, and pass --discard-unreported.`)
+	}
+	return nil
+}
+
 // Close drops the connections.
 func (r *Removal) Close() {
 	for _, conn := range r.primaries {
@@ -132,6 +153,9 @@ func (r *Removal) Run(ctx context.Context, waiting func()) (head fleet.Marker, l
 		return head, nil, err
 	}
 	// The operator may have been long in answering.
+	if err := r.RequireConsent(ctx); err != nil {
+		return head, nil, err
+	}
 	if err := r.requireWholeDisks(ctx); err != nil {
 		return head, nil, err
 	}
