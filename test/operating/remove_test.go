@@ -343,3 +343,38 @@ func (d *deployment) awaitRemovalRefused(words string, flags ...string) {
 		return strings.Contains(err.Error(), words)
 	})
 }
+
+// No segment has a change by hand. While the twins differ, nothing starts the base snapshot that would.
+func TestRemovalWaitsForTheBaseSnapshotOfAChangeByHand(t *testing.T) {
+	d := startWithPayments(t, rig.Options{Nodes: 1, Shards: 1})
+	byHand := func(cluster, comment string) {
+		must(t, trial.Exec(t.Context(), d.Leaders(cluster)[0].AdminConninfo, `SET tidemark.internal = on`, `COMMENT ON TABLE public.payments IS '`+comment+`'`))
+	}
+	west := d.Leaders("west")[0].AdminConninfo
+	d.awaitRestorable()
+	byHand("east", "one")
+	byHand("west", "another")
+	d.awaitRemovalRefused("changed by hand")
+	d.onEachLeader("east", insertPayment)
+	d.awaitPoint()
+
+	byHand("west", "one")
+	pgtest.Eventually(t, "the removal ends", func() bool {
+		_, err := d.Output(t.Context(), "remove", "--yes")
+		return err == nil
+	})
+	if archived, err := trial.Ask[bool](t.Context(), west, `SELECT bool_and(archived) FROM tidemark.hand_changes`); !archived {
+		t.Errorf("no base snapshot has the change (%v)", err)
+	}
+}
+
+// awaitRestorable waits until the archive can restore the present. A first base snapshot that came later would have any change by hand.
+func (d *deployment) awaitRestorable() {
+	d.t.Helper()
+	point := d.awaitPoint().Point
+	pgtest.Eventually(d.t, "the archive has the sync point", func() bool {
+		var listed struct{ Restorable []archive.Run }
+		out, _ := d.Output(d.t.Context(), "archive", "list", "--json")
+		return json.Unmarshal(out, &listed) == nil && len(listed.Restorable) > 0 && listed.Restorable[len(listed.Restorable)-1].To.Number >= point
+	})
+}
