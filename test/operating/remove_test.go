@@ -2,6 +2,9 @@ package operating
 
 import (
 	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -377,4 +380,43 @@ func (d *deployment) awaitRestorable() {
 		out, _ := d.Output(d.t.Context(), "archive", "list", "--json")
 		return json.Unmarshal(out, &listed) == nil && len(listed.Restorable) > 0 && listed.Restorable[len(listed.Restorable)-1].To.Number >= point
 	})
+}
+
+// etcd admits no new leader once a removal has begun.
+func TestRemovalIsRepeatedAfterALeaderHasMoved(t *testing.T) {
+	d, ctx := startWithPayments(t, rig.Options{Nodes: 1, Shards: 1, Replicas: 1}), t.Context()
+	folder := filepath.Join(d.Dir, "archive")
+	must(t, os.Rename(folder, folder+"-away"))
+	must(t, os.WriteFile(folder, nil, 0o644))
+	d.awaitPoint()
+
+	first := d.Tidemark(ctx, "remove", "--yes")
+	said, err := os.Create(filepath.Join(t.TempDir(), "said"))
+	must(t, err)
+	defer said.Close()
+	first.Stdout, first.Stderr = said, said
+	must(t, first.Start())
+	pgtest.Eventually(t, "the removal waits for the archive", func() bool {
+		text, _ := os.ReadFile(said.Name())
+		return strings.Contains(string(text), "is released")
+	})
+	_ = first.Process.Kill()
+	_ = first.Wait()
+
+	servers := d.Servers()
+	successor := servers[slices.IndexFunc(servers, func(s rig.Server) bool { return s.Name == "east-n0-b" })].AdminConninfo
+	must(t, d.Kill(ctx, "server:east-n0-a"))
+	must(t, trial.Exec(ctx, successor, `ALTER SYSTEM SET synchronous_standby_names = ''`, `SELECT pg_reload_conf(), pg_promote()`))
+	require := func(value string) {
+		must(t, trial.Exec(ctx, successor, `ALTER SYSTEM SET tidemark.require_enrolment = `+value, `SELECT pg_reload_conf()`))
+		pgtest.Eventually(t, "the setting is "+value, func() bool {
+			now, _ := trial.Ask[string](ctx, successor, `SHOW tidemark.require_enrolment`)
+			return now == value
+		})
+	}
+	must(t, d.Kill(ctx, "agent:east-n0-b"))
+	require("on")
+	d.awaitRemovalRefused("is still fenced", "--accept-unarchived")
+	require("off")
+	d.tidemark("remove", "--yes", "--accept-unarchived")
 }

@@ -96,11 +96,15 @@ func (r *Removal) connectPrimary(ctx context.Context, node config.Node) (*pgx.Co
 	if err != nil {
 		return nil, config.Server{}, err
 	}
+	servers := node.Servers
 	if admitted := slices.DeleteFunc(slices.Clone(node.Servers), func(s config.Server) bool { return s.Name != leader.Server }); len(admitted) > 0 {
 		node.Servers = admitted
 	}
 	conn, server, err := database.ConnectLeader(ctx, node, "remove")
-	if err != nil {
+	if err != nil && r.Role.Removed() {
+		node.Servers = servers
+		return r.connectReleased(ctx, node, err)
+	} else if err != nil {
 		return nil, config.Server{}, err
 	}
 	if err = database.CheckIdentity(ctx, conn, r.config.Deployment, server); problem.Has(err, database.NotEnrolled) {
@@ -114,6 +118,26 @@ func (r *Removal) connectPrimary(ctx context.Context, node config.Node) (*pgx.Co
 			WithHint(`Start its agent, and wait until "tidemark status" shows it writable.`)
 	}
 	return conn, server, err
+}
+
+// connectReleased finds the successor of a leader that has gone since the removal began. etcd admits none any more, so nothing shows that
+// it has all of its node's commits. It is therefore taken only if it has no fence left to lift. gone is why the admitted leader is not used.
+func (r *Removal) connectReleased(ctx context.Context, node config.Node, gone error) (*pgx.Conn, config.Server, error) {
+	for _, server := range node.Servers {
+		conn, _, err := database.ConnectLeader(ctx, config.Node{Name: node.Name, Servers: []config.Server{server}}, "remove")
+		if err != nil {
+			continue
+		}
+		if problem.Has(database.CheckIdentity(ctx, conn, r.config.Deployment, server), database.NotEnrolled) {
+			if waived, err := database.Waived(ctx, conn); err != nil || waived {
+				return conn, server, err
+			}
+		}
+		database.Close(conn)
+		gone = problem.New(problem.Refused, "cannot release %q: it was not the leader of node %q when the removal began, and is still fenced", server.Name, node.Name).
+			WithHint("Bring back the former leader. If this server has replaced it and has all its commits, release it by hand as in docs/runbooks/remove.md, and run this again.")
+	}
+	return nil, config.Server{}, gone
 }
 
 // RequireConsent refuses a removal that would give up what the operator has not agreed to. It changes nothing.
