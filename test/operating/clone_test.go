@@ -50,5 +50,8 @@ func TestACloneOfTheStandbyIsNotReleased(t *testing.T) {
 	if _, err := d.Output(t.Context(), "release-clone", "--yes", clone.Conninfo("postgres")); err == nil || !strings.Contains(err.Error(), `"tidemark restore"`) {
 		t.Errorf("release-clone gave %v", err)
 	}
-	d.refuses(clone.Conninfo("app"), []string{fenced}, `INSERT INTO public.payments DEFAULT VALUES`)
+	_, err := clone.Connect("app").Exec(t.Context(), `INSERT INTO public.payments DEFAULT VALUES`)
+	if refusal := database.ServerError(err); refusal.Code != fenced || !strings.Contains(refusal.Hint, `"tidemark restore"`) || strings.Contains(refusal.Hint, "release-clone") {
+		t.Errorf("a write to the clone gave %v, with the hint %q", err, refusal.Hint)
+	}
 }

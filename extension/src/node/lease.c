@@ -183,7 +183,8 @@ tm_fence_check(TmNeed need)
 				   "If Tidemark is only being installed, turn the setting off with ALTER SYSTEM, and reload.");
 			break;
 		case TM_ON_STANDBY:
-			refuse("It belongs to the standby cluster.", psprintf("%s %s", find_primary, if_clone));
+			refuse("It belongs to the standby cluster.",
+				   psprintf("%s For a copy that takes writes, run \"tidemark restore\".", find_primary));
 			break;
 		case TM_NO_LEASE:
 			if (tm_get(&tm_shared->lease_until) == 0)
