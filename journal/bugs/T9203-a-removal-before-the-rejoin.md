@@ -8,7 +8,7 @@
 
 **The cause.** The removal noticed the missing rejoin only after it had emptied the role record, and then merely warned.
 
-**The fix.** It is refused with `unreported` before any change, also in a dry run, unless it is given `--discard-unreported`, as a failover is. `--without-standby` does not imply that: it only promises that nobody promotes the standby.
+**The fix.** It is refused with `unreported_writes` before any change, also in a dry run, unless it is given `--discard-unreported`, as a failover is. `--without-standby` does not imply that: it only promises that nobody promotes the standby.
 
 **The cost.** A removal after the loss of a region for good needs one more flag.
 
