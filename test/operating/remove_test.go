@@ -2,6 +2,9 @@ package operating
 
 import (
 	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -317,4 +320,103 @@ func TestNoFailoverComesBetweenASecondInitAndItsFirstSyncPoint(t *testing.T) {
 	if _, err := d.Output(ctx, "failover", "--to", "west", "--accept-loss", "--dry-run"); err == nil || !strings.Contains(err.Error(), "no sync point has been published since") {
 		t.Fatalf("the failover gave %v", err)
 	}
+}
+
+// Only a rejoin can list what a failover has lost, and none is possible after a removal.
+func TestRemovalAsksBeforeItGivesUpTheListOfLostWrites(t *testing.T) {
+	d := startWithPayments(t, rig.Options{Nodes: 1, Shards: 1})
+	must(t, d.Kill(t.Context(), "east"))
+	pgtest.Eventually(t, "the failover ends", func() bool {
+		_, err := d.Output(t.Context(), "failover", "--to", "west", "--yes", "--accept-loss")
+		return err == nil
+	})
+	must(t, d.Mend(t.Context()))
+	d.awaitRemovalRefused("--discard-unreported", "--accept-unarchived")
+	d.tidemark("remove", "--yes", "--accept-unarchived", "--discard-unreported")
+}
+
+// awaitRemovalRefused passes over other refusals, but no removal may succeed.
+func (d *deployment) awaitRemovalRefused(words string, flags ...string) {
+	d.t.Helper()
+	pgtest.Eventually(d.t, "the removal is refused with "+words, func() bool {
+		_, err := d.Output(d.t.Context(), append([]string{"remove", "--yes"}, flags...)...)
+		if err == nil {
+			d.t.Fatal("the removal went ahead")
+		}
+		return strings.Contains(err.Error(), words)
+	})
+}
+
+// No segment has a change by hand. While the twins differ, nothing starts the base snapshot that would.
+func TestRemovalWaitsForTheBaseSnapshotOfAChangeByHand(t *testing.T) {
+	d := startWithPayments(t, rig.Options{Nodes: 1, Shards: 1})
+	byHand := func(cluster, comment string) {
+		must(t, trial.Exec(t.Context(), d.Leaders(cluster)[0].AdminConninfo, `SET tidemark.internal = on`, `COMMENT ON TABLE public.payments IS '`+comment+`'`))
+	}
+	west := d.Leaders("west")[0].AdminConninfo
+	d.awaitRestorable()
+	byHand("east", "one")
+	byHand("west", "another")
+	d.awaitRemovalRefused("changed by hand")
+	d.onEachLeader("east", insertPayment)
+	d.awaitPoint()
+
+	byHand("west", "one")
+	pgtest.Eventually(t, "the removal ends", func() bool {
+		_, err := d.Output(t.Context(), "remove", "--yes")
+		return err == nil
+	})
+	if archived, err := trial.Ask[bool](t.Context(), west, `SELECT bool_and(archived) FROM tidemark.hand_changes`); !archived {
+		t.Errorf("no base snapshot has the change (%v)", err)
+	}
+}
+
+// awaitRestorable waits until the archive can restore the present. A first base snapshot that came later would have any change by hand.
+func (d *deployment) awaitRestorable() {
+	d.t.Helper()
+	point := d.awaitPoint().Point
+	pgtest.Eventually(d.t, "the archive has the sync point", func() bool {
+		var listed struct{ Restorable []archive.Run }
+		out, _ := d.Output(d.t.Context(), "archive", "list", "--json")
+		return json.Unmarshal(out, &listed) == nil && len(listed.Restorable) > 0 && listed.Restorable[len(listed.Restorable)-1].To.Number >= point
+	})
+}
+
+// etcd admits no new leader once a removal has begun.
+func TestRemovalIsRepeatedAfterALeaderHasMoved(t *testing.T) {
+	d, ctx := startWithPayments(t, rig.Options{Nodes: 1, Shards: 1, Replicas: 1}), t.Context()
+	folder := filepath.Join(d.Dir, "archive")
+	must(t, os.Rename(folder, folder+"-away"))
+	must(t, os.WriteFile(folder, nil, 0o644))
+	d.awaitPoint()
+
+	first := d.Tidemark(ctx, "remove", "--yes")
+	said, err := os.Create(filepath.Join(t.TempDir(), "said"))
+	must(t, err)
+	defer said.Close()
+	first.Stdout, first.Stderr = said, said
+	must(t, first.Start())
+	pgtest.Eventually(t, "the removal waits for the archive", func() bool {
+		text, _ := os.ReadFile(said.Name())
+		return strings.Contains(string(text), "is released")
+	})
+	_ = first.Process.Kill()
+	_ = first.Wait()
+
+	servers := d.Servers()
+	successor := servers[slices.IndexFunc(servers, func(s rig.Server) bool { return s.Name == "east-n0-b" })].AdminConninfo
+	must(t, d.Kill(ctx, "server:east-n0-a"))
+	must(t, trial.Exec(ctx, successor, `ALTER SYSTEM SET synchronous_standby_names = ''`, `SELECT pg_reload_conf(), pg_promote()`))
+	require := func(value string) {
+		must(t, trial.Exec(ctx, successor, `ALTER SYSTEM SET tidemark.require_enrolment = `+value, `SELECT pg_reload_conf()`))
+		pgtest.Eventually(t, "the setting is "+value, func() bool {
+			now, _ := trial.Ask[string](ctx, successor, `SHOW tidemark.require_enrolment`)
+			return now == value
+		})
+	}
+	must(t, d.Kill(ctx, "agent:east-n0-b"))
+	require("on")
+	d.awaitRemovalRefused("is still fenced", "--accept-unarchived")
+	require("off")
+	d.tidemark("remove", "--yes", "--accept-unarchived")
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/promote"
+	"github.com/tidemark-db/tidemark/internal/role/rejoin"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/transport"
 )
@@ -38,6 +39,8 @@ type Removal struct {
 	Role fleet.Role
 	// AcceptUnarchived consents to sync points that can never be restored.
 	AcceptUnarchived bool
+	// DiscardUnreported consents to commits that a failover has lost, and that no rejoin will ever list.
+	DiscardUnreported bool
 	// WithoutStandby, if it is set, is the operator's word that the standby's nodes which do not answer will never be promoted. It
 	// is called if there are any, and may still refuse.
 	WithoutStandby func() error
@@ -93,11 +96,15 @@ func (r *Removal) connectPrimary(ctx context.Context, node config.Node) (*pgx.Co
 	if err != nil {
 		return nil, config.Server{}, err
 	}
+	servers := node.Servers
 	if admitted := slices.DeleteFunc(slices.Clone(node.Servers), func(s config.Server) bool { return s.Name != leader.Server }); len(admitted) > 0 {
 		node.Servers = admitted
 	}
 	conn, server, err := database.ConnectLeader(ctx, node, "remove")
-	if err != nil {
+	if err != nil && r.Role.Removed() {
+		node.Servers = servers
+		return r.connectReleased(ctx, node, err)
+	} else if err != nil {
 		return nil, config.Server{}, err
 	}
 	if err = database.CheckIdentity(ctx, conn, r.config.Deployment, server); problem.Has(err, database.NotEnrolled) {
@@ -111,6 +118,47 @@ func (r *Removal) connectPrimary(ctx context.Context, node config.Node) (*pgx.Co
 			WithHint(`Start its agent, and wait until "tidemark status" shows it writable.`)
 	}
 	return conn, server, err
+}
+
+// connectReleased finds the successor of a leader that has gone since the removal began. etcd admits none any more, so nothing shows that
+// it has all of its node's commits. It is therefore taken only if it has no fence left to lift. gone is why the admitted leader is not used.
+func (r *Removal) connectReleased(ctx context.Context, node config.Node, gone error) (*pgx.Conn, config.Server, error) {
+	for _, server := range node.Servers {
+		conn, _, err := database.ConnectLeader(ctx, config.Node{Name: node.Name, Servers: []config.Server{server}}, "remove")
+		if err != nil {
+			continue
+		}
+		if problem.Has(database.CheckIdentity(ctx, conn, r.config.Deployment, server), database.NotEnrolled) {
+			if waived, err := database.Waived(ctx, conn); err != nil || waived {
+				return conn, server, err
+			}
+		}
+		database.Close(conn)
+		gone = problem.New(problem.Refused, "cannot release %q: it was not the leader of node %q when the removal began, and is still fenced", server.Name, node.Name).
+			WithHint("Bring back the former leader. If this server has replaced it and has all its commits, release it by hand as in docs/runbooks/remove.md, and run this again.")
+	}
+	return nil, config.Server{}, gone
+}
+
+// RequireConsent refuses a removal that would give up what the operator has not agreed to. It changes nothing.
+// A removal that has begun has asked already.
+func (r *Removal) RequireConsent(ctx context.Context) error {
+	if r.Role.Removed() {
+		return nil
+	}
+	head, err := r.store.Head(ctx)
+	if err != nil {
+		return err
+	}
+	if r.Role.AwaitsRejoin(head) && !r.DiscardUnreported {
+		return problem.New(rejoin.Unreported, "cannot remove Tidemark: %q has not rejoined since the failover, and may hold commits that nothing has listed", r.Role.Standby).
+			WithDetail("After a removal no command could list them. Nothing was changed.").
+			WithHint(`Run "tidemark rejoin --lost-writes FILE" first. If it cannot rejoin, save what you need with pg_dump, and pass --discard-unreported.`)
+	}
+	if r.AcceptUnarchived || r.config.Archive.URL == "" || r.Role.AwaitsRejoin(head) {
+		return nil
+	}
+	return r.requireSharedChangesArchived(ctx)
 }
 
 // Close drops the connections.
@@ -132,6 +180,9 @@ func (r *Removal) Run(ctx context.Context, waiting func()) (head fleet.Marker, l
 		return head, nil, err
 	}
 	// The operator may have been long in answering.
+	if err := r.RequireConsent(ctx); err != nil {
+		return head, nil, err
+	}
 	if err := r.requireWholeDisks(ctx); err != nil {
 		return head, nil, err
 	}
@@ -186,7 +237,7 @@ func (r *Removal) Run(ctx context.Context, waiting func()) (head fleet.Marker, l
 // before the removal, and could then be promoted. A removal that has begun has no members left to ask, and is never held up.
 func (r *Removal) requireStandby(ctx context.Context) error {
 	err := each(r.Role.Nodes, func(_ int, node fleet.NodeName) error {
-		conn, _, err := database.ConnectLeader(ctx, r.config.Cluster(r.Role.Standby).Node(node), "remove")
+		conn, err := r.connectStandby(ctx, node)
 		if err == nil {
 			database.Close(conn)
 		}
