@@ -801,6 +801,10 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [T5104: A copy gives a CHECK the later cast (A8, A5; T3001 in another form)](bugs/T5104-a-copy-gives-a-check-the-later-cast.md)
 - [T5105: A REVOKE from another database shuts out our logins (security.md:47; T4802 in another form)](bugs/T5105-a-revoke-from-another-database-shuts-out-our-logins.md)
 - [T5106: a REVOKE passed for a change by hand](bugs/T5106-a-revoke-passes-for-a-change-by-hand.md)
+- [T9902: postgres_fdw still split some transactions](bugs/T9902-postgres-fdw-still-split-transactions.md)
+- [T9903: the check of postgres_fdw refused a write to one node alone](bugs/T9903-a-write-to-one-node-was-refused.md)
+- [T9904: a cached plan of tidemark.at failed for another role](bugs/T9904-a-cached-plan-of-at-and-another-role.md)
+- [T9971: a schema change beside a write through postgres_fdw is not refused](bugs/T9971-ddl-beside-a-foreign-write.md)
 - [T5107: A grant of tidemark.at is not enough (security.md:47)](bugs/T5107-a-grant-of-at-is-not-enough.md)
 - [T5108: The client still narrows after a migration (S12; T4109 in other forms)](bugs/T5108-the-client-still-narrows-after-a-migration.md)
 - [T5109: Commit ignores a batch's lock_timeout (L3)](bugs/T5109-commit-ignores-a-lock-timeout.md)

@@ -120,6 +120,20 @@ func TestPostgresFdwSplitsNoTransactionWithinTheDeployment(t *testing.T) {
 		commitExpect(t, s.admin, whole, "")
 	}
 	commitExpect(t, s.admin, `SELECT count(*) FROM peer`, "4", `SELECT count(*) FROM stock`, "2", `SELECT count(*) FROM stranger`, "1")
+
+	// Each of these is the first use of the wrapper in its session.
+	for _, pruned := range []string{`UPDATE routed SET a = 0 WHERE a = current_setting('app.key')::int`, `UPDATE routed SET a = 0 WHERE a = (SELECT 0)`,
+		`LOCK routed; COPY routed FROM PROGRAM 'echo 0'`} {
+		commitExpect(t, s.Connect("postgres"), `SET app.key = 0; `+pruned, "", remote, "", pruned, "")
+	}
+	for _, split := range []string{remote + `; DROP TABLE own`, payment + `; ` + remote + `; DROP SERVER peer CASCADE`,
+		payment + `; ` + remote + `; CREATE TEMP TABLE gone (); DROP TABLE gone`, `WITH sent AS (UPDATE peer SET a = 2) ` + payment} {
+		commitExpect(t, s.admin, split, "0A000")
+	}
+	commitExpect(t, s.Connect("postgres"), `CREATE FOREIGN TABLE pg_temp.near (a int) SERVER peer OPTIONS (schema_name 'public', table_name 'far')`, "",
+		`INSERT INTO near VALUES (1); `+payment, "0A000", `INSERT INTO near VALUES (1)`, "")
+	commitExpect(t, s.admin, payment+`; INSERT INTO stock VALUES (1); DROP FOREIGN TABLE stock`, "",
+		payment+`; INSERT INTO stranger VALUES (1); DROP USER MAPPING FOR postgres SERVER stranger`, "", remote+`; CREATE TEMP TABLE gone (); DROP TABLE gone`, "")
 }
 
 func TestTheSettingsCanBeListedWithoutTheExtension(t *testing.T) {

@@ -80,6 +80,7 @@ func TestAGrantOfAtIsEnoughToReadAtASyncPoint(t *testing.T) {
 	s.run(`CREATE ROLE reader LOGIN; GRANT SELECT ON accounts TO reader;
 		REVOKE ALL ON ALL FUNCTIONS IN SCHEMA tidemark FROM PUBLIC; GRANT EXECUTE ON FUNCTION tidemark.at TO reader`)
 	s.as("reader").expect("0", `SELECT balance FROM tidemark.at(NULL::accounts, 11) WHERE id = 5`)
+	s.run(`PREPARE past AS SELECT balance FROM tidemark.at(NULL::accounts, 11) WHERE id = 5; EXECUTE past; SET ROLE reader; EXECUTE past; RESET ROLE`)
 }
 
 func TestOurLoginsOutlastARevokeFromAnotherDatabase(t *testing.T) {

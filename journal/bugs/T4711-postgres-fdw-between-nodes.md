@@ -22,7 +22,7 @@
 **The cost.** A transaction that writes in two places takes three more round trips to each foreign server, or six if that has Tidemark. The question relies on the first three items of the wrapper's private plan,
 which the test exercises on each version that it runs on.
 
-**Its limits.** A table counts as written if the transaction holds a writer's lock on it. Two deployments of one name count as one, and so does any server whose foreign table the transaction has written and then dropped.
+**Its limits.** A table counts as written if the transaction holds a writer's lock on it. Two deployments of one name count as one. T9902, T9903 and T9971 have more.
 A server that still runs the former library is taken for a stranger. `dblink`, and writes that a foreign `SELECT` causes, are not seen.
 
 **The test.** `TestPostgresFdwSplitsNoTransactionWithinTheDeployment`.

@@ -56,7 +56,12 @@ typedef struct TmForeignWrite
 	Oid			relid;
 	Oid			server;
 	Oid			user;			/* whose mapping the wrapper has used */
+	bool		settled;		/* the next two are known, and outlast a DROP */
+	Oid			mapping;		/* valid if it has reached this deployment */
+	NameData	server_name;
 } TmForeignWrite;
+
+extern List *tm_foreign_writes(void);
 
 /* Is given those of a transaction, before any wrapper commits.  See admit/foreign.c. */
 extern void (*tm_check_foreign_writes) (List *writes);

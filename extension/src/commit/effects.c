@@ -21,6 +21,7 @@
 #include "catalog/pg_inherits.h"
 #include "executor/executor.h"
 #include "miscadmin.h"
+#include "nodes/nodeFuncs.h"
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
@@ -71,6 +72,12 @@ tm_effects_forget(void)
 	has_effect = outlasts_statement;
 }
 
+List *
+tm_foreign_writes(void)
+{
+	return foreign_writes;
+}
+
 static void
 before_wrappers(XactEvent event, void *arg)
 {
@@ -79,9 +86,10 @@ before_wrappers(XactEvent event, void *arg)
 
 	wrote_foreign = false;
 	foreign_writes = NIL;
+	if (writes != NIL && event == XACT_EVENT_PRE_COMMIT)
+		tm_check_foreign_writes(writes);
 	if (!commits_foreign)
 		return;
-	tm_check_foreign_writes(writes);
 	tm_max_loss_before_write();
 	tm_fence_check(TM_NEED_OPEN);
 	tm_check_reign();
@@ -96,9 +104,7 @@ before_wrappers(XactEvent event, void *arg)
 static void
 note_foreign_write(void)
 {
-	if (!tm_writes().fenced)
-		return;
-	wrote_foreign = true;
+	wrote_foreign |= tm_writes().fenced;
 	UnregisterXactCallback(before_wrappers, NULL);
 	RegisterXactCallback(before_wrappers, NULL);
 }
@@ -113,9 +119,12 @@ note_foreign_table(Oid relid, Oid user)
 
 	note_foreign_write();
 	foreach(cell, foreign_writes)
-		if (((TmForeignWrite *) lfirst(cell))->relid == relid && ((TmForeignWrite *) lfirst(cell))->user == user)
+	{
+		write = lfirst(cell);
+		if (write->relid == relid && write->user == user && !write->settled)
 			return;
-	if (!wrote_foreign || (row = SearchSysCache1(FOREIGNTABLEREL, ObjectIdGetDatum(relid))) == NULL)
+	}
+	if ((row = SearchSysCache1(FOREIGNTABLEREL, ObjectIdGetDatum(relid))) == NULL)
 		return;
 	caller = MemoryContextSwitchTo(TopTransactionContext);
 	write = palloc(sizeof(TmForeignWrite));
@@ -125,8 +134,29 @@ note_foreign_table(Oid relid, Oid user)
 	ReleaseSysCache(row);
 }
 
+static bool
+modifies_directly(PlanState *node, void *target)
+{
+	return node != NULL && ((IsA(node, ForeignScanState) && ((ForeignScanState *) node)->resultRelInfo == target) ||
+							planstate_tree_walker(node, modifies_directly, target));
+}
+
+/* A partition that is pruned as the statement starts stays among its targets, but the wrapper never hears of it. */
+static bool
+was_pruned(ResultRelInfo *target, QueryDesc *query)
+{
+	ListCell   *cell;
+
+	if (!target->ri_usesFdwDirectModify)
+		return false;
+	foreach(cell, query->estate->es_subplanstates)
+		if (modifies_directly(lfirst(cell), target))
+			return false;
+	return !modifies_directly(query->planstate, target);
+}
+
 static void
-note_targets(List *targets, EState *estate)
+note_targets(List *targets, QueryDesc *query)
 {
 	ListCell   *cell;
 
@@ -134,8 +164,8 @@ note_targets(List *targets, EState *estate)
 	{
 		ResultRelInfo *target = lfirst(cell);
 
-		if (target->ri_FdwRoutine != NULL)
-			note_foreign_table(RelationGetRelid(target->ri_RelationDesc), tm_writer_of(target, estate));
+		if (target->ri_FdwRoutine != NULL && !was_pruned(target, query))
+			note_foreign_table(RelationGetRelid(target->ri_RelationDesc), tm_writer_of(target, query->estate));
 	}
 }
 
@@ -143,8 +173,8 @@ static void
 on_executor_finish(QueryDesc *query)
 {
 	(next_executor_finish ? next_executor_finish : standard_ExecutorFinish) (query);
-	note_targets(query->estate->es_opened_result_relations, query->estate);
-	note_targets(query->estate->es_tuple_routing_result_relations, query->estate);
+	note_targets(query->estate->es_opened_result_relations, query);
+	note_targets(query->estate->es_tuple_routing_result_relations, query);
 }
 
 /* The partitions that were not written are not locked, and may be dropped as we look. */

@@ -286,9 +286,14 @@ static PlannedStmt *
 plan(Query *query, const char *text, int options, ParamListInfo parameters)
 {
 	int			sites = 0;
+	PlannedStmt *planned;
 
 	replace_calls((Node *) query, &sites);
-	return (next_planner ? next_planner : standard_planner) (query, text, options, parameters);
+	planned = (next_planner ? next_planner : standard_planner) (query, text, options, parameters);
+
+	/* Another role may lack the rights that a replacement needs. */
+	planned->dependsOnRole |= sites > 0;
+	return planned;
 }
 
 void
