@@ -64,7 +64,7 @@ static void (*const parts[]) (void) = {
 	tm_constants_init,			/* ExecutorStart */
 	tm_lookups_init,			/* fmgr, ExecutorStart, Xact, settings */
 	tm_circular_init,			/* ExecutorStart */
-	tm_foreign_init,			/* settings */
+	tm_foreign_init,			/* ProcessUtility, object_access, Xact, settings */
 
 	/* Schema changes. */
 	tm_capture_init,			/* ProcessUtility, object_access, ExecutorCheckPerms, Xact, SubXact */
