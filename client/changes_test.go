@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"database/sql"
+	"database/sql/driver"
 	"errors"
 	"fmt"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/database"
@@ -65,6 +67,19 @@ func TestAStatementIsPreparedAnewAfterItsColumnChangesType(t *testing.T) {
 }
 
 // The server takes the former type without complaint, so no error shows that the statement is outdated.
+type (
+	account struct{ digits string }
+	cents   int64
+	code    struct{ digits string }
+)
+
+func (a account) Value() (driver.Value, error) { return a.digits, nil }
+func (c cents) Value() (driver.Value, error)   { return float64(c) / 100, nil }
+
+func (c code) TextValue() (pgtype.Text, error) {
+	return pgtype.Text{String: c.digits, Valid: true}, nil
+}
+
 func TestAWidenedColumnGetsTheWholeValue(t *testing.T) {
 	c, servers := startNodes(t, "a")
 	noon := time.Date(2027, 1, 9, 12, 0, 0, 0, time.UTC)
@@ -83,6 +98,10 @@ func TestAWidenedColumnGetsTheWholeValue(t *testing.T) {
 		{"int", "text", "1", "00501", "00501"},
 		{"numeric", "text", "1", "00501", "00501"},
 		{"int", "text", "1", sql.NullString{String: "00501", Valid: true}, "00501"},
+		{"int", "text", "1", account{"00501"}, "00501"},
+		{"int", "text", "1", code{"00501"}, "00501"},
+		{"int", "numeric", 1, cents(1275), "12.75"},
+		{"int[]", "numeric[]", []int{1}, []any{1.5}, "{1.5}"},
 		{"uuid", "text", uuid, strings.ToUpper(uuid), strings.ToUpper(uuid)},
 		{"boolean", "text", "true", "yes", "yes"},
 		{"jsonb", "json", []byte("1"), []byte(`{"b":1,"a":2}`), `{"b":1,"a":2}`},

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"database/sql"
+	"database/sql/driver"
 	"reflect"
 	"regexp"
 
@@ -49,16 +51,36 @@ func mayRound(types []uint32, args []any) bool {
 }
 
 // kindOf looks through pointers, slices, and the types such as sql.NullString and pgtype.Text that pair a value with Valid.
+// What a type does not show may be a string: the result of an application's Value method, or an element of a []any.
 func kindOf(arg any) reflect.Kind {
 	for t := reflect.TypeOf(arg); t != nil; {
 		switch kind := t.Kind(); {
+		case kind == reflect.Interface || hasOwnValue(t):
+			return reflect.String
 		case kind == reflect.Pointer || kind == reflect.Slice:
 			t = t.Elem()
 		case kind == reflect.Struct && t.NumField() == 2 && t.Field(1).Name == "Valid":
-			return t.Field(0).Type.Kind()
+			if t.PkgPath() != sqlPackage {
+				return t.Field(0).Type.Kind()
+			}
+			t = t.Field(0).Type // sql.Null takes any type
 		default:
 			return kind
 		}
 	}
 	return reflect.Invalid
+}
+
+var sqlPackage, pgtypePackage = reflect.TypeFor[sql.NullString]().PkgPath(), reflect.TypeFor[pgtype.Text]().PkgPath()
+
+// hasOwnValue is false for a pointer, which is judged by what it points to.
+func hasOwnValue(t reflect.Type) bool {
+	if t.PkgPath() == sqlPackage || t.PkgPath() == pgtypePackage {
+		return false
+	}
+	switch reflect.Zero(reflect.PointerTo(t)).Interface().(type) {
+	case driver.Valuer, pgtype.TextValuer, pgtype.Float64Valuer, pgtype.NumericValuer:
+		return true
+	}
+	return false
 }
