@@ -93,11 +93,11 @@ const readMembers = `
 	UNION ALL
 	SELECT 'CATALOG DICTIONARY', dictname, coalesce(dictinitoption, '') FROM pg_ts_dict WHERE dictnamespace = 'pg_catalog'::regnamespace
 	UNION ALL
-	SELECT 'SEARCH CONFIGURATION', c.oid::regconfig::text, string_agg(maptokentype || ' ' || mapdict::regdictionary, ',' ORDER BY maptokentype, mapseqno)
+	SELECT 'SEARCH CONFIGURATION', c.oid::regconfig::text, string_agg(maptokentype::text || ' ' || mapdict::regdictionary::text, ',' ORDER BY maptokentype, mapseqno)
 	FROM pg_ts_config c JOIN pg_ts_config_map ON mapcfg = c.oid
 	WHERE cfgnamespace = 'pg_catalog'::regnamespace OR (c.tableoid, c.oid) IN (TABLE members) GROUP BY c.oid
 	UNION ALL
-	SELECT 'KEY TRIGGERS', tgrelid::regclass::text, string_agg(tgfoid::regproc || ' ' || tgenabled::text, ',' ORDER BY tgfoid, tgenabled)
+	SELECT 'KEY TRIGGERS', tgrelid::regclass::text, string_agg(tgfoid::regproc::text || ' ' || tgenabled::text, ',' ORDER BY tgfoid, tgenabled)
 	FROM pg_trigger JOIN pg_constraint k ON k.oid = tgconstraint JOIN pg_namespace n ON n.oid = connamespace
 	WHERE contype = 'f' AND tgenabled <> 'O' AND nspname !~ '^pg_' AND nspname <> ALL ((SELECT excluded_schemas FROM tidemark.node)::name[])
 	GROUP BY tgrelid`
@@ -120,7 +120,7 @@ const describeMembers = `
 	FROM members JOIN pg_operator o ON (o.tableoid, oid) = (classid, objid)
 	UNION ALL
 	SELECT 'EXTENSION OPERATOR FAMILY', (pg_identify_object(classid, objid, 0)).identity, ARRAY(
-		SELECT amopstrategy || ' ' || amopopr::regoperator FROM pg_amop WHERE amopfamily = objid
+		SELECT amopstrategy::text || ' ' || amopopr::regoperator::text FROM pg_amop WHERE amopfamily = objid
 		UNION ALL SELECT (amprocnum, amproclefttype::regtype, amprocrighttype::regtype, amproc)::text FROM pg_amproc WHERE amprocfamily = objid ORDER BY 1)::text
 	FROM members WHERE classid = 'pg_opfamily'::regclass
 	UNION ALL
@@ -138,7 +138,7 @@ const describeMembers = `
 		ARRAY(SELECT inhparent::regclass FROM pg_inherits WHERE inhrelid = c.oid ORDER BY inhseqno))::text
 	FROM members JOIN pg_class c ON (c.tableoid, c.oid) = (classid, objid) WHERE relkind IN ('r', 'p', 'f')
 	UNION ALL
-	SELECT 'EXTENSION CAST', castsource::regtype || ' to ' || casttarget::regtype, (castfunc::regprocedure, castcontext, castmethod)::text
+	SELECT 'EXTENSION CAST', castsource::regtype::text || ' to ' || casttarget::regtype::text, (castfunc::regprocedure, castcontext, castmethod)::text
 	FROM members JOIN pg_cast c ON (c.tableoid, oid) = (classid, objid)
 	UNION ALL
 	SELECT 'EXTENSION WRAPPER', fdwname, (fdwhandler::regproc, fdwvalidator::regproc, fdwoptions)::text

@@ -31,6 +31,30 @@ func TestTheOrderInWhichTablesWereMadeIsNoDifference(t *testing.T) {
 	}
 }
 
+func TestImplicitCastsToTextDoNotStopAComparison(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	server.Exec(`CREATE EXTENSION citext; CREATE EXTENSION btree_gin`)
+	server.Exec(`SELECT tidemark.enrol('d', 'c', 'n', 'standby', 1, 'shard_*', '{}')`)
+	take := func() inventory {
+		found, err := takeInventory(t.Context(), config.Server{Name: "s", Conninfo: server.Conninfo(pgserver.Superuser)}, nil)
+		pgtest.Must(t, err)
+		return found
+	}
+	before := take()
+	for _, from := range []string{"int", "smallint", "regproc", "regtype", "regoperator", "regdictionary"} {
+		server.Exec(`SET tidemark.internal = on; CREATE CAST (` + from + ` AS text) WITH INOUT AS IMPLICIT`)
+	}
+	after := take()
+	for o, digest := range before.digests {
+		if after.digests[o] != digest {
+			t.Errorf("the casts change the description of %v", o)
+		}
+	}
+	_, err := server.Connect(pgserver.Superuser).Exec(t.Context(), readScripted, []string{"citext"})
+	pgtest.Must(t, err)
+}
+
 // In step 1 of an upgrade the twin's agent may still be of format 2. These are the texts that it hashes.
 func TestObjectsAreDescribedAsByTheFormerReleaseUntilTheUpdate(t *testing.T) {
 	t.Parallel()

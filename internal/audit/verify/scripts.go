@@ -29,7 +29,7 @@ const readScripted = `
 		SELECT classid, objid FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
 		WHERE refclassid = e.tableoid AND deptype = 'e' AND extname = ANY ($1) AND NOT ` + initcopy.ImpliedMember + `)` + describeMembers + `
 	UNION ALL
-	SELECT 'EXTENSION SEARCH CONFIGURATION', objid::regconfig::text, string_agg(maptokentype || ' ' || mapdict::regdictionary, ',' ORDER BY maptokentype, mapseqno)
+	SELECT 'EXTENSION SEARCH CONFIGURATION', objid::regconfig::text, string_agg(maptokentype::text || ' ' || mapdict::regdictionary::text, ',' ORDER BY maptokentype, mapseqno)
 	FROM members JOIN pg_ts_config_map ON ('pg_ts_config'::regclass, mapcfg) = (classid, objid) GROUP BY objid`
 
 // extension has its schema and version quoted for SQL.
