@@ -839,3 +839,8 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [T9701: the random faults added a node while `max_loss` was in use](bugs/T9701-random-faults-added-a-node-unsuspended.md)
 - [T9801: a dump of the standby has stale sequences](bugs/T9801-a-dump-of-the-standby-has-stale-sequences.md)
 - [T9502: a copy renames a column that a view defines for a function](bugs/T9502-a-copy-renames-a-defined-column.md)
+- [T9941: a view over a subquery with no columns stopped every copy and restore](bugs/T9941-a-view-of-a-row-with-no-fields.md)
+- [T9942: a copy gave a second parent's default the later cast](bugs/T9942-a-second-parents-default-gets-the-later-cast.md)
+- [T9943: a restore from 15 into 18 swapped the JSON keys of two subqueries](bugs/T9943-a-restore-into-18-swaps-json-keys.md)
+- [T9944: an implicit cast from int to text stopped `verify --schemas`](bugs/T9944-an-implicit-cast-stops-verify.md)
+- [T9945: `Commit` narrowed a `driver.Valuer` after a migration](bugs/T9945-commit-narrows-a-valuer.md)

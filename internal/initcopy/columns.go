@@ -173,8 +173,14 @@ func reconcileParents(ctx context.Context, q database.Querier, dump *script) err
 		step := dump.of[table]
 		// A default that is a step of its own is not there yet, and what it needs may not be either.
 		setLater := slices.Index(dump.steps, dump.of[parentDefault]) > slices.Index(dump.steps, step)
-		if step != nil && !setLater {
-			step.Sql = before + "\n" + step.Sql + "\n" + after
+		if step == nil || setLater {
+			return nil
+		}
+		step.Sql = before + "\n" + step.Sql
+		if parentDefault.oid == 0 {
+			step.Sql += "\n" + after
+		} else {
+			dump.droppedDefaults = append(dump.droppedDefaults, droppedDefault{parentDefault, step, after})
 		}
 		return nil
 	})

@@ -18,6 +18,7 @@ import (
 //
 // The two queries need not have the same nodes, as in a restore into another version. So a list of names is found by its item's alias, and by its
 // place among the lists with that alias. It is replaced only if there are as many of those as on the primary, and it is as long.
+// Another version may have the parts of a GROUP BY or a MERGE in another order. There a list is replaced only if no other has its alias.
 
 // storedFields is about one column of the catalog, for one object. Type, Names and Arguments are as pg_get_object_address takes them.
 type storedFields struct {
@@ -25,6 +26,8 @@ type storedFields struct {
 	Names     []string `json:"names"`
 	Arguments []string `json:"arguments"`
 	Column    string   `json:"column"`
+	// Major is the version of PostgreSQL that the tree was read from.
+	Major int `json:"major"`
 	// Lists has one for each ROW() of no named type and for each item in FROM that is no table, in the order of the tree's text.
 	Lists []fieldList `json:"lists"`
 }
@@ -36,7 +39,7 @@ type fieldList struct {
 }
 
 const queriesWithRows = `
-	SELECT class, oid, view, a.*, field, tree FROM (
+	SELECT class, oid, view, a.*, field, current_setting('server_version_num')::int / 10000, tree FROM (
 		SELECT tableoid, oid, ev_class, 'ev_action', ev_action::text FROM pg_rewrite
 		UNION ALL SELECT tableoid, oid, ev_class, 'ev_qual', ev_qual::text FROM pg_rewrite
 		UNION ALL SELECT tableoid, oid, 0, 'polqual', polqual::text FROM pg_policy
@@ -55,7 +58,7 @@ func keepFieldNames(ctx context.Context, q database.Querier, dump *script) error
 	rows, _ := q.Query(ctx, queriesWithRows)
 	queries, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (s query, err error) {
 		s.view.class = pgClass
-		return s, row.Scan(&s.part.class, &s.part.oid, &s.view.oid, &s.Type, &s.Names, &s.Arguments, &s.Column, &s.text)
+		return s, row.Scan(&s.part.class, &s.part.oid, &s.view.oid, &s.Type, &s.Names, &s.Arguments, &s.Column, &s.Major, &s.text)
 	})
 	if err != nil {
 		return err
@@ -107,7 +110,7 @@ func fieldLists(node tree, whole []fromItem) (lists []fieldList) {
 	return lists
 }
 
-// renamedFields gives the text of the tree $1 with the lists in $2. In that text a backslash quotes each space and bracket of a name, so no name can
+// renamedFields gives the text of the tree $1 with the lists in $2, which are from version $3. In that text a backslash quotes each space and bracket of a name, so no name can
 // pass for a label. PostgreSQL keeps two equal aliases apart by a number, and may cut a long one for that.
 const renamedFields = `
 	WITH parts AS (
@@ -128,7 +131,8 @@ const renamedFields = `
 		SELECT *, row_number() OVER (alike ORDER BY n) AS place, count(*) OVER alike AS total
 		FROM lists, left(regexp_replace(alias, '(_\d+)+$', ''), 14) stem WINDOW alike AS (PARTITION BY wanted, stem)
 	), changes AS (
-		SELECT here.n, there.names FROM placed here JOIN placed there USING (stem, place, total, count) WHERE there.wanted AND NOT here.wanted)
+		SELECT here.n, there.names FROM placed here JOIN placed there USING (stem, place, total, count) WHERE there.wanted AND NOT here.wanted
+		AND (total = 1 OR $3 = current_setting('server_version_num')::int / 10000 OR $1 !~ ' :(groupClause|mergeActionList) \('))
 	SELECT string_agg(coalesce(c.names || substr(part, length(p.names) + 1), part), ' :colnames (' ORDER BY n) FROM parts p LEFT JOIN changes c USING (n)`
 
 // storeFields lends itself a cast, since pg_node_tree takes no input. A table's rules and policies are read again once its row has changed.
@@ -141,7 +145,7 @@ const storeFields = `DO $do$
 	BEGIN
 		SELECT * INTO object FROM jsonb_to_record(note) n (type text, names text[], arguments text[]), pg_get_object_address(type, names, coalesce(arguments, '{}'));
 		EXECUTE format('SELECT %I FROM %s WHERE oid = $1', note ->> 'column', object.classid::regclass) INTO stored USING object.objid;
-		EXECUTE $query$` + renamedFields + `$query$ INTO renamed USING stored, note -> 'lists';
+		EXECUTE $query$` + renamedFields + `$query$ INTO renamed USING stored, note -> 'lists', (note ->> 'major')::int;
 		IF renamed <> stored THEN
 			INSERT INTO pg_cast (oid, castsource, casttarget, castmethod, castcontext, castfunc) VALUES (1, 'text'::regtype, 'pg_node_tree'::regtype, 'b', 'e', 0);
 			EXECUTE format('UPDATE %s SET %I = $2::pg_node_tree WHERE oid = $1', object.classid::regclass, note ->> 'column') USING object.objid, renamed;

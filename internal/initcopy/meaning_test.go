@@ -160,6 +160,19 @@ func TestACopyGivesEachCheckAndDefaultTheCastOfItsDay(t *testing.T) {
 	w.mustBeEqual()
 }
 
+func TestACopyKeepsTheCastInTheDefaultOfASecondParent(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app`, `SET ROLE app;
+		CREATE TYPE state AS ENUM ('new'); CREATE TABLE a (t text DEFAULT 'new'::state::text);
+		CREATE TABLE b (LIKE a INCLUDING DEFAULTS); CREATE TABLE c (LIKE a INCLUDING DEFAULTS); CREATE TABLE d (t text DEFAULT 'plain');
+		CREATE TABLE child (t text DEFAULT 'new'::state::text, u text DEFAULT 'new'::state::text) INHERITS (a, b, d);
+		CREATE TABLE bare () INHERITS (a, c);
+		CREATE FUNCTION label(state) RETURNS text IMMUTABLE RETURN 'other'; CREATE CAST (state AS text) WITH FUNCTION label`)
+	w.finish()
+	w.mustMeanTheSame(`SELECT array_agg((adrelid::regclass, adnum, pg_get_expr(adbin, adrelid), adbin::text LIKE '%COERCEVIAIO%')::text ORDER BY relname, adnum)
+		FROM pg_attrdef JOIN pg_class c ON c.oid = adrelid WHERE relnamespace = 'public'::regnamespace`)
+}
+
 func TestACopyIsNotConfusedByALaterImplicitCast(t *testing.T) {
 	t.Parallel()
 	w := startTwins(t, `

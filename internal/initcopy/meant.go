@@ -67,10 +67,14 @@ const rivalsOfCalls = `
 // keepMeanings reads from the catalog what the expressions of each step mean, and adds a note to a step whose text cannot say it.
 func keepMeanings(ctx context.Context, q database.Querier, dump *script) (err error) {
 	all := map[*wire.CopyStep][]expression{}
+	defaults := map[address][]tree{}
 	var part, whole address
 	var text string
 	rows, _ := q.Query(ctx, doubtfulTrees)
 	if _, err := pgx.ForEachRow(rows, []any{&part.class, &part.oid, &whole.class, &whole.oid, &text}, func() error {
+		if part.class == pgAttrdef {
+			defaults[part], _ = parseTrees(text)
+		}
 		// With no step, it is not dumped: it is in an excluded schema, or an extension's script or a parent's trigger makes it.
 		if step := cmp.Or(dump.of[part], dump.of[whole]); step != nil {
 			trees, _ := parseTrees(text)
@@ -91,6 +95,18 @@ func keepMeanings(ctx context.Context, q database.Querier, dump *script) (err er
 		if step.Sql, err = r.amended(ctx, step, expressions); err != nil {
 			return err
 		}
+	}
+	for _, d := range dump.droppedDefaults {
+		set := &wire.CopyStep{Kind: d.by.Kind, Sql: d.sql}
+		keepExpressions([]*wire.CopyStep{set})
+		noted, err := r.withNote(ctx, piece{sql: set.Sql, trees: defaults[d.of]})
+		if err != nil {
+			return err
+		}
+		if noted != set.Sql {
+			d.by.Sql += "\n" + noteStart + "{}" // or its note would be about the child too
+		}
+		d.by.Sql += "\n" + noted
 	}
 	return nil
 }

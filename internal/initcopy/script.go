@@ -15,6 +15,15 @@ type script struct {
 	steps []*wire.CopyStep
 	// of finds the step that creates an object. Its name would not, since a heading neither quotes names nor keeps their line breaks.
 	of map[address]*wire.CopyStep
+	// droppedDefaults are set again by keepMeanings, each with a note of its own.
+	droppedDefaults []droppedDefault
+}
+
+// droppedDefault is a parent's default that the step of a child drops, with the statement that puts it back.
+type droppedDefault struct {
+	of  address
+	by  *wire.CopyStep
+	sql string
 }
 
 // address is an object's catalog and its OID, on the server that is dumped.
@@ -71,7 +80,7 @@ func splitScript(text string, odd oddNames) (*script, error) {
 		}
 	}
 	finish()
-	return &script{steps, of}, nil
+	return &script{steps: steps, of: of}, nil
 }
 
 // tokenLength measures the comment, quotation, word or single byte that s starts with. It is -1 if that has no end.
