@@ -843,7 +843,6 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [T9203: `remove` before the rejoin gave up the list of lost writes unasked](bugs/T9203-a-removal-before-the-rejoin.md)
 - [T9204: `remove` did not wait for the base snapshot after a change by hand](bugs/T9204-a-removal-after-a-change-by-hand.md)
 - [T9205: an unfinished `remove` could not be repeated after a leader had moved](bugs/T9205-a-removal-after-a-leader-has-moved.md)
-- [T9701: the random faults added a node while `max_loss` was in use](bugs/T9701-random-faults-added-a-node-unsuspended.md)
 - [T9801: a dump of the standby has stale sequences](bugs/T9801-a-dump-of-the-standby-has-stale-sequences.md)
 - [T9502: a copy renames a column that a view defines for a function](bugs/T9502-a-copy-renames-a-defined-column.md)
 - [T9941: a view over a subquery with no columns stopped every copy and restore](bugs/T9941-a-view-of-a-row-with-no-fields.md)
