@@ -22,6 +22,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/internal/sealing"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -180,7 +181,7 @@ func (t *baseTaker) describeByDump(ctx context.Context, earliest fleet.Timestamp
 			return err
 		}
 	}
-	schema, err := initcopy.Describe(ctx, t.server)
+	dump, err := schema.Describe(ctx, t.server)
 	if err != nil {
 		return err
 	}
@@ -191,11 +192,11 @@ func (t *baseTaker) describeByDump(ctx context.Context, earliest fleet.Timestamp
 		} else if after != before {
 			return problem.New(problem.Superseded, "the schema changed while it was dumped").WithHint("It is tried again by itself.")
 		}
-		if err := t.settleOn(ctx, tx, before, schema); err != nil {
+		if err := t.settleOn(ctx, tx, before, dump); err != nil {
 			return err
 		}
-		addDefinitions(schema, t.contents)
-		return t.seal(ctx, tx, schema)
+		addDefinitions(dump, t.contents)
+		return t.seal(ctx, tx, dump)
 	})
 }
 
@@ -309,16 +310,16 @@ func (t *baseTaker) readBooks(ctx context.Context, tx database.Querier, point fl
 }
 
 // seal keeps a dump's secrets from the auditors who read the archive.
-func (t *baseTaker) seal(ctx context.Context, tx database.Querier, schema *wire.CopySchema) error {
+func (t *baseTaker) seal(ctx context.Context, tx database.Querier, dump *wire.CopySchema) error {
 	keys, err := identity.NodeKeys(t.config, t.server)
 	if err != nil {
 		return err
 	}
-	open, err := initcopy.OpenForms(ctx, tx, schema.Steps)
+	open, err := schema.OpenForms(ctx, tx, dump.Steps)
 	if err != nil {
 		return err
 	}
-	return archive.SealSchema(schema, open, keys)
+	return archive.SealSchema(dump, open, keys)
 }
 
 // storeRows reads the tables in rounds. One that a schema change disturbs is left for the next round, with those that shared its scan.

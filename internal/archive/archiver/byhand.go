@@ -10,7 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
-	"github.com/tidemark-db/tidemark/internal/initcopy"
+	"github.com/tidemark-db/tidemark/internal/schema"
 )
 
 // An operator may change the schema by hand, as when a statement has failed on the standby. No history has that change, so a restore
@@ -84,11 +84,11 @@ func (a *Archiver) KeepHandChanges(ctx context.Context, q database.Querier, hasF
 	if fresh.u, err = lastSchemaChange(ctx, q, last.U); err != nil {
 		return err
 	}
-	schema, err := initcopy.Describe(ctx, a.server)
+	dump, err := schema.Describe(ctx, a.server)
 	if err != nil {
 		return err
 	}
-	if err := a.storeDump(ctx, q, fresh, schema); err != nil || needless == nil || needless.u == fresh.u {
+	if err := a.storeDump(ctx, q, fresh, dump); err != nil || needless == nil || needless.u == fresh.u {
 		return err
 	}
 	return forgetDump(ctx, q, *needless)

@@ -20,6 +20,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/internal/sealing"
 )
 
@@ -106,7 +107,7 @@ type node struct {
 	drill         *drill
 	replacesDrill bool
 	// rehearsal is set if conn is inside its transaction, and is the only worker.
-	rehearsal *initcopy.Rehearsal
+	rehearsal *schema.Rehearsal
 
 	mu       sync.Mutex
 	progress Progress
@@ -250,7 +251,7 @@ func (n *node) createSchema(ctx context.Context) error {
 
 // needsWholeSchema reports whether the indexes must be created before the rows. See createSchema.
 func (n *node) needsWholeSchema() bool {
-	return len(n.SchemaChanges) > 0 || n.shard != "" || initcopy.RowsMayConflict(n.Manifest.Schema) || n.mayLackSetting()
+	return len(n.SchemaChanges) > 0 || n.shard != "" || schema.RowsMayConflict(n.Manifest.Schema) || n.mayLackSetting()
 }
 
 // replay runs one of the itinerary's schema changes, and notes that it has.

@@ -14,8 +14,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -85,7 +85,7 @@ const readSQLUsers = `
 const readMembers = `
 	WITH portable AS (SELECT $2::bool), members AS (
 		SELECT classid, objid FROM pg_depend JOIN pg_extension e ON e.oid = refobjid JOIN pg_namespace n ON n.oid = extnamespace
-		WHERE refclassid = e.tableoid AND deptype = 'e' AND NOT ` + initcopy.LocalExtension + ` AND NOT ($2 AND ` + initcopy.ImpliedMember + `))` + describeMembers + `
+		WHERE refclassid = e.tableoid AND deptype = 'e' AND NOT ` + schema.LocalExtension + ` AND NOT ($2 AND ` + schema.ImpliedMember + `))` + describeMembers + `
 	UNION ALL
 	SELECT 'CATALOG FUNCTION', oid::regprocedure::text, pg_get_functiondef(oid) FROM pg_proc p
 	WHERE pronamespace = 'pg_catalog'::regnamespace AND oid >= 16384 AND prokind <> 'a'
@@ -235,7 +235,7 @@ func readInventory(ctx context.Context, server config.Server, conn *pgx.Conn, ow
 		for name, version := range versions {
 			texts[object{kind: kindKeyCollation, name: name}] = []string{version}
 		}
-		steps, err := initcopy.PlainDump(ctx, server, tx, export, dumpPurpose)
+		steps, err := schema.PlainDump(ctx, server, tx, export, dumpPurpose)
 		for _, step := range steps {
 			o := objectOf(step)
 			if comparable := comparableTexts(step, quotedRoles); len(comparable) > 0 {
@@ -269,12 +269,12 @@ func comparableTexts(step *wire.CopyStep, quotedOwnRoles []string) []string {
 	switch {
 	case step.Kind == "DEFAULT" && strings.HasSuffix(strings.TrimSpace(step.Sql), " SET DEFAULT NULL;"):
 		return nil
-	case step.Kind == initcopy.KindTraits:
+	case step.Kind == schema.KindTraits:
 		return []string{step.Sql}
 	case step.Kind == "TABLE" || step.Kind == "FOREIGN TABLE":
-		return []string{initcopy.Canonical(noDefault.ReplaceAllString(step.Sql, "$1$2"))}
+		return []string{schema.Canonical(noDefault.ReplaceAllString(step.Sql, "$1$2"))}
 	case step.Kind != "ACL" && step.Kind != "DEFAULT ACL":
-		return []string{initcopy.Canonical(step.Sql)}
+		return []string{schema.Canonical(step.Sql)}
 	}
 	// Privileges are listed in the order in which they were granted, which a copy does not keep.
 	return slices.DeleteFunc(strings.Split(step.Sql, "\n"), func(line string) bool {

@@ -1,0 +1,6 @@
+// Package schema moves a database's schema from one server to another, for a copy, a refill or a restore.
+//
+// Dump runs pg_dump, splits its script into steps, and amends those that would not rebuild their object as it is. Describe adds
+// the roles. A Loader drops the replicated schemas of the target, stores the steps there, and runs them: first as far as the last
+// table, and the rest once the rows are in.
+package schema
