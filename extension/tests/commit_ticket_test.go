@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/lab/pgserver"
-	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
 // commitIsNamed asks whether the decision of tidemark:n0:a names the part that is prepared on the same server, and no other.
@@ -90,16 +89,6 @@ func TestATicketDecidesOnlyOnceEvenAfterItsDecisionIsDropped(t *testing.T) {
 	s.Boot()
 	s.Exec(fmt.Sprintf(commitGrant, 1, 600_000))
 	commitExpect(t, s.Connect("app"), decide, "40001", `SELECT count(*) FROM t`, "1")
-}
-
-func TestAnUpdateKeepsTheIdentifiersThatWereDecidedOrRefused(t *testing.T) {
-	s := pgtest.Start(t)
-	offerReleasedScript(t, s)
-	admin := s.Connect("postgres")
-	commitExpect(t, admin, `SET tidemark.internal = on`, "", `DROP EXTENSION tidemark`, "", `CREATE EXTENSION tidemark VERSION '1.0'`, "",
-		`INSERT INTO tidemark.decisions VALUES ('tidemark:n0:a', 7, 5, '{app}', 7, 1, 1), ('tidemark:n0:b', NULL, NULL, NULL, NULL, NULL, NULL)`, "",
-		`ALTER EXTENSION tidemark UPDATE`, "",
-		`SELECT string_agg(d::text, ' ' ORDER BY gid) FROM tidemark.decisions d`, "(tidemark:n0:a,7,7,) (tidemark:n0:b,,,)")
 }
 
 func TestASpentTicketIsRefusedWhileFurtherDecisionsAreDropped(t *testing.T) {

@@ -148,8 +148,8 @@ func (k *checker) address(owner, address string) {
 
 func (c *Config) check() error {
 	k := checker{seen: map[string]bool{}}
-	k.require(c.Format == 0 || c.Format == release.FormerFormat || c.Format == release.Format,
-		"format must be 0, %d or %d, not %d", release.FormerFormat, release.Format, c.Format)
+	k.require(c.Format == 0 || c.Format >= release.FileFormat && c.Format <= release.Format,
+		"format must be 0, or from %d to %d, not %d", release.FileFormat, release.Format, c.Format)
 	k.name("deployment", c.Deployment)
 	k.require(c.Interval >= time.Millisecond && c.Interval <= 10*time.Second && c.Interval%time.Millisecond == 0,
 		"interval must be whole milliseconds from 1ms to 10s, not %v", c.Interval)

@@ -14,11 +14,8 @@ type HandChanges struct {
 	Ever bool
 }
 
-// ReadHandChanges gives none until the extension has been updated to 3.0.
+// ReadHandChanges reads them.
 func ReadHandChanges(ctx context.Context, q database.Querier) (h HandChanges, err error) {
-	if updated, err := database.Updated(ctx, q); err != nil || !updated {
-		return h, err
-	}
 	err = q.QueryRow(ctx, `SELECT array_agg(DISTINCT made_by ORDER BY made_by) FILTER (WHERE NOT archived), count(*) > 0 FROM tidemark.hand_changes`).
 		Scan(&h.Pending, &h.Ever)
 	return h, err

@@ -176,19 +176,15 @@ func finishAbandonedDetaches(ctx context.Context, conn *pgx.Conn) error {
 }
 
 // describe exports the snapshot. Under it, it reads the tables that are to be set aside, and then the schema.
-func (s *snapshot) describe(ctx context.Context, server config.Server, folder string) error {
+func (s *snapshot) describe(ctx context.Context, server config.Server, folder string) (err error) {
 	if _, err := s.holder.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL lock_timeout = `+schema.LockPatience); err != nil {
 		return err
 	}
 	var detaching []string
 	dump := s.plan.Schema
-	updated, err := database.Updated(ctx, s.holder)
-	if err != nil {
-		return err
-	}
 	if err := s.holder.QueryRow(ctx, `
 		SELECT pg_export_snapshot(), pg_current_snapshot()::text, to_regnamespace('public') IS NOT NULL,
-		       ARRAY(SELECT inhrelid::regclass::text FROM pg_inherits WHERE inhdetachpending LIMIT 5), (`+schema.ReadRoles+`)`, updated).
+		       ARRAY(SELECT inhrelid::regclass::text FROM pg_inherits WHERE inhdetachpending LIMIT 5), (`+schema.ReadRoles+`)`).
 		Scan(&s.export, &s.plan.Snapshot, &dump.HasPublic, &detaching, &dump.Roles); err != nil {
 		return err
 	}

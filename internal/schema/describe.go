@@ -22,11 +22,7 @@ func Describe(ctx context.Context, server config.Server) (*wire.CopySchema, erro
 	schema := &wire.CopySchema{}
 	return schema, pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(tx pgx.Tx) (err error) {
 		var export string
-		updated, err := database.Updated(ctx, tx)
-		if err != nil {
-			return err
-		}
-		if err := tx.QueryRow(ctx, `SELECT pg_export_snapshot(), to_regnamespace('public') IS NOT NULL, (`+ReadRoles+`)`, updated).
+		if err := tx.QueryRow(ctx, `SELECT pg_export_snapshot(), to_regnamespace('public') IS NOT NULL, (`+ReadRoles+`)`).
 			Scan(&export, &schema.HasPublic, &schema.Roles); err != nil {
 			return err
 		}

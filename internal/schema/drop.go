@@ -27,10 +27,7 @@ func (l *Loader) DropSchemas(ctx context.Context, wantPublic bool) error {
 }
 
 // RetirePublications stops the subscribers of the tables that are about to be replaced. They would miss rows, or get them twice.
-// The catalog of 2.0 has no way to do that.
-const RetirePublications = `DO $$ BEGIN IF to_regproc('tidemark.retire_publications') IS NOT NULL THEN
-	PERFORM tidemark.retire_publications(ARRAY(SELECT relid::oid FROM tidemark.tables));
-END IF; END $$`
+const RetirePublications = `SELECT tidemark.retire_publications(ARRAY(SELECT relid::oid FROM tidemark.tables))`
 
 // dropScript gives the statements of DropSchemas, unless they would destroy local data.
 func dropScript(ctx context.Context, q database.Querier, wantPublic bool) ([]string, error) {

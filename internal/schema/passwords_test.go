@@ -13,7 +13,7 @@ func TestTheTwinIsNotToldThePasswordsThatCommandThePrimary(t *testing.T) {
 	var told string
 	pgtest.Must(t, s.Connect("tidemark").QueryRow(t.Context(), `
 		SELECT string_agg(role ->> 'rolname', ' ') FROM jsonb_array_elements((`+ReadRoles+`)::jsonb -> 'roles') role
-		WHERE role ->> 'rolpassword' IS NOT NULL`, true).Scan(&told))
+		WHERE role ->> 'rolpassword' IS NOT NULL`).Scan(&told))
 	if told != "app" {
 		t.Errorf("it is told the passwords of %s", told)
 	}

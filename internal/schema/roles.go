@@ -15,9 +15,9 @@ import (
 // The twin's key is enough to ask for this, so the passwords with which Tidemark commands the server are left out.
 //
 // pg_dump also leaves out who may use the language sql, whose OID is 14. That, the memberships among PostgreSQL's own roles and the
-// grantors of privileges are new in format 3, and are given only if $1 is true. A copy that is not told of them leaves them as they are.
+// grantors of privileges are missing in archives from before format 3. A copy that is not told of them leaves them as they are.
 const ReadRoles = `
-	SELECT (jsonb_build_object(
+	SELECT jsonb_build_object(
 		'roles', ARRAY(SELECT to_jsonb(r) - 'oid' - CASE WHEN oid = 10 OR rolname IN (session_user, 'tidemark_lease') THEN 'rolpassword' ELSE '' END
 		                      || jsonb_build_object('rolvaliduntil', rolvaliduntil AT TIME ZONE 'UTC', 'comment', shobj_description(oid, 'pg_authid'))
 		               FROM pg_authid r WHERE rolname !~ '^pg_' ORDER BY rolname),
@@ -33,20 +33,19 @@ const ReadRoles = `
 		'owner', pg_get_userbyid(datdba),
 		'comment', shobj_description(d.oid, 'pg_database'),
 		'grants', ARRAY(SELECT jsonb_build_object('role', r.rolname, 'privilege', privilege_type, 'grantable', is_grantable)
-		                       || CASE WHEN $1 AND grantor <> datdba THEN jsonb_build_object('grantor', pg_get_userbyid(grantor)) ELSE '{}' END
+		                       || CASE WHEN grantor <> datdba THEN jsonb_build_object('grantor', pg_get_userbyid(grantor)) ELSE '{}' END
 		                FROM aclexplode(coalesce(datacl, acldefault('d', datdba))) LEFT JOIN pg_authid r ON r.oid = grantee ORDER BY 1),
 		'parameters', ARRAY(SELECT jsonb_build_object('name', parname, 'role', r.rolname, 'privilege', privilege_type, 'grantable', is_grantable)
-		                           || CASE WHEN $1 AND grantor <> 10 THEN jsonb_build_object('grantor', pg_get_userbyid(grantor)) ELSE '{}' END
+		                           || CASE WHEN grantor <> 10 THEN jsonb_build_object('grantor', pg_get_userbyid(grantor)) ELSE '{}' END
 		                    FROM pg_parameter_acl, aclexplode(paracl) LEFT JOIN pg_authid r ON r.oid = grantee
-		                    WHERE grantee <> 10 ORDER BY 1)
-	) || CASE WHEN $1 THEN jsonb_build_object(
+		                    WHERE grantee <> 10 ORDER BY 1),
 		'sql_users', ARRAY(SELECT jsonb_build_object('role', r.rolname, 'privilege', privilege_type, 'grantable', is_grantable,
 		                                             'grantor', pg_get_userbyid(nullif(grantor, lanowner)))
 		                   FROM pg_language l, aclexplode(coalesce(lanacl, acldefault('l', lanowner))) LEFT JOIN pg_authid r ON r.oid = grantee
 		                   WHERE l.oid = 14 AND grantee <> 10 ORDER BY 1),
 		'built_in_members', ARRAY(SELECT jsonb_build_object('role', pg_get_userbyid(roleid), 'member', pg_get_userbyid(member))
 		                          FROM pg_auth_members WHERE pg_get_userbyid(member) ~ '^pg_' AND pg_get_userbyid(roleid) ~ '^pg_' ORDER BY 1)
-	) ELSE '{}' END)::text
+	)::text
 	FROM pg_database d WHERE datname = current_database()`
 
 // adoptRoles ends the claim of this server to a role that the primary has too, such as an application's. The roles that

@@ -41,7 +41,7 @@ func TestWritesGoOnThroughARollingUpgrade(t *testing.T) {
 	for _, replicas := range []string{"0", "1"} {
 		t.Run(replicas+"_replicas", func(t *testing.T) {
 			t.Parallel()
-			s := startRelease(t, format2Commit, "--replicas", replicas)
+			s := startFormer(t, "--replicas", replicas)
 			l := s.use("east", "west")
 			primary, standby, steps := "east", "west", 0
 			pgtest.Must(t, s.lab.Upgrade(t.Context(), rig.Options{BinDir: s.present, Progress: func(step string) {
@@ -60,7 +60,7 @@ func TestWritesGoOnThroughARollingUpgrade(t *testing.T) {
 			if steps < 20 {
 				t.Errorf("the upgrade had only %d steps", steps)
 			}
-			s.expectExtension("3.0")
+			s.expectExtension("4.0")
 			l.switched = true
 			s.checkUpgraded(l)
 		})
@@ -69,7 +69,7 @@ func TestWritesGoOnThroughARollingUpgrade(t *testing.T) {
 
 func TestTheFormatRisesOnlyOnceEverythingRunsThisRelease(t *testing.T) {
 	t.Parallel()
-	s := startRelease(t, format2Commit, "--nodes", "1")
+	s := startFormer(t, "--nodes", "1")
 	stale := filepath.Join(t.TempDir(), "stale.yaml")
 	text, err := os.ReadFile(s.lab.ConfigPath())
 	pgtest.Must(t, err)
@@ -77,7 +77,7 @@ func TestTheFormatRisesOnlyOnceEverythingRunsThisRelease(t *testing.T) {
 
 	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), `etcd member "witness" has not been restarted`)
 	s.upgradeUntil("restarting agent:east-n0-a")
-	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), `the agent of "east-n0-a" runs `+format2Commit)
+	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), `the agent of "east-n0-a" runs `+format3Commit)
 	s.upgradeUntil("restarting PostgreSQL in east")
 	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), `server "east-n0-a" has not loaded`)
 	s.upgradeUntil("finishing the upgrade")
@@ -85,33 +85,33 @@ func TestTheFormatRisesOnlyOnceEverythingRunsThisRelease(t *testing.T) {
 	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), `coordinator "west-c1" does not answer`)
 	pgtest.Must(t, s.lab.Start(t.Context(), "coordinator:west-c1"))
 	pgtest.Eventually(t, "a dry run passes", func() bool { return s.tidemark(s.present, "upgrade", "--dry-run").Run() == nil })
-	s.expectExtension("2.0")
+	s.expectExtension("3.0")
 	s.must(s.tidemark(s.former, "points", "--last", "1"))
 
 	s.must(s.labTool(s.present, "upgrade"))
-	s.expectExtension("3.0")
+	s.expectExtension("4.0")
 	for _, args := range [][]string{{"switchover", "--to", "west", "--yes"}, {"failover", "--to", "west", "--yes"}, {"rebuild", "--yes"}} {
-		s.refuses(s.command(s.former, "tidemark", append([]string{"-c", stale}, args...)...), "It has format 3")
+		s.refuses(s.command(s.former, "tidemark", append([]string{"-c", stale}, args...)...), "It has format 4")
 	}
-	s.refuses(s.tidemark(s.former, "witness", "--name", "witness"), "It has format 3")
+	s.refuses(s.tidemark(s.former, "witness", "--name", "witness"), "It has format 4")
 	s.awaitWrites("east")
 
 	t.Log("a rebuild of etcd keeps the format")
 	for _, leader := range append(s.lab.Leaders("east"), s.lab.Leaders("west")...) {
 		pgtest.Eventually(t, leader.Name+" has pinned the raised record", func() bool {
-			pinned, _ := trial.Ask[bool](t.Context(), leader.AdminConninfo, `SELECT pins::text ~ 'format"+: ?3' FROM tidemark.pins`)
+			pinned, _ := trial.Ask[bool](t.Context(), leader.AdminConninfo, `SELECT pins::text ~ 'format"+: ?4' FROM tidemark.pins`)
 			return pinned
 		})
 	}
 	s.must(s.labTool(s.present, "fault", "lose-etcd"))
 	s.must(s.tidemark(s.present, "rebuild", "--yes"))
-	s.refuses(s.command(s.former, "tidemark", "-c", stale, "switchover", "--to", "west", "--yes"), "It has format 3")
+	s.refuses(s.command(s.former, "tidemark", "-c", stale, "switchover", "--to", "west", "--yes"), "It has format 4")
 }
 
 // The primary is lost when only the standby's servers have the new library. It rejoins with the old one.
 func TestAFailoverInTheMiddleOfARollingUpgrade(t *testing.T) {
 	t.Parallel()
-	s := startRelease(t, format2Commit)
+	s := startFormer(t)
 	l := s.use("east", "west")
 	s.upgradeUntil("switching over to west")
 	l.awaitLoad()
@@ -126,6 +126,6 @@ func TestAFailoverInTheMiddleOfARollingUpgrade(t *testing.T) {
 	s.must(s.tidemark(s.present, "rejoin", "--yes", "--lost-writes", filepath.Join(t.TempDir(), "lost")))
 	s.awaitNote("east", "promoted")
 	s.must(s.labTool(s.present, "upgrade"))
-	s.expectExtension("3.0")
+	s.expectExtension("4.0")
 	s.must(s.tidemark(s.present, "verify", "--deep"))
 }

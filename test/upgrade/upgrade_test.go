@@ -1,15 +1,11 @@
 package upgrade_test
 
 import (
-	"bufio"
 	"encoding/json"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync"
-	"syscall"
-	"testing"
 
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/trial"
@@ -112,94 +108,5 @@ func (s *site) checkLedger(from uint64) {
 	}
 	if last.Number < head.Number {
 		s.Fatalf("the ledger ends at %+v, before %+v", last, head)
-	}
-}
-
-func TestADeploymentIsUpgradedUnderLoad(t *testing.T) {
-	t.Parallel()
-	s := startFormer(t, "--replicas", "1")
-	l := s.use("east", "west")
-	s.must(s.labTool(s.present, "upgrade"))
-	if out := s.must(s.tidemark(s.present, "upgrade", "--yes", "--json")); strings.TrimSpace(out) != `{"format":3}` {
-		t.Errorf("a repeat says %s", out)
-	}
-	s.checkUpgraded(l)
-}
-
-// Each run is killed as soon as it announces a step that no earlier one has reached, and the next run begins again.
-func TestAnUpgradeIsKilledAtEachStep(t *testing.T) {
-	t.Parallel()
-	s := startFormer(t)
-	s.must(s.tidemark(s.former, "switchover", "--to", "west", "--yes"))
-	l := s.use("west", "east")
-	reached := map[string]bool{}
-	for done := false; !done; {
-		cmd := s.labTool(s.present, "upgrade")
-		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-		progress, err := cmd.StderrPipe()
-		pgtest.Must(t, err)
-		pgtest.Must(t, cmd.Start())
-		var said []string
-		killed := false
-		for lines := bufio.NewScanner(progress); !killed && lines.Scan(); {
-			said = append(said, lines.Text())
-			_, step, isStep := strings.Cut(lines.Text(), "s  ")
-			if strings.HasPrefix(step, "tidemark upgrade") && reached["restarting PostgreSQL"] {
-				step += ", after the restart"
-			}
-			if done = step == "upgraded"; isStep && !done && !reached[step] {
-				reached[step], killed = true, true
-				pgtest.Must(t, syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL))
-			}
-		}
-		if err := cmd.Wait(); !killed && (err != nil || !done) {
-			t.Fatalf("after %d kills: %v\n%s", len(reached), err, strings.Join(said, "\n"))
-		}
-	}
-	if len(reached) < 15 {
-		t.Errorf("it was killed at only these steps: %v", reached)
-	}
-	s.checkUpgraded(l)
-}
-
-func TestTheFormerProgramsStopAfterAnUpgrade(t *testing.T) {
-	t.Parallel()
-	s := startFormer(t)
-	stale := filepath.Join(t.TempDir(), "stale.yaml")
-	text, err := os.ReadFile(s.lab.ConfigPath())
-	pgtest.Must(t, err)
-	pgtest.Must(t, os.WriteFile(stale, text, 0o600))
-	s.must(s.labTool(s.present, "upgrade"))
-	epoch := s.head(s.present).Epoch
-
-	// Even with a copy of the configuration from before.
-	for _, args := range [][]string{{"failover", "--to", "west", "--yes"}, {"switchover", "--to", "west", "--yes"}, {"init", "--primary", "east"},
-		{"rebuild", "--yes"}, {"remove", "--yes"}, {"rejoin", "--yes"}} {
-		s.refuses(s.command(s.former, "tidemark", append([]string{"-c", stale}, args...)...), "cannot parse /tidemark/")
-	}
-	if now := s.head(s.present).Epoch; now != epoch || s.as("east", `CREATE TABLE shard_0000.still (a int)`) != nil {
-		t.Fatalf("the deployment went from epoch %d to %d, or takes no writes", epoch, now)
-	}
-
-	// The other members would vouch for this one's disk.
-	pgtest.Must(t, s.lab.Kill(t.Context(), "etcd:witness"))
-	member := filepath.Join(s.lab.Dir, "state", "witness")
-	untouched := s.fingerprint(member)
-	s.refuses(s.command(s.former, "tidemark", "-c", stale, "witness", "--name", "witness"), "is a directory")
-	if after := s.fingerprint(member); after != untouched {
-		t.Errorf("the member's folder was\n%s\nand is\n%s", untouched, after)
-	}
-
-	pgtest.Must(t, s.lab.Kill(t.Context(), "agent:all", "coordinator:all", "etcd:all"))
-	state := filepath.Join(s.lab.Dir, "state")
-	before := s.fingerprint(state)
-	for _, args := range [][]string{{"agent", "--server", "west-n0-a"}, {"coordinator", "--name", "west-c0"}, {"witness", "--name", "witness"}, {"archive", "check"}} {
-		s.refuses(s.tidemark(s.former, args...), "field format not found")
-	}
-	for _, server := range []string{"west-n0-a", "east-n0-a"} {
-		s.refuses(s.command(s.former, "tidemark", "-c", stale, "agent", "--server", server), "is a directory")
-	}
-	if after := s.fingerprint(state); after != before {
-		t.Errorf("the state folders were\n%s\nand are\n%s", before, after)
 	}
 }

@@ -752,8 +752,7 @@ tm_record_rebuilds(TmChange *change, List *indexes)
 		Oid			index = lfirst_oid(cell);
 		StringInfo	record;
 
-		/* A standby of format 2 cannot replay REINDEX. */
-		if (!tm_index_uses_code(index) || !tm_catalog_updated())
+		if (!tm_index_uses_code(index))
 			continue;
 		record = record_derived(psprintf("REINDEX INDEX %s", quote_qualified_identifier(get_namespace_name(get_rel_namespace(index)), get_rel_name(index))),
 								BOOTSTRAP_SUPERUSERID);

@@ -554,8 +554,7 @@ replay_with_loan(Jsonb *change, JsonbContainer *record)
 			{BOOLOID, BoolGetDatum(tree != NULL && is_about_roles(tree))},
 		};
 
-		take_back = tm_query(tm_catalog_updated() ? "SELECT tidemark.lend_rights($1->'local_roles', $2, $3, $4, $5)" :
-							 "SELECT tidemark.lend_rights($1->'local_roles', $2, $3, $4)", false, lengthof(args), args);
+		take_back = tm_query("SELECT tidemark.lend_rights($1->'local_roles', $2, $3, $4, $5)", false, lengthof(args), args);
 	}
 	created = replay(record);
 	if (take_back != 0)

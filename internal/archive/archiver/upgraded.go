@@ -10,15 +10,12 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 )
 
-// A dump that an earlier release has made may not restore, and that release noted no change by hand. So the update of the extension leaves
+// A dump that an earlier release has made may not restore, and that release may have noted no change by hand. So an update of the extension can leave
 // a row in tidemark.dump_owed. While that is there a base snapshot is due, and only one with a new dump removes it. The update also leaves
 // a row in tidemark.hand_changes, so that the schema of the node's copy is not used again.
 
 // dumpOwedAfter gives the node's newest batch at the time of the update, or 0 if no dump is owed.
 func dumpOwedAfter(ctx context.Context, q database.Querier) (u fleet.Timestamp, err error) {
-	if updated, err := database.Updated(ctx, q); err != nil || !updated {
-		return 0, err
-	}
 	if err = q.QueryRow(ctx, `SELECT after FROM tidemark.dump_owed`).Scan(&u); errors.Is(err, pgx.ErrNoRows) {
 		return 0, nil
 	}

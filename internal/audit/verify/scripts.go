@@ -25,7 +25,7 @@ const listExtensions = `
 
 // readScripted describes the objects of the extensions that are named in $1.
 const readScripted = `
-	WITH portable AS (SELECT true), members AS (
+	WITH members AS (
 		SELECT classid, objid FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
 		WHERE refclassid = e.tableoid AND deptype = 'e' AND extname = ANY ($1) AND NOT ` + schema.ImpliedMember + `)` + describeMembers + `
 	UNION ALL

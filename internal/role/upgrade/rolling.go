@@ -18,12 +18,16 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// askPatience bounds the wait for a process to say which release it runs.
-const askPatience = 10 * time.Second
+const (
+	// askPatience bounds the wait for a process to say which release it runs.
+	askPatience = 10 * time.Second
+	// updatePatience bounds the update of one server. A leader whose synchronous replica is away would wait for ever.
+	updatePatience = 2 * time.Minute
+)
 
-// PlanRolling refuses the last step of an upgrade from the former format, unless everything runs this release and every leader can
+// Plan refuses the last step of an upgrade from the former format, unless everything runs this release and every leader can
 // be updated. A process that does not answer may still run the former release, and would misread what is stored from then on.
-func (u *Upgrade) PlanRolling(ctx context.Context, now store.Upgrading) error {
+func (u *Upgrade) Plan(ctx context.Context, now store.Standing) error {
 	if err := u.requireRest(ctx, now); err != nil {
 		return err
 	}
@@ -43,8 +47,8 @@ func (u *Upgrade) PlanRolling(ctx context.Context, now store.Upgrading) error {
 }
 
 // Roll updates the leaders while writes go on, and then raises the format.
-func (u *Upgrade) Roll(ctx context.Context, now store.Upgrading) error {
-	err := u.onLeaders(ctx, now.Role, func(ctx context.Context, conn *pgx.Conn, name string) error {
+func (u *Upgrade) Roll(ctx context.Context, role fleet.Role) error {
+	err := u.onLeaders(ctx, role, func(ctx context.Context, conn *pgx.Conn, name string) error {
 		u.Say("updating the extension of " + name)
 		if err := database.UpdateExtension(ctx, conn); err != nil {
 			return fmt.Errorf("could not update the extension of %s: %w", name, err)
@@ -55,7 +59,7 @@ func (u *Upgrade) Roll(ctx context.Context, now store.Upgrading) error {
 		return err
 	}
 	u.Say("raising the format in etcd")
-	return u.Store.RaiseFormat(ctx, now)
+	return u.Store.RaiseFormat(ctx, role)
 }
 
 // onLeaders works on one leader at a time. The standby's come first, so that they can apply whatever an updated primary sends.
