@@ -170,6 +170,15 @@
 #define tm_writer_of(target, estate) (OidIsValid(tm_view_owner_of(target, estate)) ? tm_view_owner_of(target, estate) : GetUserId())
 #endif
 
+/* The tables of a foreign scan, and the owner of the view through which it reads the first of them, if any. */
+#if PG_VERSION_NUM >= 160000
+#define tm_scanned_by(plan) ((plan)->fs_base_relids)
+#define tm_view_owner_in(plan, first) ((plan)->checkAsUser)
+#else
+#define tm_scanned_by(plan) ((plan)->fs_relids)
+#define tm_view_owner_in(plan, first) ((first)->checkAsUser)
+#endif
+
 /* Locks the leaf of a B-tree where a key belongs, for reading. */
 #if PG_VERSION_NUM >= 170000
 #define tm_find_leaf(index, table, key, leaf) _bt_search(index, table, key, leaf, BT_READ)

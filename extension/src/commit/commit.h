@@ -51,20 +51,21 @@ extern void tm_decision_write(int64 ts);
 extern void tm_decision_forget(void);
 
 /* effects.c */
-typedef struct TmForeignWrite
+typedef struct TmForeignUse
 {
-	Oid			relid;
+	Oid			relid;			/* a foreign table that the transaction has read or written */
 	Oid			server;
 	Oid			user;			/* whose mapping the wrapper has used */
-	bool		settled;		/* the next two are known, and outlast a DROP */
-	Oid			mapping;		/* valid if it has reached this deployment */
+	Oid			mapping;		/* valid if the wrapper is postgres_fdw */
 	NameData	server_name;
-} TmForeignWrite;
+	bool		found_unwritten;	/* its server has said since that it has not written to this deployment */
+} TmForeignUse;
 
-extern List *tm_foreign_writes(void);
+extern List *tm_foreign_uses(void);
 
-/* Is given those of a transaction, before any wrapper commits.  See admit/foreign.c. */
-extern void (*tm_check_foreign_writes) (List *writes);
+/* See admit/foreign.c.  The first fills in a use's mapping and name.  The second is called before any wrapper commits. */
+extern void (*tm_identify_foreign_use) (TmForeignUse *use);
+extern void (*tm_check_foreign_uses) (List *uses);
 
 extern void tm_effects_init(void);
 extern void tm_effects_note(void);
