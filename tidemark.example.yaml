@@ -4,7 +4,7 @@
 # Optional. "tidemark upgrade" writes the format that it has raised the deployment to. The programs of an earlier release stop at this key.
 format: 0
 
-# Optional. With true, agents write the archive in plain text. "tidemark upgrade" sets it for an archive from before version 2.0.
+# Optional. With true, agents write the archive in plain text. An upgrade from format 1 has set it.
 unencrypted_archive: false
 
 # Names the deployment in etcd, in its certificates and in its databases, so that two deployments cannot be mixed up.

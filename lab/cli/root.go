@@ -14,14 +14,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/release"
 )
 
 // Main runs the program and gives its exit status.
-func Main(version string) int {
+func Main(commit string) int {
 	root := &cobra.Command{
 		Use:           "tidemark-lab",
 		Short:         "Start Tidemark deployments, load them, break them and check them",
-		Version:       version,
+		Version:       release.Version + " (commit " + commit + ")",
+		Annotations:   map[string]string{"commit": commit},
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

@@ -69,7 +69,7 @@ func (s *Service) Role() fleet.Role { return *s.role.Load() }
 func (s *Service) Describe(ctx context.Context, request *wire.StatusRequest) (*wire.ProcessStatus, error) {
 	role := s.Role()
 	text, err := json.Marshal(role)
-	status := &wire.ProcessStatus{Release: release.Version(), Format: release.Format, Role: text, RoleRevision: role.Revision}
+	status := &wire.ProcessStatus{Release: release.Version, Format: release.Format, Role: text, RoleRevision: role.Revision}
 	if expires := s.transport.Expires(); !expires.IsZero() {
 		status.CertificateExpiresUnix = expires.Unix()
 	}
