@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/release"
+	"github.com/tidemark-db/tidemark/lab/seed"
 )
 
 // Main runs the program and gives its exit status.
@@ -26,6 +27,10 @@ func Main(commit string) int {
 		Annotations:   map[string]string{"commit": commit},
 		SilenceUsage:  true,
 		SilenceErrors: true,
+		PersistentPreRunE: func(*cobra.Command, []string) error {
+			_, _, err := seed.Given()
+			return err
+		},
 	}
 	root.AddCommand(
 		demoCommand(),

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/lab/claim"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
 // These tests assert only lower bounds on time, which a busy machine cannot break. The benchmarks show the accuracy.
@@ -230,9 +231,12 @@ func TestBytesSurviveChangingConditions(t *testing.T) {
 	caller, callee := w.connect()
 	ctx, stop := context.WithCancel(t.Context())
 	var all sync.WaitGroup
+	seed := pgtest.Seed(t)
 	all.Go(func() {
-		for sleep(ctx, rand.N(20*time.Millisecond)) {
-			w.Set(conditions(rand.N(10*time.Millisecond), rand.Int64N(3)*50<<20, bothWays()[rand.N(3):]...))
+		random := rand.New(rand.NewPCG(seed, 0))
+		upTo := func(most time.Duration) time.Duration { return time.Duration(random.Int64N(int64(most))) }
+		for sleep(ctx, upTo(20*time.Millisecond)) {
+			w.Set(conditions(upTo(10*time.Millisecond), random.Int64N(3)*50<<20, bothWays()[random.IntN(3):]...))
 		}
 		w.Set(conditions(0, 0))
 	})
@@ -240,9 +244,9 @@ func TestBytesSurviveChangingConditions(t *testing.T) {
 	sent, received := sha256.New(), sha256.New()
 	all.Go(func() {
 		defer stop()
-		source := rand.NewChaCha8([32]byte{})
+		source, random := rand.NewChaCha8([32]byte{}), rand.New(rand.NewPCG(seed, 1))
 		for range 2000 {
-			must(io.CopyN(io.MultiWriter(caller, sent), source, 1+rand.Int64N(1<<rand.N(19))))
+			must(io.CopyN(io.MultiWriter(caller, sent), source, 1+random.Int64N(1<<random.IntN(19))))
 		}
 		_ = caller.CloseWrite()
 	})

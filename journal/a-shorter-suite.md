@@ -1,0 +1,24 @@
+# A shorter suite
+
+2027-01-10
+
+**The problem.** A whole run took 42 to 45 minutes on 32 cores. Its tests need 49,500 core-seconds, which is 26 minutes, and the runner kept only 24 cores busy. An idle lab burns 1.4 cores, which is half of all that.
+
+The gains in this table are from an earlier trial, on three cores or by simulating the queue. With all of them that trial's whole run took 27 minutes on 29 cores.
+
+| Change | Gain by itself |
+|---|---|
+| Start a test while a tenth of the cores is idle, in place of a budget of 80% | 6.5 minutes, simulated |
+| One thread for a test lab's etcd, coordinators and link, and two for an agent | 3.5 minutes; an idle lab went from 1.45 to 1.20 cores |
+| Compile the extension on all cores | 1.5 minutes |
+| Run `initdb` once | 1 minute; 42% of the CPU of short tests of the extension |
+| Read the kernel's lists of children, and not all of `/proc` | 28 to 3 ms for each kill |
+
+Benchmarks and the race detector's scenarios keep Go's own number of threads. No test was dropped, and none is retried.
+
+These gave nothing in that trial: `GOGC`, `SCHED_BATCH`, a scenario's last reads side by side, and two cores of its own for each scenario, which starved its load. Choosing tests by imports selects 92% of the suite, so
+`-since` goes by folders, and is no proof.
+
+I left out the trial's fallback for a kernel without lists of children. Every distribution's kernel has them.
+
+Twenty minutes would take an idle lab at a third of its cost. That cost is the product's.
