@@ -166,6 +166,15 @@ extern void tm_reply_hold(int64 reign, bool needs_listener, XLogRecPtr own_recor
 extern void tm_reply_await(void);
 extern bool tm_reply_is_heard_anew(void);
 
+/* schema_count.c */
+extern Size tm_schema_count_size(void);
+extern void tm_schema_count_attach(void *memory, bool found);
+extern void tm_schema_count_init(void);
+extern void tm_schema_count_note(void);
+extern bool tm_schema_count_is_noted(void);
+extern void tm_schema_count_begin(void);
+extern void tm_schema_count_require(int64 stated);
+
 /* secured.c */
 extern Size tm_secured_size(void);
 extern void tm_secured_attach(void *memory, bool found);
