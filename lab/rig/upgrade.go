@@ -67,25 +67,22 @@ func (l *Lab) beforeUpgrade(ctx context.Context, o Options) (role fleet.Role, er
 	return role, cmp.Or(err, refusal)
 }
 
-// installExtension replaces each file as a package does. A server that is running keeps the library that it has loaded.
-func (l *Lab) installExtension() error {
-	installed, err := l.install()
+// InstallExtension replaces each file with that of a folder of programs, as a package does. A server that is running keeps the library that it has loaded.
+func (l *Lab) InstallExtension(programs string) error {
+	from := filepath.Join(programs, "extension")
+	installed, err := pgserver.NewInstall(from, filepath.Join(l.setup.ServersDir, "install"))
 	if err != nil {
 		return err
 	}
-	files, err := os.ReadDir(l.program("extension"))
+	files, err := os.ReadDir(from)
 	for _, file := range files {
-		content, failed := os.ReadFile(filepath.Join(l.program("extension"), file.Name()))
+		content, failed := os.ReadFile(filepath.Join(from, file.Name()))
 		if failed == nil {
 			failed = replaceFile(filepath.Join(installed.ExtensionDir, file.Name()), content)
 		}
 		err = errors.Join(err, failed)
 	}
 	return err
-}
-
-func (l *Lab) install() (*pgserver.Install, error) {
-	return pgserver.NewInstall(l.program("extension"), filepath.Join(l.setup.ServersDir, "install"))
 }
 
 // runUpgrade runs "tidemark upgrade", and passes its steps on.

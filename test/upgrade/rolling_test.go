@@ -1,11 +1,12 @@
 package upgrade_test
 
 import (
+	"bufio"
 	"context"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
@@ -50,9 +51,7 @@ func TestWritesGoOnThroughARollingUpgrade(t *testing.T) {
 				pgtest.Must(t, s.as(primary, fmt.Sprintf(`ALTER TABLE shard_0000.notes ADD c%d int DEFAULT 1`, steps),
 					fmt.Sprintf(`INSERT INTO shard_0000.notes (note) VALUES ('%d')`, steps)))
 				s.awaitNote(standby, fmt.Sprint(steps))
-				if step == "switching over to east" {
-					l.awaitLoad() // the runbook has one switchover, and "reconcile" takes a write after the way back for a stale one
-				}
+				s.keepLoad(step, "east")
 				if strings.HasPrefix(step, "switching over") {
 					primary, standby = standby, primary
 				}
@@ -61,19 +60,51 @@ func TestWritesGoOnThroughARollingUpgrade(t *testing.T) {
 				t.Errorf("the upgrade had only %d steps", steps)
 			}
 			s.expectExtension("4.0")
-			l.switched = true
+			if out := s.must(s.tidemark(s.present, "upgrade", "--yes", "--json")); strings.TrimSpace(out) != `{"format":4}` {
+				t.Errorf("a repeat says %s", out)
+			}
 			s.checkUpgraded(l)
 		})
 	}
 }
 
+// Each run is killed as soon as it announces a step that no earlier one has reached, and the next run begins again.
+func TestAnUpgradeIsKilledAtEachStep(t *testing.T) {
+	t.Parallel()
+	s := startFormer(t)
+	s.must(s.tidemark(s.former, "switchover", "--to", "west", "--yes"))
+	l := s.use("west", "east")
+	reached := map[string]bool{}
+	for done, last := false, ""; !done; s.keepLoad(last, "west") {
+		cmd := s.labTool(s.present, "upgrade")
+		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+		progress, err := cmd.StderrPipe()
+		pgtest.Must(t, err)
+		pgtest.Must(t, cmd.Start())
+		var said []string
+		killed := false
+		for lines := bufio.NewScanner(progress); !killed && lines.Scan(); {
+			said = append(said, lines.Text())
+			_, step, isStep := strings.Cut(lines.Text(), "s  ")
+			if done = step == "upgraded"; isStep && !done && !reached[step] {
+				reached[step], killed, last = true, true, step
+				pgtest.Must(t, syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL))
+			}
+		}
+		if err := cmd.Wait(); !killed && (err != nil || !done) {
+			t.Fatalf("after %d kills: %v\n%s", len(reached), err, strings.Join(said, "\n"))
+		}
+	}
+	if len(reached) < 25 {
+		t.Errorf("it was killed at only these steps: %v", reached)
+	}
+	s.checkUpgraded(l)
+}
+
 func TestTheFormatRisesOnlyOnceEverythingRunsThisRelease(t *testing.T) {
 	t.Parallel()
 	s := startFormer(t, "--nodes", "1")
-	stale := filepath.Join(t.TempDir(), "stale.yaml")
-	text, err := os.ReadFile(s.lab.ConfigPath())
-	pgtest.Must(t, err)
-	pgtest.Must(t, os.WriteFile(stale, text, 0o600))
+	stale := s.staleConfig()
 
 	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), `etcd member "witness" has not been restarted`)
 	s.upgradeUntil("restarting agent:east-n0-a")
@@ -112,9 +143,9 @@ func TestTheFormatRisesOnlyOnceEverythingRunsThisRelease(t *testing.T) {
 func TestAFailoverInTheMiddleOfARollingUpgrade(t *testing.T) {
 	t.Parallel()
 	s := startFormer(t)
-	l := s.use("east", "west")
+	s.use("east", "west")
 	s.upgradeUntil("switching over to west")
-	l.awaitLoad()
+	s.stopLoads()
 	pgtest.Must(t, s.lab.Pause(t.Context(), "east"))
 	s.must(s.tidemark(s.present, "failover", "--to", "west", "--yes"))
 	s.awaitWrites("west")
@@ -123,6 +154,7 @@ func TestAFailoverInTheMiddleOfARollingUpgrade(t *testing.T) {
 	if s.as("east", `INSERT INTO shard_0000.notes (note) VALUES ('both')`) == nil {
 		t.Fatal("both sides take writes")
 	}
+	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), "east has not rejoined")
 	s.must(s.tidemark(s.present, "rejoin", "--yes", "--lost-writes", filepath.Join(t.TempDir(), "lost")))
 	s.awaitNote("east", "promoted")
 	s.must(s.labTool(s.present, "upgrade"))

@@ -28,6 +28,9 @@ const (
 // Plan refuses the last step of an upgrade from the former format, unless everything runs this release and every leader can
 // be updated. A process that does not answer may still run the former release, and would misread what is stored from then on.
 func (u *Upgrade) Plan(ctx context.Context, now store.Standing) error {
+	if err := u.requireCurrentEtcd(ctx, now.Role); err != nil {
+		return err
+	}
 	if err := u.requireRest(ctx, now); err != nil {
 		return err
 	}
@@ -80,6 +83,17 @@ func (u *Upgrade) onLeaders(ctx context.Context, role fleet.Role, work func(ctx 
 		}
 	}
 	return nil
+}
+
+// requireCurrentEtcd refuses an etcd that was restored from before an upgrade, and so has the former format again. Its role record
+// may name a primary that has been deposed since. The record is read again after the servers' pins, in case a handoff has just begun.
+func (u *Upgrade) requireCurrentEtcd(ctx context.Context, role fleet.Role) error {
+	pins := database.NewestPins(ctx, u.servers(role, true))
+	role, err := u.Store.Role(ctx)
+	if err != nil {
+		return err
+	}
+	return pins.CheckRole(role)
 }
 
 func (u *Upgrade) requireProcessesRestarted(ctx context.Context, role fleet.Role) error {
