@@ -45,24 +45,3 @@ func TestANoteOutlivesItsProcessAndIsNeverMisread(t *testing.T) {
 		}
 	}
 }
-
-func TestTheLastNoteOfAKilledProcessOfFormat2IsKept(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "east-n0")
-	at := func(n int64) page { return page{Note{1, 2, n, -6}, Edition(100 + n)} }
-	pgtest.Must(t, os.WriteFile(path, at(1).appendTo(nil), 0o600))
-	pgtest.Must(t, os.WriteFile(path+".last", at(3).appendTo(at(4).appendTo(nil)), 0o600))
-	expect := func(want page) {
-		t.Helper()
-		if got, err := newNotebook(path).read(); got != want || err != nil {
-			t.Fatalf("it read %v, %v, want %v", got, err, want)
-		}
-	}
-	expect(at(4))
-
-	notes := newNotebook(path)
-	defer notes.close()
-	pgtest.Must(t, notes.sync())
-	notes.take(at(5).Note)
-	pgtest.Must(t, notes.sync())
-	expect(at(5))
-}

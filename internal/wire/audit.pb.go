@@ -523,7 +523,7 @@ type InventoryRequest struct {
 	Twin  *Twin                  `protobuf:"bytes,1,opt,name=twin,proto3" json:"twin,omitempty"`
 	// The caller's own roles, which are left out.
 	OwnRoles []string `protobuf:"bytes,2,rep,name=own_roles,json=ownRoles,proto3" json:"own_roles,omitempty"`
-	// Asks only for the versions of the collations that partition keys sort by, which takes no dump. An older peer gives everything.
+	// Asks only for the versions of the collations that partition keys sort by, which takes no dump.
 	KeyCollationsOnly bool `protobuf:"varint,3,opt,name=key_collations_only,json=keyCollationsOnly,proto3" json:"key_collations_only,omitempty"`
 	// Asks only for hand_changes, which takes no dump.
 	HandChangesOnly bool `protobuf:"varint,4,opt,name=hand_changes_only,json=handChangesOnly,proto3" json:"hand_changes_only,omitempty"`

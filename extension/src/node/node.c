@@ -322,7 +322,7 @@ start_clock(void)
 	tm_shared->handed_back_by = 0;
 	if (row != NULL)
 	{
-		int			final = SPI_fnumber(columns, "final_clock");	/* missing before an upgrade */
+		int			final = SPI_fnumber(columns, "final_clock");	/* version 1.0 lacks it, and must get as far as format.c's refusal */
 		bool		handed_back = final > 0 && !heap_attisnull(row, final, columns);
 
 		tm_shared->boot_ceiling = DatumGetInt64(field(row, columns, handed_back ? "final_clock" : "ceiling"));
