@@ -32,7 +32,7 @@ var (
 )
 
 func conditions(delay time.Duration, bandwidth int64, cuts ...Cut) Conditions {
-	return Conditions{Cuts: cuts, Paths: []Path{{"east", "west", delay, bandwidth}, {"west", "east", delay, bandwidth}}}
+	return Conditions{Cuts: cuts, Paths: []Path{{"east", "west", delay, bandwidth, 0}, {"west", "east", delay, bandwidth, 0}}}
 }
 
 func bothWays() []Cut { return []Cut{{"east", "west"}, {"west", "east"}} }
@@ -134,6 +134,23 @@ func TestAConnectionPaysForItsHandshakeAndEveryCrossing(t *testing.T) {
 		t.Fatalf("read %q", got)
 	}
 	w.expectAtLeast(began, delay)
+}
+
+func TestCongestionAddsDelayAndALostPacketCostsATimeout(t *testing.T) {
+	const delay = 30 * time.Millisecond
+	c := conditions(delay, 0)
+	c.Congested = []Path{{From: "east", To: "west", Delay: time.Hour}, {From: "east", To: "west", Delay: delay, Loss: 0.1}}
+	lost := 0
+	for range 10_000 {
+		if took := c.path(east, west).crossing(); took >= 6*delay+leastResendAfter {
+			lost++
+		} else if took != 2*delay {
+			t.Fatalf("a packet took %v", took)
+		}
+	}
+	if lost < 700 || lost > 1300 || c.path(west, east).crossing() != delay {
+		t.Fatalf("%d of 10,000 packets were lost, and the way back takes %v", lost, c.path(west, east).crossing())
+	}
 }
 
 func TestAPartitionHoldsBytesAndHidesTheEnd(t *testing.T) {

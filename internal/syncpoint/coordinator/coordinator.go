@@ -142,8 +142,11 @@ func (c *Coordinator) keepRoom(ctx context.Context) {
 	})
 }
 
+// keepEtcdNear keeps etcd's leader where store.PlaceLeader wants it.
 func (c *Coordinator) keepEtcdNear(ctx context.Context, role fleet.Role, flowing <-chan struct{}) {
 	const every = 5 * time.Second
+	// A site that was slow a moment ago is likely to be slow again.
+	const afterSlowness = 30 * time.Second
 	// etcd drops requests while its leader moves. Just after a handoff, those would be the new primary's first leases. A
 	// large fleet takes seconds over them, so the wait starts only once every node is in a sync point.
 	select {
@@ -160,8 +163,12 @@ func (c *Coordinator) keepEtcdNear(ctx context.Context, role fleet.Role, flowing
 		if c.store.Announced(role).Phase != fleet.Open {
 			return nil
 		}
-		if err := c.store.DrawLeadership(ctx, c.self.Cluster); err != nil {
-			c.log.Debug("could not move etcd's leader to this site", "error", err)
+		switch err := c.store.PlaceLeader(ctx, role); {
+		case errors.Is(err, store.ErrSiteIsSlow):
+			c.log.Info("etcd is slow from this site, so its leader stays elsewhere")
+			return supervise.Pause(ctx, afterSlowness)
+		case err != nil:
+			c.log.Debug("could not move etcd's leader", "error", err)
 		}
 		return nil
 	})
