@@ -131,6 +131,7 @@
 #define TM_EXECUTOR_RUN_ARGUMENTS	query, direction, count
 #define tm_run_executor(query, count) ExecutorRun(query, ForwardScanDirection, count)
 #define tm_refresh_view(statement, sql) ExecRefreshMatView(statement, sql, NULL)
+#define tm_free_change(buffer, change) ReorderBufferFreeChange(buffer, change, true)
 #define tm_worker_iter			dlist_iter
 #define tm_foreach_worker(iter)	dlist_foreach(iter, &BackgroundWorkerList)
 
@@ -145,6 +146,7 @@
 #define TM_EXECUTOR_RUN_ARGUMENTS	query, direction, count, once
 #define tm_run_executor(query, count) ExecutorRun(query, ForwardScanDirection, count, true)
 #define tm_refresh_view(statement, sql) ExecRefreshMatView(statement, sql, NULL, NULL)
+#define tm_free_change(buffer, change) ReorderBufferReturnChange(buffer, change, true)
 #define tm_worker_iter			slist_iter
 #define tm_foreach_worker(iter)	slist_foreach(iter, &BackgroundWorkerList)
 #define tm_has_no_nulls(desc, i) (TupleDescAttr(desc, i)->attnotnull)
