@@ -120,17 +120,6 @@ func (r *Run) drawDelay() time.Duration {
 	return time.Second + time.Duration(r.Random.IntN(41))*100*time.Millisecond
 }
 
-// slownessFaults gives one fault, so that its many forms do not crowd the others out.
-func slownessFaults() []Fault {
-	return []Fault{{Name: "slowness", Weight: 3, Inject: func(ctx context.Context, r *Run) error {
-		all := slownesses()
-		slow, delay := all[r.Random.IntN(len(all))], r.drawDelay()
-		lasting, cancel := context.WithTimeout(ctx, 2*r.drawDelay())
-		defer cancel()
-		return errors.Join(slow.do(lasting, r, delay), r.Lab.EndCongestion(ctx))
-	}}}
-}
-
 func staysWritableWhenSlow(ctx context.Context, r *Run) error {
 	all := slownesses()
 	r.Random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
