@@ -60,7 +60,7 @@ func TestClockAndMarksNeverGoBackOverAPromotion(t *testing.T) {
 
 	replica.Boot()
 	admin, app = replica.Connect("postgres"), replica.Connect("app")
-	commitExpect(t, admin, `SELECT pg_promote(wait_seconds => 120)`, "t", `SELECT string_agg(a::text, ' ') FROM t`, "1",
+	commitExpect(t, admin, `SELECT pg_promote(wait_seconds => 120)`, "t", commitInspect, "", `SELECT string_agg(a::text, ' ') FROM t`, "1",
 		fmt.Sprintf(`SELECT tidemark.clock() > greatest(%s, %s, %s)`, shown, acknowledged, marked), "t")
 	commitAwait(t, admin, `resolved > 0 FROM tidemark.state()`)
 	commitExpect(t, admin, `SELECT resolved > `+marked+` FROM tidemark.state()`, "t")

@@ -29,9 +29,9 @@ func TestARaisedXidEpochSurvivesACrashAndReachesTheReplica(t *testing.T) {
 	// No checkpoint has been made since the raise.
 	s.Crash()
 	s.Boot()
-	commitExpect(t, s.Connect("postgres"), `SELECT tidemark.next_xid() >> 32`, "7", `SELECT count(*) FROM t`, "2")
+	commitExpect(t, s.Connect("postgres"), `SELECT tidemark.next_xid() >> 32`, "7", commitInspect, "", `SELECT count(*) FROM t`, "2")
 	s.Crash()
-	commitExpect(t, replica.Connect("postgres"), `SELECT pg_promote()`, "t", `SELECT tidemark.next_xid() >> 32`, "7", `SELECT count(*) FROM t`, "2")
+	commitExpect(t, replica.Connect("postgres"), `SELECT pg_promote()`, "t", `SELECT tidemark.next_xid() >> 32`, "7", commitInspect, "", `SELECT count(*) FROM t`, "2")
 }
 
 func TestNoSnapshotLivesAcrossARaiseOfTheXidEpoch(t *testing.T) {

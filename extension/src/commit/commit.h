@@ -18,7 +18,6 @@ typedef struct TmWrites
 	bool		local;			/* temporary tables or maintenance */
 	bool		own;			/* something, with tidemark.internal on */
 	bool		possible;		/* it ran code that could have chosen to write */
-	bool		migrates;		/* it has run a utility statement that writes */
 } TmWrites;
 
 /* What the home reads from a ticket. */
@@ -78,14 +77,14 @@ extern void tm_effects_after_utility(Node *statement);
 /* finding.c */
 extern bool tm_serves_application(void);
 extern void tm_finding_note(void);
+extern void tm_finding_note_read(void);
 extern bool tm_finding_is_possible(void);
 extern void tm_finding_note_batch(int64 u, int64 (*published) (void));
-extern bool tm_finding_is_bounded(void);
 extern void tm_finding_note_published(int64 u);
 extern void tm_finding_doubt(XLogRecPtr end);
 extern void tm_finding_before_commit(void);
-extern bool tm_finding_before_conflict(void);
-extern bool tm_finding_before_error(void);
+extern void tm_finding_before_result(void);
+extern bool tm_finding_before_report(bool is_notice);
 extern void tm_finding_forget(void);
 
 /* listen.c */
@@ -100,7 +99,8 @@ extern void tm_max_loss_ask(int ms);
 extern int	tm_max_loss_asked(void);
 extern void tm_max_loss_before_write(void);
 extern void tm_max_loss_before_finding(void);
-extern void tm_max_loss_before_conflict(void);
+extern bool tm_max_loss_has_stopped(void);
+extern void tm_max_loss_before_report(void);
 extern void tm_max_loss_note_commit(int64 ts);
 extern void tm_max_loss_check(int64 ts);
 extern void tm_max_loss_begin(int64 ts, bool tells_decision);
@@ -164,7 +164,7 @@ extern void tm_receipt_give(bool succeeded, int64 ts, int64 floor);
 extern void tm_reply_init(void);
 extern void tm_reply_hold(int64 reign, bool needs_listener, XLogRecPtr own_record);
 extern void tm_reply_await(void);
-extern bool tm_reply_is_heard_anew(void);
+extern bool tm_reply_is_heard_anew(XLogRecPtr through);
 
 /* schema_count.c */
 extern Size tm_schema_count_size(void);

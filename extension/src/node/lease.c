@@ -255,6 +255,7 @@ tm_lease_after_commit(bool granted)
 		tm_hearing_begin(&redeemed.listeners, redeemed.serial);
 		tm_raise(&tm_shared->lease_until, redeemed.until);
 		tm_raise(&tm_shared->redeemed_token, redeemed.serial);
+		pg_atomic_exchange_u64(&tm_shared->first_lease_due, 0);
 		pg_atomic_write_u64(&tm_shared->grid, redeemed.grid);
 	}
 	redeemed.until = 0;

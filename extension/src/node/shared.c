@@ -31,6 +31,7 @@ int			tm_stated_epoch;
 bool		tm_require_enrolment;
 bool		tm_require_replica;
 bool		tm_commit_awaits_renewal;
+bool		tm_stale_reads;
 int			tm_max_clock_skew_ms = 1000;
 
 
