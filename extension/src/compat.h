@@ -197,6 +197,13 @@
 #define tm_forget_login_triggers() ((void) 0)
 #endif
 
+/* The function with which pg_dump reads sequences.  Before it, pg_dump scans each. */
+#if PG_VERSION_NUM >= 180000
+#define TM_GET_SEQUENCE_DATA F_PG_GET_SEQUENCE_DATA
+#else
+#define TM_GET_SEQUENCE_DATA InvalidOid
+#endif
+
 /* Rewrites a table that the caller has locked, in its present order. */
 #if PG_VERSION_NUM >= 180000
 #define tm_fast_path_slots()	FastPathLockSlotsPerBackend()
