@@ -58,10 +58,12 @@ func (c *Config) Reload() (*Config, error) {
 	return fresh, err
 }
 
+const defaultShards = "shard_*"
+
 // Parse is Load for text that is already in memory. Unknown keys are errors.
 func Parse(text []byte) (*Config, error) {
 	c := &Config{
-		Shards:    "shard_*",
+		Shards:    defaultShards,
 		StateDir:  "/var/lib/tidemark",
 		Interval:  20 * time.Millisecond,
 		Lease:     6 * time.Second,
@@ -168,6 +170,7 @@ func (c *Config) check() error {
 	k.require(c.Hooks.Timeout > 0, "hooks.timeout must be above 0")
 	c.checkWaivers(&k)
 	c.checkFailover(&k)
+	c.checkSites(&k)
 	k.require(len(c.Etcd) > 0, "etcd lists no members")
 	for _, member := range c.Etcd {
 		k.process("etcd member", member.Name)

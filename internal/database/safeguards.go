@@ -46,12 +46,19 @@ SELECT json_build_object(
         SELECT name, setting, '', NULL FROM pg_settings JOIN fence USING (name) WHERE source = 'command line') lines))`
 
 // Shortfalls lists the safeguards that a server lacks, whether or not the configuration waives them. It needs a superuser.
-func Shortfalls(ctx context.Context, q Querier, node config.Node) ([]Shortfall, error) {
+func Shortfalls(ctx context.Context, q Querier, server config.Server, node config.Node) ([]Shortfall, error) {
 	var s safeguards
 	if err := q.QueryRow(ctx, safeguardsSQL).Scan(&s); err != nil {
 		return nil, err
 	}
-	return s.shortfalls(len(node.Servers) > 1), nil
+	found := s.shortfalls(len(node.Servers) > 1)
+	unverified, err := trustsAnybody(server.Conninfo)
+	if unverified {
+		found = append(found, Shortfall{Waiver: config.VerifiedServers,
+			Fact: "the conninfo does not verify the server's certificate, so whoever answers at its address gets a superuser's login and the rows",
+			Fix:  "Turn on ssl in PostgreSQL, and add sslmode=verify-full and sslrootcert to the conninfo."})
+	}
+	return found, err
 }
 
 func (s safeguards) shortfalls(hasReplicas bool) (found []Shortfall) {

@@ -16,18 +16,19 @@ import (
 const maxHoldups = 10
 
 // MountCoordinator adds a coordinator's metrics to its handlers. It gives a function to call with each marker that the
-// coordinator publishes.
+// coordinator publishes, and the one before it.
 //
 // The standby's coordinators speak for the whole deployment, elected or not, so that an alert can name the cause even
 // when that is the loss of the elected one. The primary's speak while none of those answers. That is so after every failover
 // from a lost region, when nobody else could report a node that cannot open.
-func MountCoordinator(mux *http.ServeMux, from status.Sources, coordinator config.Coordinator, self *probe.Service) func(fleet.Marker) {
+func MountCoordinator(mux *http.ServeMux, from status.Sources, coordinator config.Coordinator, self *probe.Service) func(previous, m fleet.Marker) {
 	ages := prometheus.NewHistogram(prometheus.HistogramOpts{
-		Name: "tidemark_published_age_seconds", Help: "How old each sync point's U was when it was published.",
-		Buckets: []float64{.05, .075, .1, .15, .2, .3, .5, 1, 2, 5, 15, 60, 300},
+		Name: "tidemark_published_age_seconds", Help: "How old each sync point's U was when it was published. A stall hardly counts in it.",
+		Buckets: ageBuckets,
 	})
+	overTime := newAgeOverTime()
 	labels := prometheus.Labels{"deployment": from.Config.Deployment, "cluster": string(coordinator.Cluster), "coordinator": coordinator.Name}
-	mount(mux, labels, ages, collector(func(s scrape) {
+	mount(mux, labels, ages, overTime, collector(func(s scrape) {
 		p, _ := self.Describe(context.Background(), nil)
 		s.process(p)
 		s.flag("tidemark_coordinator_publishing", "Whether this coordinator is running the barrier.", p.Publishing)
@@ -41,7 +42,10 @@ func MountCoordinator(mux *http.ServeMux, from status.Sources, coordinator confi
 			s.deployment(report)
 		}
 	}))
-	return func(m fleet.Marker) { ages.Observe(m.Time.Sub(m.TrueU()).Seconds()) }
+	return func(previous, m fleet.Marker) {
+		ages.Observe(m.Time.Sub(m.TrueU()).Seconds())
+		overTime.observe(previous, m)
+	}
 }
 
 func (s scrape) deployment(r *status.Report) {

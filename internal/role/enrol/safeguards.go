@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
@@ -51,7 +52,7 @@ func checkSafeguards(ctx context.Context, cfg *config.Config, nodes []fleet.Node
 			WithHint("Set archive.url. To do without, add %s to the list \"waive\" in %s.", config.NoArchive, cfg.Path)
 	}
 	return onServers(ctx, cfg, nodes, func(conn *pgx.Conn, server config.Server, node config.Node) error {
-		found, err := database.Shortfalls(ctx, conn, node)
+		found, err := database.Shortfalls(ctx, conn, server, node)
 		for _, s := range found {
 			refusal := problem.New(problem.Refused, "cannot enrol %q: %s", server.Name, s.Fact).
 				WithDetail(`Nothing was changed. "tidemark doctor" lists all that is missing.`)
@@ -63,6 +64,18 @@ func checkSafeguards(ctx context.Context, cfg *config.Config, nodes []fleet.Node
 		}
 		return err
 	})
+}
+
+// checkEtcd refuses an etcd that lets any agent write any key. Without TLS every etcd does, and the operator has chosen that.
+func checkEtcd(ctx context.Context, cfg *config.Config, s *store.Store) error {
+	if cfg.TLS.Disabled || cfg.Waives(config.GuardedEtcd) {
+		return nil
+	}
+	if guarded, err := s.Guarded(ctx); guarded || err != nil {
+		return err
+	}
+	return problem.New(problem.Refused, "cannot begin a deployment: %s", store.UnguardedFact).WithDetail("Nothing was changed.").
+		WithHint("%s To do without, add %s to the list \"waive\" in %s.", store.UnguardedFix, config.GuardedEtcd, cfg.Path)
 }
 
 // requireReplicas does at once what the agents keep doing, since a replica's agent may not be running yet.

@@ -25,8 +25,8 @@ import (
 // Coordinator stands for election in its cluster. While it is elected and its cluster is the standby, it publishes.
 type Coordinator struct {
 	wire.UnimplementedBarrierServer
-	// OnPublish is told of each marker once it is in the ledger. It must not block, or be changed after Run.
-	OnPublish func(fleet.Marker)
+	// OnPublish is told of each marker once it is in the ledger, and of the one before. It must not block, or be changed after Run.
+	OnPublish func(previous, m fleet.Marker)
 	// OnPropose is told of each marker before it is first sent to the ledger, which waits for it. It must not be changed after Run.
 	// An error says that the marker could not be recorded. See publisher.run.
 	OnPropose func(fleet.Marker) error
@@ -54,7 +54,7 @@ type Coordinator struct {
 
 // New gives a coordinator that does nothing until Run.
 func New(self config.Coordinator, s *store.Store, log *slog.Logger) *Coordinator {
-	return &Coordinator{OnPublish: func(fleet.Marker) {}, OnPropose: func(fleet.Marker) error { return nil }, Now: time.Now, self: self, store: s, log: log}
+	return &Coordinator{OnPublish: func(_, _ fleet.Marker) {}, OnPropose: func(fleet.Marker) error { return nil }, Now: time.Now, self: self, store: s, log: log}
 }
 
 // currentConfig reads the file again, since a node or a server may have been added.
@@ -99,7 +99,12 @@ func (c *Coordinator) publish(ctx context.Context, authority store.Authority) er
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		r := newRound(ctx, c.store, c.log, authority, head)
-		r.onPublish, r.onPropose = c.OnPublish, c.OnPropose
+		published := head
+		r.onPublish = func(m fleet.Marker) {
+			c.OnPublish(published, m)
+			published = m
+		}
+		r.onPropose = c.OnPropose
 		previous := head
 		r.vet = func(ctx context.Context, m fleet.Marker) error {
 			err := c.askUnheard(ctx, authority.Role, previous, m)
