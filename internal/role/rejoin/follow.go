@@ -242,6 +242,11 @@ func (f *follower) runStages(ctx context.Context, base base) (err error) {
 			return err
 		}
 		f.Log.Info("becoming the standby", "reign", f.role.Reign, "stage", at.stage)
+		if at.stage == stageRewind || at.stage == stageCompare || at.stage == stageRecopy {
+			if err := f.disableSubscriptions(ctx, at); err != nil {
+				return err
+			}
+		}
 		switch {
 		case at.stage == stageSave:
 			err = f.save(ctx, base, at)
