@@ -29,7 +29,7 @@ func (f *follower) disableSubscriptions(ctx context.Context, at progress) error 
 			return err
 		}
 		rows, _ := tx.Query(ctx, `
-			WITH lost AS (SELECT DISTINCT change->>'schema' AS nspname, change->>'table' AS relname FROM tidemark.lost_writes WHERE reign = $1)
+			WITH lost AS MATERIALIZED (SELECT DISTINCT change->>'schema' AS nspname, change->>'table' AS relname FROM tidemark.lost_writes WHERE reign = $1)
 			SELECT format('ALTER SUBSCRIPTION %1$I DISABLE; COMMENT ON SUBSCRIPTION %1$I IS %2$L', subname,
 			              $3 || regexp_replace(coalesce(obj_description(s.oid, 'pg_subscription'), ''), $4, ''))
 			FROM `+ownSubscriptions+`
