@@ -125,6 +125,21 @@ func TestADiskIsNotTakenForWholeOnTheWordOfAPartnerThatHasForgotten(t *testing.T
 	n.awaitWritable(primary)
 }
 
+func TestADiskThatTookWritesBeforeItHadAPartnerWaitsForConsentAfterALossOfPower(t *testing.T) {
+	n := startWith(t, rig.Options{OnlyEnrolled: true})
+	ctx := t.Context()
+	pgtest.Must(t, n.write(primary))
+	pgtest.Must(t, n.SnapshotDisk(ctx, "server:"+primary))
+	pgtest.Must(t, n.write(primary))
+	pgtest.Must(t, n.CutPower(ctx, primary))
+	pgtest.Must(t, n.RollBackDisk(ctx, "server:"+primary))
+	pgtest.Must(t, n.Mend(ctx))
+	n.expectRefusal(primary, "before it had a partner")
+	pgtest.Eventually(t, "it is unfenced", func() bool { return n.Tidemark(ctx, "unfence", "--yes").Run() == nil })
+	n.awaitWritable(primary)
+	n.awaitPoint(primary)
+}
+
 func TestALossThatAnOperatorHasAcceptedIsNotHeldAgainstALaterLife(t *testing.T) {
 	n := startOneNode(t, 0)
 	ctx := t.Context()

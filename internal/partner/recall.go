@@ -34,7 +34,8 @@ func (r Recollection) Remembers(synced Edition) bool {
 func Recall(ctx context.Context, cfg *config.Config, t *transport.Transport, role fleet.Role, server config.Server, names []string) []Recollection {
 	names = slices.Clone(names)
 	for _, s := range cfg.Cluster(server.Cluster).Node(server.Node).Servers {
-		for _, c := range Candidates(cfg, role, s) {
+		// A process on the server's own host may have been its partner before the region had another, or under format 3.
+		for _, c := range slices.Concat(Candidates(cfg, role, s), nearby(cfg, role, s, anywhere)) {
 			if !c.Far && !slices.Contains(names, c.Name) {
 				names = append(names, c.Name)
 			}

@@ -58,6 +58,8 @@ type Options struct {
 	Tune func(*config.Config)
 	// FakeClocks starts every server so that SetClock needs no restart.
 	FakeClocks bool
+	// OnlyEnrolled stops after "tidemark init". Mend starts the agents and the coordinators.
+	OnlyEnrolled bool
 
 	// Tethered ends the lab when the calling process ends, however that happens.
 	Tethered bool
@@ -114,7 +116,7 @@ func upOnLoopback(ctx context.Context, o Options, t *topology.Topology) (*Lab, e
 		if err := l.provision(ctx, o); err != nil {
 			return err
 		}
-		if err := l.enrol(ctx, o); err != nil || o.Mode != Replicated {
+		if err := l.enrol(ctx, o); err != nil || o.Mode != Replicated || o.OnlyEnrolled {
 			return err
 		}
 		if err := l.startKeeper(ctx); err != nil {

@@ -180,7 +180,7 @@ tm_fence_check(TmNeed need)
 			refuse("It has lost its enrolment, or never had one, and tidemark.require_enrolment is on.",
 				   "Nothing was written. Retry on the primary; \"tidemark status\" shows which cluster that is, and what this server needs. "
 				   "If this is a copy that is no part of the deployment, run \"tidemark release-clone\". "
-				   "If Tidemark is only being installed, turn the setting off with ALTER SYSTEM, and reload.");
+				   "If Tidemark is only being installed, turn the setting off with ALTER SYSTEM, and reload. That lasts until the machine reboots.");
 			break;
 		case TM_ON_STANDBY:
 			refuse("It belongs to the standby cluster.",
