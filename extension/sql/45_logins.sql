@@ -102,7 +102,8 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
         'pins', (SELECT to_jsonb(p) - 'role' FROM tidemark.pins p),
         'ceiling', (SELECT to_jsonb(c) FROM tidemark.clock_ceiling c),
         'cut_short', ARRAY(SELECT incarnation::text FROM tidemark.lives JOIN tidemark.node USING (reign) WHERE cut_short
-                           UNION ALL SELECT life::text FROM tidemark.clock_ceiling WHERE life <> tidemark.incarnation() AND tidemark.started_short()),
+                           UNION ALL SELECT life::text FROM tidemark.clock_ceiling WHERE life <> tidemark.incarnation() AND tidemark.started_short()
+                           UNION ALL SELECT tidemark.incarnation()::text WHERE tidemark.taken_back()),
         'knows_time', tidemark.agreed_time() IS NOT NULL);
 $$;
 

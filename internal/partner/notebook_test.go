@@ -18,7 +18,7 @@ func TestANoteOutlivesItsProcessAndIsNeverMisread(t *testing.T) {
 	defer notes.close()
 	for through := range int64(5) {
 		want := Note{1, 2, through, -6}
-		notes.take(want)
+		notes.take(want, nil, Serial{})
 		pgtest.Must(t, notes.sync())
 		if got, err := newNotebook(path).read(); got.Note != want || int64(got.Edition) != notes.synced.Load() {
 			t.Fatalf("another process would read %v, %v", got, err)
@@ -26,7 +26,7 @@ func TestANoteOutlivesItsProcessAndIsNeverMisread(t *testing.T) {
 	}
 	// A failure is reported, and the next try begins afresh.
 	notes.file.Close()
-	notes.take(Note{1, 2, 9, -6})
+	notes.take(Note{1, 2, 9, -6}, nil, Serial{})
 	if notes.sync() == nil {
 		t.Fatal("a note that could not be written counts as synced")
 	}

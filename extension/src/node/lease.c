@@ -235,7 +235,7 @@ tm_lease_void(void)
 void
 tm_lease_after_commit(bool granted)
 {
-	if (granted && !tm_shared->handed_back && redeemed.until != 0 && redeemed.epoch == tm_get(&tm_shared->epoch))
+	if (granted && !tm_shared->handed_back && !tm_is_taken_back() && redeemed.until != 0 && redeemed.epoch == tm_get(&tm_shared->epoch))
 	{
 		Assert(LWLockHeldByMeInMode(tm_shared->lock, LW_EXCLUSIVE));
 
