@@ -50,7 +50,8 @@ func (n oneNode) writeUnseen(step func()) {
 		// A cut link would only hold a renewal or a frame back, and deliver it later.
 		pgtest.Must(n.t, n.Kill(ctx, "etcd:all", "agent:west"))
 		step()
-		return n.write(primary) == nil
+		// A write that logs nothing could stand for a position that the disk had before the step.
+		return trial.Exec(ctx, n.conninfo(primary), "NOTIFY probe; SELECT pg_logical_emit_message(true, 'probe', '')") == nil
 	})
 }
 
