@@ -70,11 +70,11 @@ func (c *copier) begin(ctx context.Context, plan *wire.CopyPlan) error {
 		if err := c.loader().CopyRoles(ctx, tx, plan.Schema.Roles); err != nil {
 			return err
 		}
-		if err := schema.StoreSteps(ctx, tx, plan.Schema.Steps); err != nil {
+		if err := schema.StoreDump(ctx, tx, plan.Schema); err != nil {
 			return err
 		}
 		if _, err := tx.Exec(ctx, `UPDATE tidemark.copy SET reign = $1, slot_lsn = pg_lsn($2::bigint), fingerprint = $3, summary = $4, schema = $5`,
-			int64(c.TwinID.Reign), int64(plan.Slot), fingerprint(plan), contents.FullSummary(), dump); err != nil {
+			int64(c.TwinID.Reign), int64(plan.Slot), planDigest(plan), contents.FullSummary(), dump); err != nil {
 			return err
 		}
 		var tables []int64

@@ -70,7 +70,7 @@ func TestACopyThatStartsAgainDropsOnlyItsOwnTables(t *testing.T) {
 		// A copy that only goes on drops nothing, so it has nothing to ask.
 		stop()
 		w.onStandby(makePrecious)
-		w.finish()
+		w.finishNaming("table public.precious")
 		w.onStandby(`DROP TABLE public.precious`)
 	}
 	w.mustBeEqual()

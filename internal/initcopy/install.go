@@ -51,7 +51,7 @@ func Install(ctx context.Context, env Env, workers []*pgx.Conn, dump *wire.CopyS
 			if err := c.loader().CopyRoles(ctx, tx, dump.Roles); err != nil {
 				return err
 			}
-			return schema.StoreSteps(ctx, tx, dump.Steps)
+			return schema.StoreDump(ctx, tx, dump)
 		}); err != nil {
 			return err
 		}

@@ -39,7 +39,9 @@ type Env struct {
 	MayReplace func(context.Context) error
 	// Progress, if set, is called often, by one goroutine at a time. It must not block.
 	Progress func(Progress)
-	Log      *slog.Logger
+	// Judge is schema.Loader's.
+	Judge func(context.Context, schema.Proof) error
+	Log   *slog.Logger
 }
 
 // Progress says how far a copy has come, earlier attempts included.
@@ -224,7 +226,7 @@ func (c *copier) copyUnder(ctx context.Context, state state, plan *wire.CopyPlan
 	return c.copyPieces(ctx, plan.Handle)
 }
 
-// bindFirst gives the tables the ids that the copy's first snapshot saw. See fingerprint.
+// bindFirst gives the tables the ids that the copy's first snapshot saw. See planDigest.
 func (c *copier) bindFirst(ctx context.Context) error {
 	var stored []byte
 	if err := c.Conn.QueryRow(ctx, `SELECT schema FROM tidemark.copy`).Scan(&stored); err != nil {
@@ -266,15 +268,15 @@ func (s state) obstacle(plan *wire.CopyPlan, reign uint64) string {
 		return "it was made in an earlier reign"
 	case plan.Slot > s.slot:
 		return "the primary's slot was lost"
-	case !bytes.Equal(s.fingerprint, fingerprint(plan)):
+	case !bytes.Equal(s.fingerprint, planDigest(plan)):
 		return "the primary's schema has changed"
 	}
 	return ""
 }
 
-// fingerprint goes by the primary's OIDs and not by ids, so that a copy can go on after the TRUNCATE of a large table. It keeps the ids
+// planDigest goes by the primary's OIDs and not by ids, so that a copy can go on after the TRUNCATE of a large table. It keeps the ids
 // of its first snapshot. A later one has no rows for an id that has ended, and the stream brings the TRUNCATE and all that followed.
-func fingerprint(plan *wire.CopyPlan) []byte {
+func planDigest(plan *wire.CopyPlan) []byte {
 	dump := proto.CloneOf(plan.Schema)
 	for i, text := range dump.Definitions {
 		d, _ := change.ParseDefinition(text) // begin reports one that is malformed
@@ -293,7 +295,7 @@ func (env Env) Loader(workers ...*pgx.Conn) *schema.Loader {
 
 func (c *copier) loader() *schema.Loader {
 	return &schema.Loader{
-		Server: c.Server, Conn: c.Conn, Term: c.Term, Workers: c.workers, Log: c.Log,
+		Server: c.Server, Conn: c.Conn, Term: c.Term, Workers: c.workers, Log: c.Log, Judge: c.Judge,
 		Started: func(stage string, steps int) { c.startStage(stage, 0, int64(steps)) },
 		Ran:     func(steps int) { c.report(func(p *Progress) { p.Done += int64(steps) }) },
 	}

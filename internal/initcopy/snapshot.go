@@ -223,6 +223,9 @@ func (s *snapshot) describe(ctx context.Context, server config.Server, folder st
 	if err != nil {
 		return err
 	}
+	if dump.Fingerprint, err = schema.TakeFingerprint(ctx, s.holder); err != nil {
+		return err
+	}
 	dump.Steps, err = schema.Dump(ctx, server, s.holder, s.export, "copy dump")
 	return err
 }

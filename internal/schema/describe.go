@@ -19,14 +19,17 @@ func Describe(ctx context.Context, server config.Server) (*wire.CopySchema, erro
 		return nil, err
 	}
 	defer database.Close(conn)
-	schema := &wire.CopySchema{}
-	return schema, pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(tx pgx.Tx) (err error) {
+	dump := &wire.CopySchema{}
+	return dump, pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(tx pgx.Tx) (err error) {
 		var export string
 		if err := tx.QueryRow(ctx, `SELECT pg_export_snapshot(), to_regnamespace('public') IS NOT NULL, (`+ReadRoles+`)`).
-			Scan(&export, &schema.HasPublic, &schema.Roles); err != nil {
+			Scan(&export, &dump.HasPublic, &dump.Roles); err != nil {
 			return err
 		}
-		schema.Steps, err = Dump(ctx, server, tx, export, purpose)
+		if dump.Fingerprint, err = TakeFingerprint(ctx, tx); err != nil {
+			return err
+		}
+		dump.Steps, err = Dump(ctx, server, tx, export, purpose)
 		return err
 	})
 }

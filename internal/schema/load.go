@@ -42,6 +42,9 @@ type Loader struct {
 	// Started, if set, is told how many steps a stage has, and Ran how many more are done. Ran is called by several goroutines.
 	Started func(stage string, steps int)
 	Ran     func(steps int)
+	// Judge, if set, is told how the result compares with the dump's fingerprint, and may fail the load. Otherwise the
+	// differences are recorded as findings on the standby, and the load goes on.
+	Judge func(context.Context, Proof) error
 }
 
 func (l *Loader) ran(steps int) {
@@ -147,9 +150,9 @@ func connectWithPath(ctx context.Context, server config.Server, purpose, searchP
 	return conn, nil
 }
 
-// StoreSteps keeps the script. What follows the last table can wait until the rows are in, and an index is built far
+// storeSteps keeps the script. What follows the last table can wait until the rows are in, and an index is built far
 // faster than it is filled.
-func StoreSteps(ctx context.Context, tx pgx.Tx, steps []*wire.CopyStep) error {
+func storeSteps(ctx context.Context, tx pgx.Tx, steps []*wire.CopyStep) error {
 	last := -1
 	for i, s := range steps {
 		if slices.Contains([]string{"EXTENSION", KindTraits, "TABLE", "TABLE ATTACH", "SEQUENCE"}, s.Kind) {
@@ -191,6 +194,8 @@ func (l *Loader) RunSteps(ctx context.Context, stage string, beforeRows bool) er
 			err = database.InParallel(ctx, l.Workers, steps[:n], l.runStep)
 		case "EXTENSION":
 			err = database.InParallel(ctx, l.Workers[:1], steps[:n], l.runStep)
+		case kindProof:
+			err = l.prove(ctx, steps[0])
 		case "TABLE":
 			err = l.createTables(ctx, steps[:n])
 		default:
@@ -210,7 +215,7 @@ func (s step) manner() string {
 		return "" // it changes rows of the catalog that another step may change too, or need as they are
 	}
 	switch s.Kind {
-	case "INDEX", "CONSTRAINT", "EXTENSION":
+	case "INDEX", "CONSTRAINT", "EXTENSION", kindProof:
 		return s.Kind
 	case "TABLE", "SEQUENCE", "SEQUENCE OWNED BY":
 		return "TABLE"

@@ -83,7 +83,7 @@ func (r *Rehearsal) Install(ctx context.Context) error {
 	if err := r.loader.CopyRoles(ctx, r.tx, r.schema.Roles); err != nil {
 		return err
 	}
-	if err := StoreSteps(ctx, r.tx, r.schema.Steps); err != nil {
+	if err := storeSteps(ctx, r.tx, r.schema.Steps); err != nil {
 		return err
 	}
 	if err := r.runSteps(ctx, true); err != nil {

@@ -24,7 +24,7 @@ func (l *Loader) Reinstall(ctx context.Context, dump *wire.CopySchema, schemas m
 	if err != nil {
 		return err
 	}
-	if err := l.Term.Hold(ctx, l.Conn, func(tx pgx.Tx) error { return StoreSteps(ctx, tx, steps) }); err != nil {
+	if err := l.Term.Hold(ctx, l.Conn, func(tx pgx.Tx) error { return storeSteps(ctx, tx, steps) }); err != nil {
 		return err
 	}
 	if err := l.RunSteps(ctx, "schema", true); err != nil {

@@ -103,6 +103,8 @@ type node struct {
 	// leavesSecretsOut is set if a key is lacking. Otherwise the itinerary has its secrets.
 	leavesSecretsOut bool
 	forAgent         bool // the server is one of the deployment's
+	// acceptsDifferences lets a restore go on though an object is not built as it was dumped.
+	acceptsDifferences bool
 	// drill is nil for an ordinary restore. replacesDrill says that the target holds an earlier one.
 	drill         *drill
 	replacesDrill bool
@@ -207,12 +209,17 @@ func (n *node) moveTo(ctx context.Context, statements *pgx.Batch, stage string) 
 }
 
 func (n *node) seedEnv() initcopy.Env {
-	return initcopy.Env{
+	env := initcopy.Env{
 		Server: n.server, Conn: n.conn, Term: n.term, Log: slog.New(slog.DiscardHandler),
 		Progress: func(copied initcopy.Progress) {
 			n.report(func(p *Progress) { p.Done, p.Total = copied.Done, copied.Total })
 		},
 	}
+	// A node of the deployment must get its rows back whatever its schema lacks, and records the differences.
+	if !n.forAgent {
+		env.Judge = n.judgeSchema
+	}
+	return env
 }
 
 // createSchema leaves the indexes until the rows are in. A schema change may name them, however, and so may the statements

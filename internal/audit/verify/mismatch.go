@@ -6,6 +6,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/schema"
 )
 
 // Place says what is damaged.
@@ -94,6 +95,9 @@ func (m Mismatch) Hint() string {
 		return "This concerns the standby. " + database.RebuildIndexes
 	case m.isOfKeyCollation():
 		return `A partition key sorts by it. Give both twins the same C library or ICU, unless "tidemark verify --deep" finds no row in the wrong partition.`
+	case m.Detail == schema.BuiltOtherwise:
+		return `A copy may be unable to rebuild it. Create it again on the primary, or the column, check or policy of it that is older than a ` +
+			`function, cast or column that it uses. Then run "tidemark verify --schemas".`
 	case m.In == InRoles:
 		return `Make the standby's like the primary's, in a session with tidemark.internal on. If the role is meant to differ, add it to tidemark.local_roles.`
 	case m.Object != "":

@@ -36,8 +36,9 @@ func objectOf(step *wire.CopyStep) object {
 // inventory is what one server has besides rows. Each agent describes its own server, and during an upgrade the two are of different
 // releases. So an object's text may depart from the former release's only once the extension is updated.
 type inventory struct {
-	digests  map[object]fleet.Digest
-	ownRoles []string // which are left out, with the privileges that they have
+	digests     map[object]fleet.Digest
+	fingerprint *wire.Fingerprint // nil from a peer that knows none
+	ownRoles    []string          // which are left out, with the privileges that they have
 	// Every schema change up to from is in it, and none after through.
 	from, through fleet.Timestamp
 	handChanges   int64 // only if nothing else was asked for
@@ -230,6 +231,9 @@ func readInventory(ctx context.Context, server config.Server, conn *pgx.Conn, ow
 		}
 		for name, version := range versions {
 			texts[object{kind: kindKeyCollation, name: name}] = []string{version}
+		}
+		if found.fingerprint, err = schema.Fingerprint(ctx, tx, found.ownRoles); err != nil {
+			return err
 		}
 		steps, err := schema.PlainDump(ctx, server, tx, export, dumpPurpose)
 		for _, step := range steps {

@@ -9,15 +9,16 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -56,6 +57,9 @@ func (s *Service) Inventory(request *wire.InventoryRequest, stream grpc.ServerSt
 	}
 	found, err := takeInventory(stream.Context(), s.Server, request.OwnRoles)
 	if err != nil {
+		return err
+	}
+	if err := sendFingerprint(stream, found); err != nil {
 		return err
 	}
 	reply := &wire.InventoryReply{OwnRoles: found.ownRoles, From: int64(found.from), Through: int64(found.through)}
@@ -137,10 +141,7 @@ func kindRank(kind string) int {
 }
 
 func (o object) String() string {
-	if o.schema == "" {
-		return strings.ToLower(o.kind) + " " + o.name
-	}
-	return fmt.Sprintf("%s %s.%s", strings.ToLower(o.kind), o.schema, o.name)
+	return schema.Object{Kind: o.kind, Schema: o.schema, Name: o.name}.String()
 }
 
 func (o object) mismatch(detail string) Mismatch {
@@ -232,6 +233,10 @@ func (a *audit) primaryInventory(ctx context.Context, request *wire.InventoryReq
 		found.from, found.through = fleet.Timestamp(reply.From), fleet.Timestamp(reply.Through)
 		found.handChanges = reply.HandChanges
 		found.ownRoles = append(found.ownRoles, reply.OwnRoles...)
+		if reply.Fingerprint != nil {
+			found.fingerprint = cmp.Or(found.fingerprint, &wire.Fingerprint{})
+			proto.Merge(found.fingerprint, reply.Fingerprint)
+		}
 		for _, o := range reply.Objects {
 			found.digests[object{o.Kind, o.Schema, o.Name}] = fleet.DigestFrom(o.Digest)
 		}
@@ -239,7 +244,10 @@ func (a *audit) primaryInventory(ctx context.Context, request *wire.InventoryReq
 	return found, wire.FromStatus(err)
 }
 
-const onStandbyOnly = "The standby has it, and the primary does not."
+const (
+	onPrimaryOnly = "The primary has it, and the standby does not."
+	onStandbyOnly = "The standby has it, and the primary does not."
+)
 
 // differences says of each object that the two do not agree on what is wrong with it.
 func (primary inventory) differences(standby inventory) map[object]string {
@@ -247,7 +255,7 @@ func (primary inventory) differences(standby inventory) map[object]string {
 	differences := map[object]string{}
 	for o, digest := range ours {
 		if other, found := theirs[o]; !found {
-			differences[o] = "The primary has it, and the standby does not."
+			differences[o] = onPrimaryOnly
 		} else if other != digest {
 			differences[o] = "The standby has it otherwise than the primary."
 		}
@@ -257,6 +265,7 @@ func (primary inventory) differences(standby inventory) map[object]string {
 			differences[o] = onStandbyOnly
 		}
 	}
+	addCatalogDifferences(differences, primary.fingerprint, standby.fingerprint)
 	return differences
 }
 
