@@ -83,10 +83,13 @@ func TestACopyEndsAndNamesWhatNoDumpCanRebuild(t *testing.T) {
 		CREATE CAST (state AS text) WITH FUNCTION older; CREATE TABLE generated (s state, a text GENERATED ALWAYS AS (s::text) STORED);
 		DROP CAST (state AS text); CREATE CAST (state AS text) WITH FUNCTION newer; ALTER TABLE generated ADD b text GENERATED ALWAYS AS (s::text) STORED;
 		CREATE TABLE t (id int); CREATE TABLE u (id int);
-		CREATE VIEW defined AS SELECT x.id FROM t FULL JOIN u USING (id), json_to_record(json_build_object('id', 5)) x (id int)`)
-	w.finishNaming("view public.defined", "table public.generated")
+		CREATE VIEW defined AS SELECT x.id FROM t FULL JOIN u USING (id), json_to_record(json_build_object('id', 5)) x (id int);
+		CREATE DOMAIN one AS int DEFAULT 1; CREATE TABLE parent (lost one DEFAULT 2, harmless varchar(9) DEFAULT 'x');
+		CREATE TABLE heir () INHERITS (parent); ALTER TABLE heir ALTER lost DROP DEFAULT, ALTER harmless DROP DEFAULT`)
+	w.finishNaming("view public.defined", "table public.generated", "table public.heir")
 
-	w.primary.Exec(`DROP VIEW defined; ALTER TABLE generated DROP a, ADD a text GENERATED ALWAYS AS (older(s)) STORED`)
+	w.primary.Exec(`DROP VIEW defined; ALTER TABLE heir ALTER lost SET DEFAULT 1;
+		ALTER TABLE generated DROP a, ADD a text GENERATED ALWAYS AS (older(s)) STORED`)
 	pgtest.Must(t, initcopy.Request(t.Context(), w.admin, 1))
 	w.finish()
 }
