@@ -36,7 +36,9 @@ First the dump and the loader moved from `internal/initcopy` to `internal/schema
 - **The comparison is the load's last stored step.** We first meant to call it from the restore. But a restore that is resumed may have replayed migrations or dropped other shards by then, and would need a record
   of having compared. A step is struck off when it passes, and is that record.
 
-A copy or a refill records what differs in `tidemark.scans` and goes on. A switchover then compares again and objects. A restore stops with `schema_differs`, and goes on with `--accept-schema-differences`, since its rows may matter more.
+A copy or a refill records what differs in `tidemark.scans` and goes on. A switchover then compares again and objects. A failover cannot compare, and objects by the record (`misbuilt`). That costs availability:
+an automatic failover waits for an operator until the object is mended and verified. Other differences still stop no failover, since somebody made those by hand. If `verify` finds that the object's text differs too, it records it as one of those.
+A restore stops with `schema_differs`, and goes on with `--accept-schema-differences`, since its rows may matter more.
 
 ## False alarms
 
@@ -58,7 +60,7 @@ We lost six minutes to the regression tests of the branches' tips, one of which 
 ## That it finds what it should
 
 `TestALoadNamesWhatADumpWithoutItsNotesGetsWrong` takes the notes out of a dump, which undoes the fixes of Q40, T3001, T4602, T5104 and T9942. The load names exactly those five objects.
-A copy and a restore share that step. The fixes' code was not reverted one by one. One lab test follows T9502's view through the status, a switchover, `verify` and a restore.
+A copy and a restore share that step. The fixes' code was not reverted one by one. One lab test follows T9502's view through the status, both handoffs, `verify` and a restore.
 
 ## The cost
 

@@ -159,8 +159,8 @@ var consentFlags = []struct {
 	{handoff.FlagIndexes, fleet.Failover, "go ahead although the C library or ICU has changed under the standby's indexes, or rows lie in the wrong partitions"},
 	// See journal/bugs/D17g-a-failover-waits-for-another-database.md and journal/one-table-of-checks.md.
 	{handoff.FlagClosedNodes, fleet.Failover, "go ahead although a missing replica, fsync being off, or a prepared transaction of another database would keep a node closed"},
-	// It also accepts outdated indexes. See journal/bugs/N43-an-upgrade-under-the-standbys-indexes.md.
-	{handoff.FlagDifferences, fleet.Switchover, "go ahead although verify has found that schemas or roles differ"},
+	// In a switchover it also accepts outdated indexes. See journal/bugs/N43-an-upgrade-under-the-standbys-indexes.md and journal/fingerprint.md.
+	{handoff.FlagDifferences, "", "go ahead although a copy or verify has found that schemas or roles differ"},
 }
 
 func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cobra.Command {

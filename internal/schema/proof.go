@@ -22,8 +22,23 @@ import (
 // kindProof is the kind of that step. Its text is the fingerprint in base64.
 const kindProof = "FINGERPRINT"
 
-// BuiltOtherwise is the detail of a finding about an object that differs in its catalog.
-const BuiltOtherwise = "The standby's catalog has it otherwise than the primary's, so it may give other answers there."
+// The details of findings about objects.
+const (
+	OnPrimaryOnly  = "The primary has it, and the standby does not."
+	OnStandbyOnly  = "The standby has it, and the primary does not."
+	BuiltOtherwise = "The standby's catalog has it otherwise than the primary's, so it may give other answers there."
+)
+
+// Detail is for a standby that was compared with its primary.
+func (d Difference) Detail() string {
+	switch {
+	case d.Missing:
+		return OnPrimaryOnly
+	case d.Extra:
+		return OnStandbyOnly
+	}
+	return BuiltOtherwise
+}
 
 // mostNoted bounds the findings that a load records, since every shard may have the same one.
 const mostNoted = 50
@@ -102,7 +117,7 @@ func (l *Loader) queueFindings(statements *pgx.Batch, found []Difference) {
 	var findings []map[string]string
 	for _, d := range found[:min(len(found), mostNoted)] {
 		l.Log.Error("the dump could not rebuild an object as it was", "object", d.String(), "objects", len(found))
-		findings = append(findings, map[string]string{"node": string(l.Server.Node), "in": "schema", "shard": d.Schema, "object": d.String(), "detail": BuiltOtherwise})
+		findings = append(findings, map[string]string{"node": string(l.Server.Node), "in": "schema", "shard": d.Schema, "object": d.String(), "detail": d.Detail()})
 	}
 	statements.Queue(`
 		INSERT INTO tidemark.scans AS s (reign, finished, mismatches, good_point) SELECT reign, $1, $2, 0 FROM tidemark.node WHERE side = 'standby'

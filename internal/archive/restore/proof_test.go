@@ -11,7 +11,7 @@ import (
 )
 
 // PostgreSQL prints this view with another name for x.id, under which json_to_record finds nothing. Both twins then print it alike.
-func TestAViewThatNoDumpRebuildsStopsASwitchoverAndARestoreButNoSyncPoint(t *testing.T) {
+func TestAViewThatNoDumpRebuildsStopsHandoffsAndARestoreButNoSyncPoint(t *testing.T) {
 	s := startSite(t, rig.Options{}, `CREATE TABLE shard_0000.t AS SELECT 1 AS id; CREATE TABLE shard_0000.u AS SELECT 1 AS id;
 		CREATE VIEW shard_0000.v AS SELECT x.id FROM shard_0000.t FULL JOIN shard_0000.u USING (id), json_to_record('{"id": 5}') x (id int)`)
 	const named = "view shard_0000.v on node n0"
@@ -21,6 +21,7 @@ func TestAViewThatNoDumpRebuildsStopsASwitchoverAndARestoreButNoSyncPoint(t *tes
 		return strings.Contains(said, named)
 	})
 	s.fails(4, named, "switchover --dry-run")
+	s.fails(4, "one is the view shard_0000.v", "failover --dry-run")
 	s.fails(6, "view shard_0000.v", "verify --schemas")
 
 	s.restore(m, "--shard shard_0001")
@@ -37,4 +38,7 @@ func TestAViewThatNoDumpRebuildsStopsASwitchoverAndARestoreButNoSyncPoint(t *tes
 	s.write(`CREATE OR REPLACE VIEW shard_0000.v AS SELECT x.id FROM shard_0000.t FULL JOIN shard_0000.u USING (id), json_to_record('{"id": 5}') x (id int)`)
 	s.fresh()
 	s.run(nil, "verify --schemas")
+	if _, said := s.try(nil, "failover --dry-run"); strings.Contains(said, "shard_0000.v") {
+		t.Errorf("a failover still objects to the view:\n%s", said)
+	}
 }

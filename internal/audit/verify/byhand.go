@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -65,7 +66,7 @@ func (s *Service) Alike(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	for o, how := range differences {
-		if how != onStandbyOnly && o.mismatch(how).In != InRoles {
+		if how != schema.OnStandbyOnly && o.mismatch(how).In != InRoles {
 			return false, nil
 		}
 	}

@@ -1,12 +1,14 @@
 package verify
 
 import (
-	"maps"
+	"cmp"
+	"context"
 	"slices"
 	"strings"
 
 	"google.golang.org/grpc"
 
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -28,23 +30,15 @@ func sendFingerprint(stream grpc.ServerStreamingServer[wire.InventoryReply], fou
 // its own. An object that such an entry already tells of is not reported twice. If it also differs otherwise, that shows once the entry is mended.
 func addCatalogDifferences(differences map[object]string, primary, standby *wire.Fingerprint) {
 	told := map[string][]string{} // by schema
-	for o := range maps.Keys(differences) {
+	for o := range differences {
 		if o.mismatch("").In == InSchema {
 			told[o.schema] = append(told[o.schema], strings.ReplaceAll(o.name, `"`, ""))
 		}
 	}
 	for _, d := range schema.Differences(primary, standby) {
 		name, _, _ := strings.Cut(strings.ReplaceAll(d.Name, `"`, ""), "(")
-		if slices.ContainsFunc(told[d.Schema], func(entry string) bool { return hasWord(entry, name) }) {
-			continue
-		}
-		switch o := (object{d.Kind, d.Schema, d.Name}); {
-		case d.Missing:
-			differences[o] = onPrimaryOnly
-		case d.Extra:
-			differences[o] = onStandbyOnly
-		default:
-			differences[o] = schema.BuiltOtherwise
+		if !slices.ContainsFunc(told[d.Schema], func(entry string) bool { return hasWord(entry, name) }) {
+			differences[object{d.Kind, d.Schema, d.Name}] = d.Detail()
 		}
 	}
 }
@@ -53,4 +47,14 @@ func addCatalogDifferences(differences map[object]string, primary, standby *wire
 func hasWord(entry, name string) bool {
 	spaced := strings.NewReplacer(".", " ", "(", " ")
 	return name == "" || strings.Contains(" "+spaced.Replace(entry)+" ", " "+spaced.Replace(name)+" ")
+}
+
+// Misbuilt names an object that a copy or a refill of a standby's node could not rebuild as it was, or is empty. It goes by what
+// was last found, and needs nothing from the primary.
+func Misbuilt(ctx context.Context, q database.Querier) (string, error) {
+	found, err := recordedFindings(ctx, q)
+	if at := slices.IndexFunc(found, func(m Mismatch) bool { return m.Detail == schema.BuiltOtherwise }); at >= 0 {
+		return cmp.Or(found[at].Object, "table "+found[at].Shard+"."+found[at].Table), nil
+	}
+	return "", err
 }

@@ -244,25 +244,20 @@ func (a *audit) primaryInventory(ctx context.Context, request *wire.InventoryReq
 	return found, wire.FromStatus(err)
 }
 
-const (
-	onPrimaryOnly = "The primary has it, and the standby does not."
-	onStandbyOnly = "The standby has it, and the primary does not."
-)
-
 // differences says of each object that the two do not agree on what is wrong with it.
 func (primary inventory) differences(standby inventory) map[object]string {
 	ours, theirs := primary.withGroupsThat(standby), standby.withGroupsThat(primary)
 	differences := map[object]string{}
 	for o, digest := range ours {
 		if other, found := theirs[o]; !found {
-			differences[o] = onPrimaryOnly
+			differences[o] = schema.OnPrimaryOnly
 		} else if other != digest {
 			differences[o] = "The standby has it otherwise than the primary."
 		}
 	}
 	for o := range theirs {
 		if _, found := ours[o]; !found {
-			differences[o] = onStandbyOnly
+			differences[o] = schema.OnStandbyOnly
 		}
 	}
 	addCatalogDifferences(differences, primary.fingerprint, standby.fingerprint)
