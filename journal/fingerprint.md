@@ -64,7 +64,8 @@ A copy and a restore share that step. The fixes' code was not reverted one by on
 
 ## The cost
 
-COST
+10,000 tables of eight columns, each with two indexes, a sequence and a grant, are 40,101 objects. Their fingerprint took 2.6, 2.7 and 2.7 s on 15, on four shared cores, and has 1.7 MB. For 100 such tables it took 0.08 to 0.14 s.
+For the regression database it adds 16% to the dump. Each dump, each load and each round of `verify --schemas` takes one. It locks no table, but a copy keeps migrations waiting for that much longer.
 
 ## What is left
 
