@@ -1,6 +1,7 @@
 package extension_test
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/lab/pgserver"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
 // commitIsNamed asks whether the decision of tidemark:n0:a names the part that is prepared on the same server, and no other.
@@ -34,7 +36,7 @@ func TestAConnectionHasATicketOnlyForThePartThatItLastPrepared(t *testing.T) {
 	commitExpect(t, s.Connect("app"), ask, "55000")
 	commitExpect(t, app, `BEGIN; `+ask, first, `ROLLBACK`, "",
 		commitPrepare("tidemark:n0:a"), "42710", ask, "55000", `ROLLBACK PREPARED 'tidemark:n0:a'`, "")
-	if second := commitAsk(t, app, commitPrepare("tidemark:n0:a")); second == first || !strings.HasPrefix(second, "t1:n0:1:") {
+	if second := commitAsk(t, app, commitPrepare("tidemark:n0:a")); second == first || !strings.HasPrefix(second, fmt.Sprintf("t1:n0@%.4x:1:", sha256.Sum256([]byte(commitAsk(t, s.Connect("postgres"), `SELECT deployment FROM tidemark.node`))))) {
 		t.Errorf("the ticket %q was followed by %q", first, second)
 	}
 	commitExpect(t, app, `BEGIN; SELECT 1 / 0`, "22012", `PREPARE TRANSACTION 'tidemark:n0:b'`, "25P02", `ROLLBACK`, "", ask, "55000")
@@ -113,4 +115,17 @@ func TestASpentTicketIsRefusedWhileFurtherDecisionsAreDropped(t *testing.T) {
 			t.Fatalf("in round %d a spent ticket gave %v", round, err)
 		}
 	}
+}
+
+// Two deployments may well name their nodes alike, and be in the same epoch. The part's agent asks only its own deployment's home,
+// and would roll back what the other one has committed.
+func TestTheHomeRefusesATicketOfAnotherDeployment(t *testing.T) {
+	_, admin, app := commitPrimary(t)
+	other := pgtest.Start(t)
+	other.Exec(`SELECT tidemark.enrol('another', 'east', 'n1', 'primary', 1, 'shard_*', '{}')`)
+	other.Exec(`SELECT tidemark.grant_lease(tidemark.begin_lease(), 1, 600000, 20000)`)
+	const gid = "tidemark:n0:a"
+	ticket := commitAsk(t, other.Connect("postgres"), commitPrepare(gid))
+	commitExpect(t, app, `BEGIN; INSERT INTO t VALUES (1); SELECT tidemark.decide('`+gid+`', '`+ticket+`'); COMMIT`, "22023", `COMMIT`, "")
+	commitExpect(t, admin, `SELECT (SELECT count(*) FROM t) + count(*) FROM tidemark.decisions`, "0")
 }
