@@ -11,11 +11,14 @@ decided elsewhere, by the `WHERE` of an `UPDATE`. So nobody could see that one c
 | is no node | Roll back |
 | shows a commit, and has made it durable | Commit |
 | has made its refusal durable, on a disk that was checked | Roll back |
-| is a member whose agent may yet check its disk | Wait for up to 20 s, and then as in the next row |
-| does not answer, or cannot make its answer durable | Wait. With consent, guess. |
+| is a member, whose agent may yet find its disk complete | Wait for up to 20 s, and then go by the next rows |
+| does not answer, cannot make its answer durable, or has an agent that is late | Wait. With consent, guess. |
 | has a disk that is empty, old, or that nobody will check | Stop with `unreported_writes`. With consent, guess. |
 
 One special case went: the refusal of a node that was retired long ago used to be believed from any disk.
+
+The first version asked the operator at once if the home's disk was from an earlier reign. But so is the sound disk of a node that never opened, until it has stepped down a moment later. The enumeration
+had no such world, and reading the way back found it. It has one now.
 
 **The check.** `verdict_test.go` enumerates worlds: what the home did, which disk it has, whether its server and its replica run, its membership, whether its disk was checked, the consent,
 the patience left, and how the old primary goes on. It derives the evidence from each, and holds the verdict against seven invariants that speak of the world and not of the evidence. The first is
@@ -30,4 +33,4 @@ A Spin model was not written. The races between the home's commit and the questi
 - `peer_settle` tells the truth. It does not if a home got an empty disk, was copied, and has been the primary again since: it then claims all earlier reigns. Only a retired node whose report is first
   saved after all that could ask it. This was read, and not shown.
 
-**Cost.** A rejoin beside a home with a lost disk needs `--discard-unreported` if a part happens to be prepared.
+**Cost.** A rejoin beside a home with a lost disk needs `--discard-unreported` if a part happens to be prepared, and takes 20 s longer with or without it.

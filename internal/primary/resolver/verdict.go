@@ -40,7 +40,7 @@ const (
 type diskState int
 
 const (
-	// lacking: it is empty, from an earlier reign, or has been found to be old.
+	// lacking: it is empty, or has been found to be old. Or it is in an earlier reign, as is also a sound one that never opened ours.
 	lacking diskState = iota
 	// unchecked: it is from that reign, but nobody has vouched for it since the server started.
 	unchecked
@@ -82,13 +82,12 @@ func lookUp(e evidence) verdict {
 	case e.settled && e.disk == complete:
 		return rollBack
 	}
-	agentMayVouch := e.settled && e.disk == unchecked && e.home == member
 	switch {
-	case agentMayVouch && e.patient:
+	case e.settled && e.home == member && e.patient: // its agent is stepping down too, and may yet find the disk complete
 		return wait
 	case e.consent:
 		return guess
-	case !e.settled || agentMayVouch:
+	case !e.settled || e.home == member && e.disk == unchecked:
 		return wait
 	}
 	return askOperator

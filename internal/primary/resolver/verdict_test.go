@@ -30,7 +30,7 @@ type world struct {
 
 var choices = [...][]string{
 	{"nothing", "refused", "logged", "acknowledged"},
-	{"own", "earlier", "later", "earlier reign", "empty"},
+	{"own", "own, unopened", "earlier", "later", "earlier reign", "empty"},
 	{"up", "down"},
 	{"up", "down"},
 	{"member", "dropped", "retired", "unlisted member", "unlisted dropped", "no such node"},
@@ -45,7 +45,7 @@ func eachWorld(visit func(world)) {
 	var fill func(int)
 	fill = func(i int) {
 		if i == len(v) {
-			if w := (world{v[0], v[1], v[2], v[3], v[4], v[5], v[6], v[7], v[8]}); w.membership != "no such node" || w.history == "nothing" {
+			if w := (world{v[0], v[1], v[2], v[3], v[4], v[5], v[6], v[7], v[8]}); w.isPossible() {
 				visit(w)
 			}
 			return
@@ -56,6 +56,13 @@ func eachWorld(visit func(world)) {
 	}
 	fill(0)
 }
+
+// isPossible leaves out decisions of a home that does not exist, or that never took writes in our reign.
+func (w world) isPossible() bool {
+	return w.history == "nothing" || w.membership != "no such node" && w.disk != "own, unopened"
+}
+
+func (w world) hasOwnDisk() bool { return w.disk == "own" || w.disk == "own, unopened" }
 
 func (w world) isAsked() bool {
 	return w.server == "up" && (w.membership == "member" || w.membership == "dropped" || w.membership == "retired")
@@ -75,11 +82,11 @@ const ourReign fleet.Epoch = 5
 // knownReign is the answer of tidemark.peer_settle. Only the node's own disk passes a check.
 func (w world) knownReign() int64 {
 	switch {
-	case w.disk == "empty":
+	case w.disk == "empty" || w.disk == "own, unopened" && w.checker != "stepped down":
 		return 0
 	case w.disk == "earlier reign":
 		return -int64(ourReign - 2)
-	case w.disk == "own" && w.checker != "not yet":
+	case w.hasOwnDisk() && w.checker != "not yet":
 		return int64(ourReign)
 	case w.checker == "stepped down": // with consent, as incomplete
 		return 0
@@ -108,7 +115,7 @@ func (w world) homeEndsCommitted() bool {
 
 // violation names the invariant that a verdict breaks, if any.
 func (w world) violation(v verdict) string {
-	canTell := w.membership == "no such node" || w.settles() && (w.diskHasCommit() || w.disk == "own" && w.checker != "not yet")
+	canTell := w.membership == "no such node" || w.settles() && (w.diskHasCommit() || w.hasOwnDisk() && w.knownReign() > 0)
 	stays := v == wait || v == askOperator
 	switch {
 	case (v == commit || v == rollBack) && (v == commit) != w.homeEndsCommitted():
@@ -121,9 +128,9 @@ func (w world) violation(v verdict) string {
 		return "a consent does not end the wait"
 	case v == askOperator && w.consent == "given":
 		return "it asks for a consent that it has"
-	case w.membership == "member" && w.settles() && w.disk == "own" && w.patience == "left" && (v == guess || v == askOperator):
+	case w.membership == "member" && w.settles() && w.hasOwnDisk() && w.patience == "left" && (v == guess || v == askOperator):
 		return "it gives up on a sound home whose agent is about to vouch"
-	case v == wait && w.consent != "given" && w.settles() && w.knownReign() == 0:
+	case v == wait && w.consent != "given" && w.patience == "spent" && w.settles() && w.knownReign() == 0:
 		return "it waits for a home that will never know, and tells the operator nothing"
 	}
 	return ""
