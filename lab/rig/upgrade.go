@@ -23,7 +23,7 @@ import (
 
 type upgradeStep struct {
 	name string
-	do   func() error
+	do   func(context.Context) error
 }
 
 // Upgrade follows docs/runbooks/upgrade.md on a lab that the former release has started. Of the options it takes BinDir and Progress.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
@@ -47,6 +48,7 @@ func TestWritesGoOnThroughARollingUpgrade(t *testing.T) {
 			primary, standby, steps := "east", "west", 0
 			pgtest.Must(t, s.lab.Upgrade(t.Context(), rig.Options{BinDir: s.present, Progress: func(step string) {
 				steps++
+				t.Log(time.Now().Format(time.TimeOnly), step)
 				s.awaitWrites(primary)
 				pgtest.Must(t, s.as(primary, fmt.Sprintf(`ALTER TABLE shard_0000.notes ADD c%d int DEFAULT 1`, steps),
 					fmt.Sprintf(`INSERT INTO shard_0000.notes (note) VALUES ('%d')`, steps)))
