@@ -34,7 +34,7 @@ BEGIN
             UNION ALL
             SELECT 'USAGE ON SCHEMA tidemark' WHERE NOT has_schema_privilege(r.oid, 'tidemark', 'USAGE')
             UNION ALL
-            SELECT 'EXECUTE ON ROUTINE ' || p.oid::regprocedure FROM pg_proc p
+            SELECT 'EXECUTE ON ROUTINE ' || p.oid::regprocedure::text FROM pg_proc p
               JOIN pg_depend ON (classid, objid, deptype) = (p.tableoid, p.oid, 'e')
               LEFT JOIN pg_init_privs ON (classoid, objoid) = (p.tableoid, p.oid)
              WHERE pronamespace = 'tidemark'::regnamespace AND NOT has_function_privilege(r.oid, p.oid, 'EXECUTE')

@@ -245,7 +245,7 @@ $$;
 CREATE FUNCTION tidemark.lend_rights(roles jsonb, runner text, statement text, sets_privileges boolean, manages_roles boolean) RETURNS text
     LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    lender constant name = 'tidemark_loan_' || gen_random_uuid();
+    lender constant name = 'tidemark_loan_' || gen_random_uuid()::text;
     has_options constant boolean = current_setting('server_version_num')::int >= 160000; -- of memberships
     borrower record;
     lent record;

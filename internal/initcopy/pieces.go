@@ -72,7 +72,7 @@ func (c *copier) emptyUnfinished(ctx context.Context) error {
 	}
 	// DELETE for the rare table that TRUNCATE refuses: an extension's, with a foreign key to it already.
 	rows, _ := c.Conn.Query(ctx, `
-		SELECT id, CASE WHEN EXISTS (SELECT FROM pg_constraint WHERE confrelid = relid) THEN 'DELETE FROM' ELSE 'TRUNCATE' END || ' ONLY ' || relid
+		SELECT id, CASE WHEN EXISTS (SELECT FROM pg_constraint WHERE confrelid = relid) THEN 'DELETE FROM' ELSE 'TRUNCATE' END || ' ONLY ' || relid::text
 		FROM tidemark.tables WHERE id IN (SELECT table_id FROM tidemark.copy_pieces WHERE sum IS NULL) AND pg_relation_size(relid) > 0`)
 	tables, err := pgx.CollectRows(rows, pgx.RowToStructByPos[table])
 	if err != nil {

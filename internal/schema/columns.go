@@ -20,7 +20,7 @@ const reorderedChildren = `
 	WITH child_column AS (
 		SELECT c.oid, format('%I.tidemark_mould', nspname) AS mould, a.attname, a.attnum,
 		       format('%I %s', a.attname, format_type(a.atttypid, a.atttypmod)) AS plain,
-		       ' COLLATE ' || nullif(a.attcollation, 0)::regcollation AS collated, p.attnum IS NULL AS own,
+		       ' COLLATE ' || nullif(a.attcollation, 0)::regcollation::text AS collated, p.attnum IS NULL AS own,
 		       (SELECT concat(' GENERATED ALWAYS AS (', pg_get_expr(adbin, adrelid), ')', CASE attgenerated WHEN 's' THEN ' STORED' END)
 		        FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
 		        WHERE (adrelid, adnum) = (coalesce(p.attrelid, c.oid), coalesce(p.attnum, a.attnum)) AND attgenerated <> '') AS generation,

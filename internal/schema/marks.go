@@ -58,7 +58,7 @@ func keepOrphanedChecks(ctx context.Context, q database.Querier, dump *script) e
 
 func (s step) queueMarks(statements *pgx.Batch) {
 	// There are two rounds, because one NOT NULL may hold the name that another wants.
-	for _, name := range []string{`'not_null_' || k.oid`, `m->>2`} {
+	for _, name := range []string{`'not_null_' || k.oid::text`, `m->>2`} {
 		statements.Queue(`
 			UPDATE pg_constraint k SET conname = `+name+`
 			FROM jsonb_array_elements($1::text::jsonb) m JOIN pg_namespace n ON nspname = m->>0 JOIN pg_class c ON relnamespace = n.oid AND relname = m->>1

@@ -125,7 +125,7 @@ const roleStatements = `
 			(SELECT string_agg(CASE WHEN has THEN '' ELSE 'NO' END || word, ' ')
 			 FROM unnest(ARRAY[rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolcanlogin, rolreplication, rolbypassrls],
 			             '{SUPERUSER,INHERIT,CREATEROLE,CREATEDB,LOGIN,REPLICATION,BYPASSRLS}'::text[]) a (has, word)),
-			rolconnlimit, password, 'VALID UNTIL ' || quote_literal(coalesce(rolvaliduntil, CASE WHEN expires THEN timestamptz 'infinity' END)), comment)
+			rolconnlimit, password, 'VALID UNTIL ' || quote_literal(coalesce(rolvaliduntil, CASE WHEN expires THEN timestamptz 'infinity' END)::text), comment)
 		FROM wanted
 		UNION ALL
 		SELECT 2, format('REVOKE %s FROM %s %s', roleid::regrole, member::regrole, CASE WHEN has_options THEN format('GRANTED BY %s CASCADE', grantor::regrole) END)

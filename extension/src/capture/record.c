@@ -632,7 +632,7 @@ tm_record_statement(TmChange *change, TmStatement *statement)
 									 record_derived(psprintf("DROP TABLE IF EXISTS %s", (char *) lfirst(cell)), BOOTSTRAP_SUPERUSERID));
 	foreach(cell, tm_take_copied_indexes(statement))
 	{
-		char	   *comment = helper_text("SELECT 'COMMENT ON INDEX ' || $1::regclass || ' IS '"
+		char	   *comment = helper_text("SELECT 'COMMENT ON INDEX ' || $1::regclass::text || ' IS '"
 										  " || quote_literal(obj_description($1, 'pg_class'))", lfirst_oid(cell));
 
 		statement->records = lappend(statement->records, record_index(lfirst_oid(cell), GetUserId()));

@@ -134,7 +134,7 @@ SELECT json_build_object(
     'transactions', ARRAY(SELECT format('%s.%I', c.oid::regclass, attname) FROM replicated c JOIN pg_attribute ON attrelid = c.oid
                           WHERE relkind = 'r' AND attnum > 0 AND atttypid = 'xid'::regtype ORDER BY 1),
     'asynchronous', ARRAY(SELECT DISTINCT place FROM (
-                              SELECT coalesce('role ' || nullif(setrole, 0)::regrole, 'the database'), split_part(line, '=', 2)
+                              SELECT coalesce('role ' || nullif(setrole, 0)::regrole::text, 'the database'), split_part(line, '=', 2)
                               FROM pg_db_role_setting, unnest(setconfig) line
                               WHERE starts_with(line, 'synchronous_commit=') AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
                               UNION ALL SELECT 'the server', setting FROM pg_file_settings WHERE lower(name) = 'synchronous_commit' AND applied
