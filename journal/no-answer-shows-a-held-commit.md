@@ -15,6 +15,9 @@ heard of by a second machine. Two things pass: a refusal, and the results of a t
 The wait compares two positions in the log, how far replies reach and how far the partner has heard. With nothing between them it asks nobody. Otherwise it shares a commit's datagram, or sends one.
 That replaced a scan for held replies and a record of those that were given up.
 
+A reply is also held just after a grid line, so that its client's next commit on another node is ordered after it. A reader waits for the latest such deadline. It does not wait for a longer
+`tidemark.order_delay`, since any role could then hold up all reads.
+
 ## The options
 
 These were reasoned about, and not built, unless they say so.
@@ -38,5 +41,4 @@ and closes the connection if that has stopped.
 
 - A plain `SELECT` does not wait for `max_loss`, and the results of a function inside a transaction block wait for it only at the `COMMIT`. The manual says so.
 - A replica shows a commit as soon as it has replayed it.
-- A reader does not wait out the delay at a grid line. It must still pass on `tidemark.clock()` to order its next commit on another node.
 - The catalogs are not an application's rows, so a query of them can show a migration whose reply is held.

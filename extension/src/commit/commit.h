@@ -124,6 +124,7 @@ extern void tm_order_init(void);
 extern void tm_order_await_clock(void);
 extern void tm_order_begin(int64 ts);
 extern void tm_order_await(bool committed);
+extern void tm_order_await_others(void);
 
 /* own_tables.c */
 extern void tm_own_tables_init(void);

@@ -13,7 +13,8 @@
  *
  *	1. They are on the synchronous replica.  As a rule PostgreSQL shows no commit
  *	   before that, but it does if the wait was cancelled, and after a restart.
- *	2. A second machine has heard of them (reply.c).
+ *	2. A second machine has heard of them (reply.c), and every node has passed the
+ *	   grid line below them (order.c).
  *	3. With tidemark.max_loss, they are near enough to the secured watermark.
  *
  * Two kinds of message pass.  The results of a transaction that has written hold only if
@@ -191,7 +192,11 @@ why_unconfirmed(void)
 	bool		has_listener = tm_hearing_is_required();
 	XLogRecPtr	doubted;
 
-	if (tm_mode() == TM_ARMED && (has_replica || has_listener) && (!tm_stale_reads || tm_writes().fenced))
+	if (tm_stale_reads && !tm_writes().fenced)
+		return NULL;
+	/* First, since the wait for the partner is then over as a rule. */
+	tm_order_await_others();
+	if (tm_mode() == TM_ARMED && (has_replica || has_listener))
 	{
 		if (!await_visible_flights())
 			return "It may show a commit that has not been confirmed.";

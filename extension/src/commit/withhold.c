@@ -212,7 +212,7 @@ why_misleading(const char *body, size_t length)
 {
 	if (is_refusal(body, length))
 		return tm_effects_exist() ? "A transaction was refused after its statement had committed another, or had committed on a foreign server." : NULL;
-	if ((has_field(body, length, "VERROR") || (ExitOnAnyError && !proc_exit_inprogress)) && !tm_finding_before_report(false))
+	if ((has_field(body, length, "VERROR") || (ExitOnAnyError && !proc_exit_inprogress && CritSectionCount == 0)) && !tm_finding_before_report(false))
 		return "An error may tell of a row that this server cannot vouch for.";
 	return NULL;
 }
