@@ -525,10 +525,8 @@ type InventoryRequest struct {
 	OwnRoles []string `protobuf:"bytes,2,rep,name=own_roles,json=ownRoles,proto3" json:"own_roles,omitempty"`
 	// Asks only for the versions of the collations that partition keys sort by, which takes no dump.
 	KeyCollationsOnly bool `protobuf:"varint,3,opt,name=key_collations_only,json=keyCollationsOnly,proto3" json:"key_collations_only,omitempty"`
-	// Asks only for hand_changes, which takes no dump.
-	HandChangesOnly bool `protobuf:"varint,4,opt,name=hand_changes_only,json=handChangesOnly,proto3" json:"hand_changes_only,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *InventoryRequest) Reset() {
@@ -582,13 +580,6 @@ func (x *InventoryRequest) GetKeyCollationsOnly() bool {
 	return false
 }
 
-func (x *InventoryRequest) GetHandChangesOnly() bool {
-	if x != nil {
-		return x.HandChangesOnly
-	}
-	return false
-}
-
 type InventoryReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The own roles of both twins.
@@ -598,9 +589,7 @@ type InventoryReply struct {
 	Through int64              `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
 	Objects []*InventoryObject `protobuf:"bytes,4,rep,name=objects,proto3" json:"objects,omitempty"`
 	// The replies' parts of it add up to the whole. A peer from before format 4 sends none.
-	Fingerprint *Fingerprint `protobuf:"bytes,50,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	// How many transactions have changed the schema by hand, and are in no base snapshot of this server.
-	HandChanges   int64 `protobuf:"varint,5,opt,name=hand_changes,json=handChanges,proto3" json:"hand_changes,omitempty"`
+	Fingerprint   *Fingerprint `protobuf:"bytes,50,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -668,13 +657,6 @@ func (x *InventoryReply) GetFingerprint() *Fingerprint {
 		return x.Fingerprint
 	}
 	return nil
-}
-
-func (x *InventoryReply) GetHandChanges() int64 {
-	if x != nil {
-		return x.HandChanges
-	}
-	return 0
 }
 
 type InventoryObject struct {
@@ -851,19 +833,17 @@ const file_internal_wire_audit_proto_rawDesc = "" +
 	"\tuntracked\x18\b \x03(\v2\x16.tidemark.v1.TableNameR\tuntracked\x1a9\n" +
 	"\vImagesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xb2\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x8c\x01\n" +
 	"\x10InventoryRequest\x12%\n" +
 	"\x04twin\x18\x01 \x01(\v2\x11.tidemark.v1.TwinR\x04twin\x12\x1b\n" +
 	"\town_roles\x18\x02 \x03(\tR\bownRoles\x12.\n" +
-	"\x13key_collations_only\x18\x03 \x01(\bR\x11keyCollationsOnly\x12*\n" +
-	"\x11hand_changes_only\x18\x04 \x01(\bR\x0fhandChangesOnly\"\xf2\x01\n" +
+	"\x13key_collations_only\x18\x03 \x01(\bR\x11keyCollationsOnlyJ\x04\b\x04\x10\x05\"\xd5\x01\n" +
 	"\x0eInventoryReply\x12\x1b\n" +
 	"\town_roles\x18\x01 \x03(\tR\bownRoles\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x03R\athrough\x126\n" +
 	"\aobjects\x18\x04 \x03(\v2\x1c.tidemark.v1.InventoryObjectR\aobjects\x12:\n" +
-	"\vfingerprint\x182 \x01(\v2\x18.tidemark.v1.FingerprintR\vfingerprint\x12!\n" +
-	"\fhand_changes\x18\x05 \x01(\x03R\vhandChanges\"i\n" +
+	"\vfingerprint\x182 \x01(\v2\x18.tidemark.v1.FingerprintR\vfingerprintJ\x04\b\x05\x10\x06\"i\n" +
 	"\x0fInventoryObject\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06schema\x18\x02 \x01(\tR\x06schema\x12\x12\n" +

@@ -33,6 +33,13 @@ tm_exclude_schema_commits(void)
 	lock_commits(ExclusiveLock);
 }
 
+/* Waits for the builds that are ending, and keeps others from it until this transaction ends. */
+void
+tm_exclude_build_commits(void)
+{
+	lock_commits(ShareLock);
+}
+
 void
 tm_note_logged_change(void)
 {

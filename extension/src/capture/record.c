@@ -976,3 +976,32 @@ tm_log_change(TmChange *change)
 	PopActiveSnapshot();
 	MemoryContextSwitchTo(caller);
 }
+
+static StringInfo
+record_by_hand(TmStatement *statement)
+{
+	StringInfo	json = record_text(statement);
+
+	put_member(json, "by_hand", "true");
+	return json;
+}
+
+/* For a statement that has run on the primary with tidemark.internal on.  Nothing has followed what it reached.  See copy/by_hand.c. */
+void
+tm_log_by_hand(TmStatement *statement)
+{
+	TmChange	change = {.memory = CurrentMemoryContext,.statements = list_make1(statement),.unconfined = true};
+
+	statement->records = list_make1(record_by_hand(statement));
+	tm_log_change(&change);
+}
+
+/* The same for one on a standby.  It gives the JSON. */
+char *
+tm_record_remedy(TmStatement *statement)
+{
+	StringInfo	json = record_by_hand(statement);
+
+	put_local_roles(json, &(TmChange) {0});
+	return psprintf("{%s}", json->data);
+}

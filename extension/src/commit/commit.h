@@ -195,6 +195,7 @@ extern void tm_finish_was_done(void);
 
 /* Like tm_require_open_primary, and it has the transaction's commit checked too. */
 extern void tm_note_write(void);
+extern void tm_note_fenced_write(void);
 
 extern void tm_statement_init(void);
 extern TmWrites tm_writes(void);

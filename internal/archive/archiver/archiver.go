@@ -70,8 +70,6 @@ type Archiver struct {
 	Transport *transport.Transport
 	// Suspect is told of each table that a base snapshot could not read, or that did not give its checksum. It must not wait.
 	Suspect func(change.TableID)
-	// Twins must be set before Run.
-	Twins Twins
 
 	config *config.Config
 	server config.Server
@@ -86,9 +84,6 @@ type Archiver struct {
 	progress  Progress
 	prunable  fleet.Timestamp
 	hurriedAt time.Time
-	// See RequireHandChangesKept.
-	handSeen       []uint64
-	handDumpWanted bool
 
 	flushes []chan struct{} // at most one for each session that is waiting
 }
@@ -289,6 +284,9 @@ func (a *Archiver) Run(ctx context.Context, role fleet.Role) error {
 	a.runsUnder.Store(&role)
 	defer a.runsUnder.Store(nil)
 	keeping.Go(func() { a.collectArrears(ctx, role) })
+	keeping.Go(func() {
+		_ = supervise.Retry(ctx, a.log, "archiving the primary's schema", func(ctx context.Context) error { return a.serveDumps(ctx, role) })
+	})
 	defer a.update(func(p *Progress) {
 		p.segmentErr = nil
 		p.choreErr = nil

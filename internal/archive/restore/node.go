@@ -19,7 +19,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
-	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/internal/sealing"
 )
@@ -100,6 +99,8 @@ type node struct {
 	wanted  map[change.TableID]bool
 	result  Result
 	keys    sealing.Ring
+	// remedies have come with the schema changes so far, and have not been run. See replay.
+	remedies [][]byte
 	// leavesSecretsOut is set if a key is lacking. Otherwise the itinerary has its secrets.
 	leavesSecretsOut bool
 	forAgent         bool // the server is one of the deployment's
@@ -244,6 +245,7 @@ func (n *node) createSchema(ctx context.Context) error {
 	if _, err := conn.Exec(ctx, `SET session_replication_role = replica`); err != nil {
 		return err
 	}
+	n.recallRemedies(n.schemaChanges)
 	for i := n.schemaChanges; i < len(n.SchemaChanges); i++ {
 		if err := n.replay(ctx, conn, i); err != nil {
 			return err
@@ -259,25 +261,6 @@ func (n *node) createSchema(ctx context.Context) error {
 // needsWholeSchema reports whether the indexes must be created before the rows. See createSchema.
 func (n *node) needsWholeSchema() bool {
 	return len(n.SchemaChanges) > 0 || n.shard != "" || schema.RowsMayConflict(n.Manifest.Schema) || n.mayLackSetting()
-}
-
-// replay runs one of the itinerary's schema changes, and notes that it has.
-func (n *node) replay(ctx context.Context, q database.Querier, i int) error {
-	statements := &pgx.Batch{}
-	statements.Queue(`SELECT tidemark.restore_schema_change($1, $2)`, int64(n.term), n.SchemaChanges[i])
-	statements.Queue(`UPDATE tidemark.restore SET schema_changes = $1`, i+1)
-	if err := q.SendBatch(ctx, statements).Close(); err != nil {
-		s, _ := change.ParseSchemaChange(n.SchemaChanges[i])
-		// A role that the target has already is taken over by the statement that creates it, but no role can be renamed to it.
-		const duplicateObject = "42710"
-		if e := database.ServerError(err); e.Code == duplicateObject && e.Routine == "RenameRole" {
-			return problem.New(problem.Refused, "cannot replay %q on server %q: %w", s.SQL, n.server.Name, err).
-				WithDetail("Roles outlive the database of an earlier restore.").
-				WithHint(`Drop that role there, after "SET tidemark.internal = on". Then run the command again, and it goes on.`)
-		}
-		return fmt.Errorf("could not replay %q: %w", s.SQL, err)
-	}
-	return nil
 }
 
 // chooseTables wants all, or else those of the shard and of the schemas that are no shards, which it may refer to.

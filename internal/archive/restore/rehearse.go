@@ -79,6 +79,7 @@ func (n *node) rehearseStatements(ctx context.Context) error {
 			return err
 		}
 	}
+	n.recallRemedies(0)
 	for i := range n.SchemaChanges {
 		if err := n.replay(ctx, n.conn, i); err != nil {
 			return err

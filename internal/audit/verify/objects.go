@@ -41,7 +41,6 @@ type inventory struct {
 	ownRoles    []string          // which are left out, with the privileges that they have
 	// Every schema change up to from is in it, and none after through.
 	from, through fleet.Timestamp
-	handChanges   int64 // only if nothing else was asked for
 }
 
 // readRoles describes the roles and what else pg_dump leaves out, apart from the roles named in $1.

@@ -46,9 +46,6 @@ func (s *Service) Inventory(request *wire.InventoryRequest, stream grpc.ServerSt
 	if request.KeyCollationsOnly {
 		return s.sendKeyCollations(stream)
 	}
-	if request.HandChangesOnly {
-		return s.sendHandChanges(stream)
-	}
 	select {
 	case s.dumping <- struct{}{}:
 		defer func() { <-s.dumping }()
@@ -231,7 +228,6 @@ func (a *audit) primaryInventory(ctx context.Context, request *wire.InventoryReq
 			break
 		}
 		found.from, found.through = fleet.Timestamp(reply.From), fleet.Timestamp(reply.Through)
-		found.handChanges = reply.HandChanges
 		found.ownRoles = append(found.ownRoles, reply.OwnRoles...)
 		if reply.Fingerprint != nil {
 			found.fingerprint = cmp.Or(found.fingerprint, &wire.Fingerprint{})

@@ -161,6 +161,7 @@ func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, a
 	statements := term.Statements()
 	statements.Queue(`SELECT tidemark.advance_clock($1)`, int64(max(base.U, base.D)+1))
 	queueViews(statements)
+	statements.Queue(`UPDATE tidemark.hand_changes SET archived = false`) // the archive has the former primary's schema, and needs a dump of ours
 	statements.Queue(`SELECT tidemark.announce_extension_tables()`)
 	statements.Queue(`SELECT tidemark.take_side('primary', $1)`, int64(role.Reign))
 	// A standby moves its slot on, but not past this lock on the node's row, and never again after it. So the slot stays
