@@ -21,9 +21,6 @@ type ageOverTime struct {
 	within map[float64]uint64
 }
 
-var ageDescription = prometheus.NewDesc("tidemark_age_seconds",
-	"The age of the newest sync point, with one sample for each millisecond. A stall is counted when it ends.", nil, nil)
-
 func newAgeOverTime() *ageOverTime {
 	a := &ageOverTime{within: map[float64]uint64{}}
 	for _, bound := range ageBuckets {

@@ -15,6 +15,8 @@ import (
 // maxHoldups bounds the series that name a node or a shard.
 const maxHoldups = 10
 
+var ageDescription = prometheus.NewDesc("tidemark_age_seconds", "The age of the newest sync point, with one sample for each millisecond. A stall is counted when it ends.", nil, nil)
+
 // MountCoordinator adds a coordinator's metrics to its handlers. It gives a function to call with each marker that the
 // coordinator publishes, and the one before it.
 //
