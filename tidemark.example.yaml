@@ -44,7 +44,7 @@ retention:
   archive: 840h # with "tidemark restore"
 
 # Optional. The safeguards that "tidemark init" is to do without: narrow_roles, archive, wal_bound, outside_settings,
-# verified_servers, guarded_etcd. By default none.
+# verified_servers, guarded_etcd, page_checksums. By default none.
 waive: []
 
 # Where sync points are kept for "tidemark restore".

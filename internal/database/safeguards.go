@@ -17,10 +17,11 @@ type Shortfall struct {
 
 // safeguards is what a server says of them.
 type safeguards struct {
-	NarrowLogins bool              `json:"narrow_logins"`
-	Replica      bool              `json:"replica"`
-	Database     string            `json:"database"`
-	Settings     map[string]string `json:"settings"`
+	NarrowLogins   bool              `json:"narrow_logins"`
+	PagesUnchecked bool              `json:"pages_unchecked"`
+	Replica        bool              `json:"replica"`
+	Database       string            `json:"database"`
+	Settings       map[string]string `json:"settings"`
 	// Lines are in the order in which the server reads them. What its command line sets comes last, with no file.
 	Lines []fileSetting `json:"lines"`
 }
@@ -35,6 +36,7 @@ WITH fence (name) AS (VALUES ('shared_preload_libraries'), ('tidemark.database')
 SELECT json_build_object(
     'narrow_logins', (SELECT count(*) = 2 FROM pg_roles WHERE rolname IN ('tidemark_peer', 'tidemark_lease') AND rolcanlogin AND NOT rolsuper
                          AND has_database_privilege(oid, current_database(), 'CONNECT')),
+    'pages_unchecked', NOT ` + pagesCheckedSQL + `,
     'replica', pg_is_in_recovery(),
     'database', current_database(),
     'settings', (SELECT json_object_agg(name, setting) FROM pg_settings
@@ -103,6 +105,9 @@ func (s safeguards) shortfalls(hasReplicas bool) (found []Shortfall) {
 	} else if lost := s.lostWithout(s.isInDataDirectory); lost != "" {
 		found = append(found, Shortfall{Waiver: config.OutsideSettings, Fix: move,
 			Fact: lost + " is set only in the data directory, so with an empty disk this server would take writes"})
+	}
+	if s.PagesUnchecked {
+		found = append(found, uncheckedPages)
 	}
 	return found
 }

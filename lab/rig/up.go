@@ -56,6 +56,8 @@ type Options struct {
 	AutomaticFailover bool
 	// Tune, if set, adjusts each configuration file before it is written.
 	Tune func(*config.Config)
+	// NoPageChecksums makes the servers without them, and waives them. A byte that a test changes on disk is then read as data.
+	NoPageChecksums bool
 	// FakeClocks starts every server so that SetClock needs no restart.
 	FakeClocks bool
 	// OnlyEnrolled stops after "tidemark init". Mend starts the agents and the coordinators.

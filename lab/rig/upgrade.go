@@ -116,7 +116,8 @@ func (l *Lab) noteFormat() (err error) {
 	return err
 }
 
-// restartServers shuts the leaders down first, so that their replicas get all of their logs.
+// restartServers shuts the leaders down first, so that their replicas get all of their logs. It turns page checksums on meanwhile,
+// also for the disks that the lab makes later.
 func (l *Lab) restartServers(ctx context.Context, servers []topology.Process) error {
 	for _, leaders := range []bool{true, false} {
 		some := slices.DeleteFunc(slices.Clone(servers), func(p topology.Process) bool { return l.leads(p) != leaders })
@@ -130,6 +131,15 @@ func (l *Lab) restartServers(ctx context.Context, servers []topology.Process) er
 			return process.Wait(ctx, postmaster)
 		}); err != nil {
 			return err
+		}
+	}
+	folders := []string{l.templateDir()}
+	for _, server := range servers {
+		folders = append(folders, l.dataDir(server))
+	}
+	for _, folder := range folders {
+		if err := (pgserver.Server{Install: l.postgres, Dir: folder}).SetPageChecksums(true); err != nil {
+			return errors.Join(err, l.start(ctx, servers)) // one that had crashed can be shut down cleanly the next time
 		}
 	}
 	return l.start(ctx, servers)

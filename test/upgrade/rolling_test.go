@@ -118,6 +118,17 @@ func TestTheFormatRisesOnlyOnceEverythingRunsThisRelease(t *testing.T) {
 	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), `coordinator "west-c1" does not answer`)
 	pgtest.Must(t, s.lab.Start(t.Context(), "coordinator:west-c1"))
 	pgtest.Eventually(t, "a dry run passes", func() bool { return s.tidemark(s.present, "upgrade", "--dry-run").Run() == nil })
+	ignoreChecksums := func(value string) {
+		pgtest.Must(t, trial.Exec(t.Context(), s.lab.Leaders("west")[0].AdminConninfo,
+			"SET tidemark.internal = on", "ALTER SYSTEM SET ignore_checksum_failure = "+value, "SELECT pg_reload_conf()"))
+		pgtest.Eventually(t, "the server has reloaded", func() bool {
+			is, _ := trial.Ask[string](t.Context(), s.lab.Leaders("west")[0].AdminConninfo, "SHOW ignore_checksum_failure")
+			return is == value
+		})
+	}
+	ignoreChecksums("on")
+	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), `"west-n0-a": page checksums are off or ignored`)
+	ignoreChecksums("off")
 	s.expectExtension("3.0")
 	s.must(s.tidemark(s.former, "points", "--last", "1"))
 

@@ -77,7 +77,7 @@ func TestABadPageOfTheStandbyIsNeverPromoted(t *testing.T) {
 }
 
 func TestDamageOnThePrimaryIsRememberedAfterASwitchover(t *testing.T) {
-	s := startSite(t, rig.Options{})
+	s := startSite(t, rig.Options{NoPageChecksums: true})
 	s.fresh()
 	s.spoilCold("east", func(heap []byte) { heap[bytes.Index(heap, []byte("note-12345"))] = 'N' })
 	s.expect("--deep", "primary shard_0000.cold")

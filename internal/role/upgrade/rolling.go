@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,9 @@ func (u *Upgrade) Plan(ctx context.Context, now store.Standing) error {
 		return problem.New(problem.Refused, "cannot upgrade yet: not everything is known to run this release").
 			WithDetail("Nothing was changed. %s", Summary(err)).
 			WithHint("Restart those with this release, as docs/runbooks/upgrade.md says, and run this again.")
+	}
+	if err := u.requirePageChecksums(ctx, now.Role); err != nil {
+		return err
 	}
 	return u.onLeaders(ctx, now.Role, func(ctx context.Context, conn *pgx.Conn, name string) error {
 		if err := database.RehearseUpdate(ctx, conn); err != nil {
@@ -138,4 +142,19 @@ func (u *Upgrade) requireServersRestarted(ctx context.Context, role fleet.Role) 
 		}
 		return err
 	})
+}
+
+// requirePageChecksums asks for a safeguard that the former release did not. It names one server, since most lack it for one reason.
+func (u *Upgrade) requirePageChecksums(ctx context.Context, role fleet.Role) error {
+	servers := u.servers(role, true)
+	refusals := make([]error, len(servers))
+	err := each(ctx, servers, func(ctx context.Context, i int, server config.Server) error {
+		conn, err := database.Connect(ctx, server, "upgrade")
+		if err == nil {
+			defer database.Close(conn)
+			refusals[i] = database.RequirePageChecksums(ctx, conn, u.Config, server, "upgrade")
+		}
+		return err
+	})
+	return cmp.Or(err, cmp.Or(refusals...))
 }
