@@ -420,7 +420,7 @@ type ScanReply struct {
 	U     int64                  `protobuf:"varint,1,opt,name=u,proto3" json:"u,omitempty"`
 	// Where the log was read from.
 	Slot uint64 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
-	// Of each table, in the order of the request.
+	// Of each table, in the order of the request. That of a table with a damaged page is all zeroes.
 	Digests [][]byte          `protobuf:"bytes,3,rep,name=digests,proto3" json:"digests,omitempty"`
 	Sketch  []uint64          `protobuf:"fixed64,4,rep,packed,name=sketch,proto3" json:"sketch,omitempty"`
 	Images  map[uint64][]byte `protobuf:"bytes,5,rep,name=images,proto3" json:"images,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`

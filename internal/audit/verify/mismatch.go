@@ -39,7 +39,7 @@ type Mismatch struct {
 	// First and Last are the markers that are wrong or missing, or the sync point whose history is.
 	First uint64 `json:"first_point,omitempty"`
 	Last  uint64 `json:"last_point,omitempty"`
-	// Unreadable says that the standby cannot read some page of the table, so its rows can be neither listed nor mended.
+	// Unreadable says that a twin cannot read some page of the table, so its rows can be neither listed nor mended.
 	Unreadable bool `json:"unreadable,omitempty"`
 	// Differing counts the rows that differ. Rows has the first few.
 	Differing int            `json:"differing_rows,omitempty"`
@@ -80,6 +80,8 @@ func (m Mismatch) Hint() string {
 	switch {
 	case m.Node == "":
 		return `Keep etcd and the standby as evidence. "tidemark verify --deep" says more, and "tidemark repair" mends a node's markers.`
+	case m.Unreadable && m.In == InPrimary:
+		return `Look at that server's disk, and move the node's leader to a replica. If it has none, the standby has the only good copy: switch over, and then run ` + recopy + `.`
 	case m.Unreadable:
 		return `Look at that server's disk. Move the node's leader to a replica if it has one, or else run ` + recopy + `.`
 	case m.In == InStandby && m.Differing == 0:
