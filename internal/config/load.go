@@ -34,7 +34,7 @@ func Load(path string) (*Config, error) {
 		}
 		hint := "Compare it with tidemark.example.yaml."
 		if strings.Contains(err.Error(), "time.Duration") {
-			hint = "A time needs its unit, as in 7s, 500ms or 0s. " + hint
+			hint = "A time needs one of the units ms, s, m and h, as in 500ms or 0s. Write days in hours: 35 days are 840h. " + hint
 		}
 		return nil, problem.New(problem.BadConfig, "cannot use the configuration in %s", path).WithDetail("%v", err).WithHint("%s", hint)
 	}
@@ -83,7 +83,7 @@ func Parse(text []byte) (*Config, error) {
 	if err := decoder.Decode(c); errors.Is(err, io.EOF) {
 		return nil, errors.New("the file is empty")
 	} else if err != nil {
-		return nil, err
+		return nil, withCause(text, err)
 	}
 	c.derive()
 	return c, c.check()
