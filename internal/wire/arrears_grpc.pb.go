@@ -23,6 +23,7 @@ const (
 	Arrears_KeepOutline_FullMethodName = "/tidemark.v1.Arrears/KeepOutline"
 	Arrears_Outline_FullMethodName     = "/tidemark.v1.Arrears/Outline"
 	Arrears_WantDump_FullMethodName    = "/tidemark.v1.Arrears/WantDump"
+	Arrears_Restorable_FullMethodName  = "/tidemark.v1.Arrears/Restorable"
 )
 
 // ArrearsClient is the client API for Arrears service.
@@ -38,6 +39,8 @@ type ArrearsClient interface {
 	Outline(ctx context.Context, in *ArrearsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SegmentPiece], error)
 	// WantDump has the agent of a primary's leader log a dump of its schema soon. Nothing is set.
 	WantDump(ctx context.Context, in *ArrearsRequest, opts ...grpc.CallOption) (*ArrearsRequest, error)
+	// Restorable answers with the U through which the archive can restore the node, as "after", or with 0.
+	Restorable(ctx context.Context, in *ArrearsRequest, opts ...grpc.CallOption) (*ArrearsRequest, error)
 }
 
 type arrearsClient struct {
@@ -109,6 +112,16 @@ func (c *arrearsClient) WantDump(ctx context.Context, in *ArrearsRequest, opts .
 	return out, nil
 }
 
+func (c *arrearsClient) Restorable(ctx context.Context, in *ArrearsRequest, opts ...grpc.CallOption) (*ArrearsRequest, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ArrearsRequest)
+	err := c.cc.Invoke(ctx, Arrears_Restorable_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ArrearsServer is the server API for Arrears service.
 // All implementations must embed UnimplementedArrearsServer
 // for forward compatibility.
@@ -122,6 +135,8 @@ type ArrearsServer interface {
 	Outline(*ArrearsRequest, grpc.ServerStreamingServer[SegmentPiece]) error
 	// WantDump has the agent of a primary's leader log a dump of its schema soon. Nothing is set.
 	WantDump(context.Context, *ArrearsRequest) (*ArrearsRequest, error)
+	// Restorable answers with the U through which the archive can restore the node, as "after", or with 0.
+	Restorable(context.Context, *ArrearsRequest) (*ArrearsRequest, error)
 	mustEmbedUnimplementedArrearsServer()
 }
 
@@ -143,6 +158,9 @@ func (UnimplementedArrearsServer) Outline(*ArrearsRequest, grpc.ServerStreamingS
 }
 func (UnimplementedArrearsServer) WantDump(context.Context, *ArrearsRequest) (*ArrearsRequest, error) {
 	return nil, status.Error(codes.Unimplemented, "method WantDump not implemented")
+}
+func (UnimplementedArrearsServer) Restorable(context.Context, *ArrearsRequest) (*ArrearsRequest, error) {
+	return nil, status.Error(codes.Unimplemented, "method Restorable not implemented")
 }
 func (UnimplementedArrearsServer) mustEmbedUnimplementedArrearsServer() {}
 func (UnimplementedArrearsServer) testEmbeddedByValue()                 {}
@@ -212,6 +230,24 @@ func _Arrears_WantDump_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Arrears_Restorable_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ArrearsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ArrearsServer).Restorable(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Arrears_Restorable_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ArrearsServer).Restorable(ctx, req.(*ArrearsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Arrears_ServiceDesc is the grpc.ServiceDesc for Arrears service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -222,6 +258,10 @@ var Arrears_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "WantDump",
 			Handler:    _Arrears_WantDump_Handler,
+		},
+		{
+			MethodName: "Restorable",
+			Handler:    _Arrears_Restorable_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -277,6 +277,9 @@ func (a *Archiver) Run(ctx context.Context, role fleet.Role) error {
 	keeping.Go(func() {
 		_ = supervise.Retry(ctx, a.log, "keeping the history", func(ctx context.Context) error { return a.keepBooks(ctx, role) })
 	})
+	keeping.Go(func() {
+		_ = supervise.Retry(ctx, a.log, "keeping what the archive needs of the primary", func(ctx context.Context) error { return a.tendPrimary(ctx, role) })
+	})
 	if !a.Enabled() {
 		keeping.Wait()
 		return context.Cause(ctx)
@@ -284,9 +287,6 @@ func (a *Archiver) Run(ctx context.Context, role fleet.Role) error {
 	a.runsUnder.Store(&role)
 	defer a.runsUnder.Store(nil)
 	keeping.Go(func() { a.collectArrears(ctx, role) })
-	keeping.Go(func() {
-		_ = supervise.Retry(ctx, a.log, "archiving the primary's schema", func(ctx context.Context) error { return a.serveDumps(ctx, role) })
-	})
 	defer a.update(func(p *Progress) {
 		p.segmentErr = nil
 		p.choreErr = nil

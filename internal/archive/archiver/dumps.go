@@ -40,22 +40,27 @@ func wantDump(ctx context.Context, q database.Querier) error {
 	return err
 }
 
-// serveDumps has a primary log each dump that is wanted, and a standby pass the wish on. It runs until ctx ends or the server fails.
-func (a *Archiver) serveDumps(ctx context.Context, role fleet.Role) error {
+// tendPrimary has a primary log each dump that is wanted, and a standby pass the wish on. It runs until ctx ends or the server fails.
+func (a *Archiver) tendPrimary(ctx context.Context, role fleet.Role) error {
 	conn, err := database.Connect(ctx, a.server, "archive schema")
 	if err != nil {
 		return err
 	}
 	defer database.Close(conn)
-	serve := a.logDump
-	if role.SideOf(a.server.Cluster) == fleet.Standby {
+	serve, standby := a.logDump, role.SideOf(a.server.Cluster) == fleet.Standby
+	if standby {
 		serve = a.askForDump
 	}
 	var pause backoff
 	return supervise.Every(ctx, pollEvery, func(ctx context.Context) error {
+		if !standby {
+			if err := a.releaseOldRows(ctx, conn, role); err != nil {
+				return err
+			}
+		}
 		var wishes []uint64
 		err := conn.QueryRow(ctx, `SELECT array_agg(made_by) FROM tidemark.hand_changes WHERE NOT archived`).Scan(&wishes)
-		if err != nil || len(wishes) == 0 || !pause.isOver() {
+		if err != nil || len(wishes) == 0 || !a.Enabled() || !pause.isOver() {
 			return err
 		}
 		failure := serve(ctx, conn, role, wishes)
