@@ -179,6 +179,18 @@ func TestEveryCommitThatATransactionCausesInTheDeploymentCounts(t *testing.T) {
 	commitExpect(t, peer.Connect("postgres"), `SELECT count(*) FROM far`, "4")
 }
 
+// Such a trigger fires only as the wrapper commits, which is after the server has been asked.
+func TestAForeignServersDeferredTriggerCountsAsAWrite(t *testing.T) {
+	s := startLossServer(t)
+	s.Exec(`CREATE EXTENSION postgres_fdw`)
+	peer := linkTo(t, s.Server, "peer")
+	peer.Exec(`CREATE UNLOGGED TABLE inbox (a int); CREATE FUNCTION post() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM public.pay(); RETURN NULL; END';
+		CREATE CONSTRAINT TRIGGER post AFTER INSERT ON inbox INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.a > 0) EXECUTE FUNCTION post()`)
+	s.Exec(`CREATE FOREIGN TABLE inbox (a int) SERVER peer`)
+	commitExpect(t, s.admin, payment+`; INSERT INTO inbox VALUES (1)`, "0A000", payment+`; INSERT INTO inbox VALUES (0)`, "", `INSERT INTO inbox VALUES (1)`, "")
+	commitExpect(t, peer.Connect("postgres"), `SELECT count(*) FROM far`, "1")
+}
+
 func TestTheQuestionToAForeignServerNeedsNoRights(t *testing.T) {
 	s := startLossServer(t)
 	s.Exec(`CREATE EXTENSION postgres_fdw`)

@@ -249,3 +249,14 @@ func TestNoStatementFallsThroughToPublicWhenItsShardHasLeft(t *testing.T) {
 	w.exec(w.app, `ALTER SCHEMA departed RENAME TO shard_1`)
 	w.exec(late, `EXECUTE pay`, `TABLE public.ledger`)
 }
+
+// Workers examine the path too, and so does a function with a path of its own. Neither may take a new snapshot.
+func TestAParallelQueryRunsWithAMissingSchemaInItsPath(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.app, `CREATE TABLE ledger AS SELECT 1 AS id`,
+		`CREATE FUNCTION total() RETURNS bigint STABLE PARALLEL SAFE LANGUAGE plpgsql SET search_path = shard_1, s AS 'BEGIN RETURN count(*) FROM ledger; END'`,
+		`SELECT set_config(name, 'on', false) FROM pg_settings WHERE name IN ('force_parallel_mode', 'debug_parallel_query')`,
+		`SET search_path = no_such_schema, s`)
+	w.expect(w.app, `SELECT count(*) FROM ledger`, "1")
+	w.fails(w.app, `SELECT total() FROM ledger`, "42P01")
+}

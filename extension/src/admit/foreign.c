@@ -19,6 +19,7 @@
 #include "access/table.h"
 #include "access/xact.h"
 #include "catalog/pg_user_mapping.h"
+#include "commands/trigger.h"
 #include "executor/executor.h"
 #include "foreign/fdwapi.h"
 #include "foreign/foreign.h"
@@ -73,6 +74,7 @@ is_locked_for_writing(Oid relid)
 	return is_locked(relid, RowExclusiveLock) || is_locked(relid, AccessExclusiveLock);
 }
 
+/* A deferred trigger fires only after a server has been asked, and may write anywhere.  So any table that has one waiting counts too. */
 static bool
 holds_replicated_table(void)
 {
@@ -84,7 +86,7 @@ holds_replicated_table(void)
 		Oid			relid = lock->locktag.locktag_field2;
 
 		if (lock->pid == MyProcPid && lock->locktag.locktag_type == LOCKTAG_RELATION && is_locked_for_writing(relid) &&
-			get_rel_relkind(relid) == RELKIND_RELATION && tm_in_scope(relid))
+			((get_rel_relkind(relid) == RELKIND_RELATION && tm_in_scope(relid)) || AfterTriggerPendingOnRel(relid)))
 			return true;
 	}
 	return false;
