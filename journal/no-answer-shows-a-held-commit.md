@@ -34,6 +34,14 @@ These were reasoned about, and not built, unless they say so.
 
 ## The cost
 
+`pgbench -S` at 500 reads a second, in a lab of one node on four cores, with all disks in memory. Runs of 4 s alternated on one server, with and without `tidemark.stale_reads`, which skips the lease and the wait.
+A partner that syncs a real disk, on another machine, will cost more.
+
+| Reads | p50 with the wait | without | p99 with the wait | without |
+|---|---|---|---|---|
+| Alone, one run | 208 µs | 203 µs | 536 µs | 540 µs |
+| Beside 1,000 commits a second, three runs | 202 to 228 µs | 180 to 199 µs | 1,033 to 1,392 µs | 683 to 848 µs |
+
 Beside commits, a read on the primary's leader waits for up to one round trip to the partner. Under `max_loss`, a deadlock or a timeout of a write waits for the watermark like any other error,
 and closes the connection if that has stopped.
 

@@ -60,6 +60,12 @@ func TestADumpOfTheStandbyHasTheSequencesOfItsSnapshot(t *testing.T) {
 	commitExpect(t, reader, `TABLE invoices`, "1000", `COMMIT`, "", `TABLE invoices`, "2000", view, "2000 0")
 	commitExpect(t, b.Connect("clerk"), view, "0 0", `TABLE invoices`, "42501")
 	b.expect("1", `SELECT last_value FROM invoices`) // Tidemark's own sessions see the sequence itself
+
+	b.run(`GRANT SELECT ON invoices TO clerk; REVOKE EXECUTE ON FUNCTION tidemark.sequence_last_value FROM PUBLIC`)
+	commitExpect(t, b.Connect("clerk"), view, "42501")
+	b.run(`SELECT tidemark.take_side('primary', 2)`)
+	b.run(fmt.Sprintf(commitGrant, 2, 600_000))
+	commitExpect(t, b.Connect("clerk"), view, "0 0")
 }
 
 // The extension reads the agent's summaries, and must come to the agent's result.

@@ -127,7 +127,7 @@ func TestAnApplicationGainsNothing(t *testing.T) {
 		"lease_end", "lease_facts", "lease_grant", "lease_life", "lease_life_end",
 		"lease_listen", "lease_monotonic", "lease_note", "lease_number", "lease_replayed", "lease_sees_agent", "lease_set_time", "lease_signed", "lease_steer",
 		"observe", "peer_decision", "peer_digests", "peer_hear", "peer_inquire",
-		"peer_markers", "peer_recognise", "peer_resolve", "peer_settle", "published_tables", "setval", "shards", "sync_points", "ticket"}; !slices.Equal(open, want) {
+		"peer_markers", "peer_recognise", "peer_resolve", "peer_settle", "published_tables", "sequence_data", "sequence_last_value", "setval", "shards", "sync_points", "ticket"}; !slices.Equal(open, want) {
 		t.Errorf("an application may use %v, not %v", open, want)
 	}
 	for _, server := range []string{east.Conninfo, west.Conninfo} {

@@ -367,7 +367,10 @@ tm_redirect_sequence_call(FuncExpr *call)
 		return;
 	ours = GetSysCacheOid3(PROCNAMEARGSNSP, Anum_pg_proc_oid, CStringGetDatum(name),
 						   PointerGetDatum(buildoidvector(&argument, 1)), ObjectIdGetDatum(tm_own_schema()));
-	if (OidIsValid(ours))
+	if (!OidIsValid(ours) || tm_function_aclcheck(call->funcid, GetUserId(), ACL_EXECUTE) != ACLCHECK_OK)
+		return;
+	/* Our functions may have been revoked.  That must not hinder a primary, and must not make a standby show old positions. */
+	if (tm_function_aclcheck(ours, GetUserId(), ACL_EXECUTE) == ACLCHECK_OK || tm_shows_applied_rows(NULL))
 		call->funcid = ours;
 }
 
