@@ -27,9 +27,10 @@ func (o operator) disable(cluster string, node int, functions ...string) (restor
 		return statements
 	}
 	original := define(`pg_get_functiondef(oid)`)
-	o.admin(cluster, node, define(`format($f$CREATE OR REPLACE FUNCTION tidemark.%I(%s) RETURNS %s LANGUAGE plpgsql AS $$BEGIN RAISE 'disabled'; END$$ $f$,
+	const unseen = "SET application_name = 'tidemark test'" // else these would count as changes by hand
+	o.admin(cluster, node, unseen, define(`format($f$CREATE OR REPLACE FUNCTION tidemark.%I(%s) RETURNS %s LANGUAGE plpgsql AS $$BEGIN RAISE 'disabled'; END$$ $f$,
 		proname, pg_get_function_arguments(oid), pg_get_function_result(oid))`))
-	return func() { o.admin(cluster, node, original) }
+	return func() { o.admin(cluster, node, unseen, original) }
 }
 
 // replacement is a way in which a node with a replica, or without one, comes to be led from an old disk.
