@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -173,4 +174,33 @@ func TestAFailoverInTheMiddleOfARollingUpgrade(t *testing.T) {
 	s.must(s.labTool(s.present, "upgrade"))
 	s.expectExtension("4.0")
 	s.must(s.tidemark(s.present, "verify", "--deep"))
+}
+
+// Until the last step, this release stores nothing that the former one cannot read.
+func TestTheWayBackIsOpenUntilTheFormatRises(t *testing.T) {
+	t.Parallel()
+	s := startFormer(t, "--nodes", "1")
+	s.use("east", "west")
+	s.reconcile("east")
+	s.upgradeUntil("finishing the upgrade")
+	pgtest.Must(t, os.Remove(filepath.Join(s.lab.Dir, "run", "upgrade.rolling")))
+	s.must(s.labTool(s.present, "load", "--rate", "100", "--for", "1s"))
+	pgtest.Must(t, s.as("east", `ALTER TABLE shard_0000.notes ADD later int DEFAULT 1`, `INSERT INTO shard_0000.notes (note) VALUES ('between')`))
+	s.awaitNote("west", "between")
+	between := s.head(s.present).Number
+
+	pgtest.Must(t, s.lab.InstallExtension(s.former))
+	pgtest.Must(t, s.lab.Restart(t.Context(), "server:west"))
+	pgtest.Eventually(t, "a switchover is taken", func() bool { return s.tidemark(s.present, "switchover", "--to", "west", "--dry-run").Run() == nil })
+	s.must(s.tidemark(s.present, "switchover", "--to", "west", "--yes"))
+	pgtest.Must(t, s.lab.Restart(t.Context(), "server:east"))
+	s.upgradeWith(s.former) // which restarts each process with its own programs
+
+	s.expectExtension("3.0")
+	pgtest.Must(t, s.as("west", `INSERT INTO shard_0000.notes (note) VALUES ('back')`))
+	s.awaitNote("east", "between")
+	s.awaitNote("east", "back")
+	s.must(s.tidemark(s.former, "verify", "--deep"))
+	s.must(s.tidemark(s.former, "archive", "check"))
+	s.must(s.tidemark(s.former, "restore", "--point", fmt.Sprint(between), "--into", strings.TrimSpace(s.must(s.labTool(s.former, "spare", "between")))))
 }
