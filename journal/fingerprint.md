@@ -50,10 +50,13 @@ All of this ran before anything that refuses was merged. "Loaded" means dumped, 
 | The database that PostgreSQL's regression tests leave, loaded on 15.20 (1,416 objects) and on 18.6 (1,583) | None. Six tests were left out of the schedule, and 10 and 12 of the rest gave other output than expected, with the extension loaded. |
 | That database from 15 into 18 | Only the objects that could not be created there: 15's C functions, what needs them, and two tables whose syntax 18 refuses |
 | 50 seeds of `lab/migrate` with 1,000 statements each, loaded on 15 and on 18 | None |
+| About 20 lab tests of restores, migrations and `verify`, on 15 | None |
 | 85 objects written to provoke it, on 15, on 18, and from 15 into 18 | 2 false alarms, and 2 true ones |
 
 The false alarms, all mended: the case of a name in a function's `search_path`; the casts of the `NULL`s with which a `ROW()` is padded when its type has grown; the `DEFAULT NULL` that a dump gives a child's column;
 and the identity that a partition has from 17 on. The true ones are [B500](bugs/B500-a-childs-column-loses-its-domains-default.md), and a grouped whole row of a join whose fields get other names on 18.
+
+After the merge, about 20 more lab tests passed, among them a rolling upgrade and those with PostGIS, pgaudit and other tools.
 
 We lost six minutes to the regression tests of the branches' tips, one of which loops for ever on the older servers. The tags of the servers' own releases work.
 
@@ -70,7 +73,7 @@ For the regression database it adds 16% to the dump. Each dump, each load and ea
 ## What is left
 
 - A dump from before format 4 has no fingerprint. `verify --schemas` finds what an earlier copy got wrong, but nothing proves an old base snapshot.
-- A restore compares the dump before it replays later migrations. So it also stops for an object that one of those replaces, until the next base snapshot.
+- A restore compares the dump before it replays later migrations. So it also stops for an object that one of those replaces, until the next base snapshot. A refill records such an object, until the next `verify --schemas` or background scan.
 - A base snapshot that is dumped from a standby has that standby's fingerprint, and cannot show that the standby was wrong.
 - Across major versions, what an expression calls is not compared. The restore says so.
 - 16 and 17 were not tried.
