@@ -120,6 +120,18 @@ func (r *Run) drawDelay() time.Duration {
 	return time.Second + time.Duration(r.Random.IntN(41))*100*time.Millisecond
 }
 
+func slownessFaults() (faults []Fault) {
+	for _, slow := range slownesses() {
+		faults = append(faults, Fault{Name: slow.name, Weight: 1, Inject: func(ctx context.Context, r *Run) error {
+			delay := r.drawDelay()
+			lasting, cancel := context.WithTimeout(ctx, 2*r.drawDelay())
+			defer cancel()
+			return errors.Join(slow.do(lasting, r, delay), r.Lab.EndCongestion(ctx))
+		}})
+	}
+	return faults
+}
+
 func staysWritableWhenSlow(ctx context.Context, r *Run) error {
 	all := slownesses()
 	r.Random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })

@@ -35,7 +35,7 @@ func (l *Lab) Stutter(ctx context.Context, stall time.Duration, targets ...strin
 	return nil
 }
 
-// StallDisk delays each fsync and fdatasync of the targets, which must be running. It returns when ctx ends, and their disks are then quick again.
+// StallDisk delays each fsync and fdatasync of the targets that are running. It returns when ctx ends, and their disks are then quick again.
 func (l *Lab) StallDisk(ctx context.Context, stall time.Duration, targets ...string) error {
 	processes, err := l.Select(targets...)
 	if err != nil {
@@ -44,18 +44,19 @@ func (l *Lab) StallDisk(ctx context.Context, stall time.Duration, targets ...str
 	const syncs = "fsync,fdatasync"
 	args := []string{"-f", "-qq", "-o", os.DevNull, "-e", "trace=" + syncs, "-e", fmt.Sprintf("inject=%s:delay_enter=%dms", syncs, stall.Milliseconds())}
 	for _, p := range processes {
-		pid, _ := l.look(p.ID())
-		if pid == 0 || p.Kind == topology.Server {
-			return problem.New(problem.Refused, "cannot stall the disk of %s", p.ID()).WithHint("Name agents, coordinators or members of etcd that are running.")
+		if p.Kind == topology.Server {
+			return problem.New(problem.Refused, "cannot stall the disk of %s: a server has many processes", p.ID()).WithHint("Name agents, coordinators or members of etcd.")
 		}
-		args = append(args, "-p", strconv.Itoa(pid))
+		if pid, _ := l.look(p.ID()); pid != 0 {
+			args = append(args, "-p", strconv.Itoa(pid))
+		}
 	}
 	tracer := exec.CommandContext(ctx, "strace", args...)
 	tracer.Cancel = func() error { return tracer.Process.Signal(syscall.SIGTERM) } // it then lets go of them
 	tracer.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	if said, err := tracer.CombinedOutput(); ctx.Err() == nil {
 		return problem.New(problem.Refused, "cannot stall the disks of %s: strace has ended (%v)", strings.Join(targets, " and "), err).
-			WithDetail("%s", said).WithHint("Install strace, and run as root or set kernel.yama.ptrace_scope to 0.")
+			WithDetail("%s", said).WithHint("Name a process that is running. Install strace, and run as root or set kernel.yama.ptrace_scope to 0.")
 	}
 	return nil
 }
