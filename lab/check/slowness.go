@@ -74,15 +74,21 @@ func congested(name string, sites ...func(*Run) string) slowness {
 	return slowness{name, func(ctx context.Context, r *Run, rtt time.Duration) error {
 		names := sitesOf(r, sites)
 		r.Fault(name, fmt.Sprint(strings.Join(names, " to "), " by ", rtt))
-		for step := time.Duration(1); step <= congestionSteps && ctx.Err() == nil; step++ {
-			if err := r.Lab.Congest(context.WithoutCancel(ctx), rtt*step/congestionSteps, 0, names[0], names[1:]...); err != nil {
-				return err
-			}
-			_ = trial.Sleep(ctx, congestionStep)
-		}
+		err := r.congest(ctx, rtt, 0, names)
 		<-ctx.Done()
-		return nil
+		return err
 	}}
+}
+
+// congest returns once the round trip has risen by rtt, or ctx has ended.
+func (r *Run) congest(ctx context.Context, rtt time.Duration, loss float64, sites []string) error {
+	for step := time.Duration(1); step <= congestionSteps && ctx.Err() == nil; step++ {
+		if err := r.Lab.Congest(context.WithoutCancel(ctx), rtt*step/congestionSteps, loss, sites[0], sites[1:]...); err != nil {
+			return err
+		}
+		_ = trial.Sleep(ctx, congestionStep)
+	}
+	return nil
 }
 
 func lossy(name string, sites ...func(*Run) string) slowness {
