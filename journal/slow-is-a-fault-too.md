@@ -28,3 +28,33 @@ No transfer of 289,325 failed, and at most 3.1 s of a lease's 6 were used. The f
 | A primary's agent, which is also the other node's partner | | | 86% at 2 s | 100% at 1.6 s |
 | All coordinators | | | 100% at 1.5 s | 100% at 5 s |
 | The standby's agents, with their spools and the archive's folder | | | 100% at 3.9 s | |
+
+Shares below 100% were late, and not lost: the load was near what those cores could carry.
+
+The partner, the agent and the archive were also tried alone, with 20 commits a second for 11 to 14 s, on a link of 80 ms. No commit failed. These are single runs on shared cores, so only their order of size counts.
+
+| What is slow | Commit p50 | Slowest | What happened |
+|---|---|---|---|
+| Nothing | 4 ms | 91 ms | |
+| The partner's disk, by 2 s; by 0.1 s | 7; 30 ms | 377; 165 ms | etcd stood in, and a coordinator became the partner. |
+| The partner stutters for 2 s | 14 ms | 69 ms | It had been replaced already, and was not taken back. |
+| The node's own agent stutters for 3 s; its disk stalls for 5 s | 14; 3 ms | 83; 140 ms | |
+| All the primary's agents stutter for 3 s | 13 ms | 729 ms | |
+| The archive's file server stutters for 5 s, also after a restart of the primary's agents | 8 ms | 148 ms | It was a `bindfs` mount. That is not among the scenario's faults. |
+
+**A wrong guess.** We expected a partner with a stalling disk to be kept, since it answers the renewer without touching its disk. But a commit that goes unheard demotes it, and it must sync before it is taken back.
+So only etcd's leader needed a mend.
+
+## Among the random faults
+
+`random` draws each of the 17 forms, and `random-pairs` lets congestion meet any other harm.
+
+| Run | Result |
+|---|---|
+| `random`, seed 811, 30 faults at 300 transfers a second, with the new faults' weights raised twelvefold for this run | No violation. 27 of the faults were new ones, of 13 kinds. |
+| `random --hands 4`, seed 801, at the usual 1,000 a second | It failed at its 17th fault, a shard's move, when the oracle could not read the standby in time. Three new faults had passed, the last of them 100 s before. It shared three cores with the run above, and commits queued for 10 s. We put it down to that, and did not prove it. |
+| `random --hands 72`, one run for each of the three kinds that no run had drawn, at 300 a second | No violation. |
+| `random-pairs`, seed 821, 24 harms, with congestion's weight raised fifteenfold for this run | No violation. 12 were congestion. |
+
+**A failover beside a slow witness waits.** With the primary's region lost, etcd's majority is the standby and the witness. At round trips of 1.6 to 3.1 s between those two, no failover ended within 25 s, probably because etcd's election
+timeout is one second. One that had begun ended when the link recovered. That is two faults at once, and costs only time.
