@@ -48,4 +48,4 @@ A tag was the other option. It gives nothing to a build from an archive of the s
 The first form of the test of format 2 had two faults of its own. It expected the state folder to stay the same byte for byte, although any process may note etcd's revision in `etcd-receipt`, as all releases since format 2 do alike.
 And it forgot that the old agent stops at a new library, and must be started again. The runbook now says so.
 
-**Not tested:** a rehearsal that finds an object in the update's way.
+An independent review found that no test made the rehearsal refuse any more, and [B102](bugs/B102-an-archive-names-a-dropped-table.md). One test now covers both. It also found that a refusal cut its list at 600 characters without saying so.

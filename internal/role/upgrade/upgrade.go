@@ -56,9 +56,16 @@ func (u *Upgrade) requireRest(ctx context.Context, now store.Standing) error {
 		WithHint(`See that through with "tidemark %s" of the release that is running, and then run this again.`, next)
 }
 
+// mostNamed keeps the refusal readable when a whole fleet has yet to be restarted.
+const mostNamed = 20
+
 // Summary puts the failures of many servers on one line.
 func Summary(failures error) string {
-	return fmt.Sprintf("%.600s", strings.ReplaceAll(failures.Error(), "\n", "; "))
+	lines := strings.Split(failures.Error(), "\n")
+	if more := len(lines) - mostNamed; more > 0 {
+		lines = append(lines[:mostNamed], fmt.Sprintf("and %d more", more))
+	}
+	return strings.Join(lines, "; ")
 }
 
 // each works on all items at once, and lets every one finish.
