@@ -8,14 +8,15 @@ decided elsewhere, by the `WHERE` of an `UPDATE`. So nobody could see that one c
 
 | The home | Verdict |
 |---|---|
-| is no node | Roll back |
+| is no node, or left by `tidemark retire`, which waits until all its parts have ended | Roll back |
 | shows a commit, and has made it durable | Commit |
 | has made its refusal durable, on a disk that was checked | Roll back |
 | is a member, whose agent may yet find its disk complete | Wait for up to 20 s, and then go by the next rows |
 | does not answer, cannot make its answer durable, or has an agent that is late | Wait. With consent, guess. |
 | has a disk that is empty, old, or that nobody will check | Stop with `unreported_writes`. With consent, guess. |
 
-One special case went: the refusal of a node that was retired long ago used to be believed from any disk.
+The refusal of any configured node that was no member used to be believed from any disk. The first version dropped that, and an independent test showed that a rejoin then asked for consent beside a node that had been
+retired in the ordinary way. The enumeration had missed it by letting somebody check such a node's disk, which nobody does. The role record says which nodes left that way, so they are now not asked at all.
 
 The first version asked the operator at once if the home's disk was from an earlier reign. But so is the sound disk of a node that never opened, until it has stepped down a moment later. The enumeration
 had no such world, and reading the way back found it. It has one now.

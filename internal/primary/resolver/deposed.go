@@ -123,8 +123,10 @@ func (h formerHomes) gather(ctx context.Context, gid string) (e evidence, d deci
 	e = evidence{consent: h.consent, patient: time.Now().Before(h.giveUp)}
 	name, ours := homeOf(gid)
 	node := h.cluster.Node(name)
+	// "tidemark retire" lets a node go only once a sync point has passed its last commit, and so every part that it has decided has ended.
+	_, retired := h.role.Keepers[name]
 	switch {
-	case !ours:
+	case !ours || retired:
 		return e, d, nil
 	case slices.Contains(h.role.Nodes, name):
 		e.home = member

@@ -203,3 +203,17 @@ func TestTheRefusalOfADroppedHomeIsAGuess(t *testing.T) {
 		t.Errorf("a disk that nobody has checked was believed: %v", err)
 	}
 }
+
+func TestAPartWhoseHomeWasRetiredInTheOrdinaryWayNeedsNoGuess(t *testing.T) {
+	p := startPair(t)
+	p.prepare()
+	p.home.Exec(`SELECT tidemark.void_lease(false)`)
+	conn, err := database.Connect(t.Context(), p.cluster.Nodes[0].Servers[0], "test")
+	pgtest.Must(t, err)
+	defer database.Close(conn)
+	pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, p.cluster, bothMembers.Retire("n1"), noRecord, false, slog.Default()))
+	p.expectRowsOnBoth("0")
+	if guessed, err := resolver.HasGuessed(t.Context(), conn); guessed || err != nil {
+		t.Errorf("the rollback counts as a guess: %v", err)
+	}
+}

@@ -28,11 +28,12 @@ type evidence struct {
 type standing int
 
 const (
-	// nobody: the identifier names no node that could have decided.
+	// nobody: the identifier names no node that can have decided a transaction which is still prepared.
 	nobody standing = iota
 	// member: it has an agent, which checks its disk when it steps down.
 	member
-	// outsider: it has been retired, or was never added. Only the operator's command checks its disk, and does so beforehand.
+	// outsider: a failover has retired it, or it was never added. It has no agent at work. The operator's command checks the disk
+	// of one that the last failover has retired, and does so beforehand.
 	outsider
 )
 

@@ -33,7 +33,7 @@ var choices = [...][]string{
 	{"own", "own, unopened", "earlier", "later", "earlier reign", "empty"},
 	{"up", "down"},
 	{"up", "down"},
-	{"member", "dropped", "retired", "unlisted member", "unlisted dropped", "no such node"},
+	{"member", "dropped", "never added", "retired", "unlisted member", "unlisted dropped", "no such node"},
 	{"not yet", "checked", "stepped down"},
 	{"given", "withheld"},
 	{"left", "spent"},
@@ -57,15 +57,19 @@ func eachWorld(visit func(world)) {
 	fill(0)
 }
 
-// isPossible leaves out decisions of a home that does not exist, or that never took writes in our reign.
+// isPossible leaves out decisions of a home that does not exist, that was retired after all its parts had ended, or that never took
+// writes in our reign. And only a member or a dropped node has anybody who checks its disk.
 func (w world) isPossible() bool {
-	return w.history == "nothing" || w.membership != "no such node" && w.disk != "own, unopened"
+	mayHaveDecided := !w.hasNoHome() && w.disk != "own, unopened"
+	return (mayHaveDecided || w.history == "nothing") && (w.membership == "member" || w.membership == "dropped" || w.checker == "not yet")
 }
+
+func (w world) hasNoHome() bool { return w.membership == "no such node" || w.membership == "retired" }
 
 func (w world) hasOwnDisk() bool { return w.disk == "own" || w.disk == "own, unopened" }
 
 func (w world) isAsked() bool {
-	return w.server == "up" && (w.membership == "member" || w.membership == "dropped" || w.membership == "retired")
+	return w.server == "up" && (w.membership == "member" || w.membership == "dropped" || w.membership == "never added")
 }
 
 // diskHasCommit allows only the node's own disk to hold a commit that its replica lacks. See the journal for that assumption.
@@ -96,7 +100,7 @@ func (w world) knownReign() int64 {
 
 func (w world) evidence() evidence {
 	e := evidence{
-		home:        map[string]standing{"member": member, "unlisted member": member, "dropped": outsider, "retired": outsider, "unlisted dropped": outsider}[w.membership],
+		home:        map[string]standing{"member": member, "unlisted member": member, "dropped": outsider, "never added": outsider, "unlisted dropped": outsider}[w.membership],
 		showsCommit: w.isAsked() && w.diskHasCommit(), settled: w.settles(), consent: w.consent == "given", patient: w.patience == "left",
 	}
 	if e.settled {
@@ -115,7 +119,7 @@ func (w world) homeEndsCommitted() bool {
 
 // violation names the invariant that a verdict breaks, if any.
 func (w world) violation(v verdict) string {
-	canTell := w.membership == "no such node" || w.settles() && (w.diskHasCommit() || w.hasOwnDisk() && w.knownReign() > 0)
+	canTell := w.hasNoHome() || w.settles() && (w.diskHasCommit() || w.hasOwnDisk() && w.knownReign() > 0)
 	stays := v == wait || v == askOperator
 	switch {
 	case (v == commit || v == rollBack) && (v == commit) != w.homeEndsCommitted():
