@@ -129,8 +129,9 @@ func (c *copier) prepareRetry(ctx context.Context, cause error) error {
 	if !schema.IsConflict(cause) {
 		return cause
 	}
-	conflict := problem.New(RowRefused, "could not copy %s.%s: two rows conflict in %q under its owner's settings. %s",
-		e.SchemaName, e.TableName, e.ConstraintName, e.Detail)
+	// The detail quotes the rows. It follows the server's own error, so that package redact keeps it from viewers.
+	conflict := problem.New(RowRefused, "could not copy %s.%s: two rows conflict in %q under its owner's settings: %v. %s",
+		e.SchemaName, e.TableName, e.ConstraintName, e, e.Detail)
 	if early {
 		return conflict.WithHint("The table is copied again, and the index then takes both. Mend one of them on the primary before a migration rebuilds that index.")
 	}
