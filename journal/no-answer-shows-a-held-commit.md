@@ -48,5 +48,5 @@ and closes the connection if that has stopped.
 ## What is left
 
 - A plain `SELECT` does not wait for `max_loss`, and the results of a function inside a transaction block wait for it only at the `COMMIT`. The manual says so.
-- A replica shows a commit as soon as it has replayed it.
+- A replica shows a commit as soon as it has replayed it. Logical replication and `NOTIFY` do not wait either, nor does the SQL of a replication connection.
 - The catalogs are not an application's rows, so a query of them can show a migration whose reply is held.

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
@@ -34,6 +36,14 @@ func TestALeaderOfThePrimaryIsReadOnlyUnderItsLease(t *testing.T) {
 		commitExpect(t, s.Connect("app"), commitInspect, "", read, want)
 	}
 	commitExpect(t, s.Connect("postgres"), `TABLE t`, "25006")
+	commitExpect(t, s.Connect("app"), `BEGIN; SAVEPOINT s`, "", `SET TRANSACTION SNAPSHOT 'x'`, "25001", `ROLLBACK TO s; TABLE t`, "25006")
+	exporter := s.Connect("postgres")
+	commitExpect(t, exporter, commitInspect, "", `BEGIN ISOLATION LEVEL REPEATABLE READ`, "")
+	commitExpect(t, s.Connect("app"), `BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '`+commitAsk(t, exporter, `SELECT pg_export_snapshot()`)+`'; TABLE t`, "25006")
+	subscriber, err := pgx.Connect(t.Context(), s.Conninfo("postgres")+" replication=database")
+	pgtest.Must(t, err)
+	defer subscriber.Close(t.Context())
+	commitExpect(t, subscriber, `COPY t TO STDOUT`, "25006")
 	commitExpect(t, app, `SELECT count(*) > 0 FROM pg_stat_activity`, "t", `SELECT count(*) FROM local.t`, "0", `CREATE TEMP TABLE mine AS SELECT 2; TABLE mine`, "2")
 	// Its snapshot was current when it was taken.
 	commitExpect(t, dump, `TABLE t`, "1", `COMMIT`, "", `TABLE t`, "25006")
@@ -42,6 +52,15 @@ func TestALeaderOfThePrimaryIsReadOnlyUnderItsLease(t *testing.T) {
 	for read, want := range reads {
 		commitExpect(t, s.Connect("app"), read, want)
 	}
+	commitExpect(t, subscriber, `COPY t TO STDOUT`, "")
+}
+
+func TestStaleReadsInTheConfigurationDoNotCountOnALeader(t *testing.T) {
+	s, admin, app := commitPrimary(t, "tidemark.stale_reads = on")
+	s.Exec(`SET tidemark.internal = on; UPDATE tidemark.pins SET follows_ledger = true`)
+	commitExpect(t, commitReplica(t, s, admin).Connect("app"), `SELECT count(*) FROM t`, "0")
+	commitExpect(t, admin, `SELECT tidemark.void_lease(false)`, "")
+	commitExpect(t, app, `SELECT count(*) FROM t`, "25006", commitInspect, "", `SELECT count(*) FROM t`, "0")
 }
 
 // The server has forgotten which of its commits a second machine has heard of, and may have an old disk.
@@ -74,7 +93,15 @@ func TestAServerThatHasLostItsEnrolmentIsNotRead(t *testing.T) {
 	admin := s.Connect("postgres")
 	commitExpect(t, admin, `TABLE t`, "1", `ALTER SYSTEM SET tidemark.require_enrolment = on`, "", `SELECT pg_reload_conf()`, "t")
 	pgtest.Eventually(t, "it is fenced", func() bool { return commitAsk(t, admin, `DELETE FROM t WHERE false`) == "25006" })
-	commitExpect(t, admin, `TABLE t`, "25006", commitInspect, "", `TABLE t`, "1")
+	commitExpect(t, admin, `TABLE t`, "25006")
+	commitExpect(t, s.Connect("postgres"), commitInspect, "", `TABLE t`, "1")
+
+	// The target of a restore may be in that state too, and is there to be read.
+	s.Exec(`SET tidemark.internal = on; CREATE EXTENSION tidemark`)
+	s.Exec(`SET tidemark.internal = on; INSERT INTO tidemark.restore (point, marker, node, shard, plan, stage) VALUES (1, '{}', 'n0', '', '{}', 'done')`)
+	commitExpect(t, admin, `TABLE t`, "25006")
+	s.Exec(`SET tidemark.internal = on; UPDATE tidemark.restore SET finished = now()`)
+	commitExpect(t, admin, `TABLE t`, "1", `DELETE FROM t`, "25006")
 }
 
 func TestAReplicaOfThePrimaryIsReadOnlyUnderItsAgentsLease(t *testing.T) {
@@ -94,12 +121,15 @@ func TestAReplicaOfThePrimaryIsReadOnlyUnderItsAgentsLease(t *testing.T) {
 	lease(time.Hour, fleet.Timestamp(vouched))
 	commitExpect(t, app, `TABLE t`, "1")
 	commitExpect(t, dump, `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1`, "1")
-	snapshot := commitAsk(t, dump, `SELECT pg_export_snapshot()`)
+	imports := `BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '` + commitAsk(t, dump, `SELECT pg_export_snapshot()`) + `'`
+	worker := replica.Connect("app")
+	commitExpect(t, worker, imports, "")
 
 	lease(time.Hour, history.Unreachable)
 	commitExpect(t, app, `SET statement_timeout = 200`, "", `TABLE t`, "57014")
 	commitExpect(t, dump, `TABLE t`, "1")
-	commitExpect(t, replica.Connect("app"), `BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '`+snapshot+`'; TABLE t`, "1")
+	commitExpect(t, worker, `TABLE t`, "1")
+	commitExpect(t, replica.Connect("app"), imports, "", `TABLE t`, "40001")
 	lease(time.Microsecond, fleet.Timestamp(vouched))
 	commitExpect(t, app, `TABLE t`, "57014")
 }

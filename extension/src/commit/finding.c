@@ -192,7 +192,7 @@ why_unconfirmed(void)
 	bool		has_listener = tm_hearing_is_required();
 	XLogRecPtr	doubted;
 
-	if (tm_stale_reads && !tm_writes().fenced)
+	if (tm_wants_stale_reads() && !tm_writes().fenced)
 		return NULL;
 	/* First, since the wait for the partner is then over as a rule. */
 	tm_order_await_others();

@@ -81,7 +81,7 @@ static object_access_hook_type next_object_access;
 /* The transaction whose one snapshot has been read with, or was imported. */
 static LocalTransactionId settled_in = InvalidLocalTransactionId;
 
-/* The transaction whose one snapshot was found not to be stale, by this session or by the one that exported it. */
+/* The transaction whose one snapshot was found not to be stale. */
 static LocalTransactionId current_in = InvalidLocalTransactionId;
 
 /* The snapshot of a running query that reads at a sync point.  It is in that query's memory. */
@@ -144,11 +144,14 @@ may_move(Snapshot snapshot)
 	return snapshot->speculativeToken == 0 && !is_pinned(snapshot);
 }
 
-/* Tidemark's own sessions know what they read, and a parallel worker has its leader's snapshot. */
+/*
+ * Tidemark's own sessions know what they read, and a parallel worker has its leader's snapshot.
+ * A WAL sender is a reader when it runs its client's SQL, as for a subscription's first copy.
+ */
 static bool
 is_reader(void)
 {
-	return !tm_internal && !tm_in_gate() && !IsParallelWorker() && !am_walsender;
+	return !tm_internal && !tm_in_gate() && !IsParallelWorker() && !(am_walsender && HistoricSnapshotActive());
 }
 
 static bool
@@ -300,14 +303,24 @@ read_lease(void)
 	return tm_follows_agent(NULL, is_standby()) ? tm_followers_read_lease(&must_reach) : TM_READ_LEASE_HELD;
 }
 
+/* The target of a restore may stay fenced.  It belongs to no deployment, and its rows are those of the point that it names. */
+static bool
+is_restored(void)
+{
+	Datum		finished;
+
+	return tm_node_is_loaded() && tm_mode() == TM_UNENROLLED && OidIsValid(tm_own_table("restore")) &&
+		tm_only_row_column("restore", "finished", &finished);
+}
+
 /* A leader's lease says nothing of a snapshot from its time as a replica or as a standby. */
 static bool
 is_stale(Snapshot snapshot)
 {
-	if (tm_stale_reads || current_in == tm_local_xid(MyProc))
+	if (tm_wants_stale_reads() || current_in == tm_local_xid(MyProc))
 		return false;
 	if (reads_under_own_lease())
-		return tm_leaders_read_lease() != TM_READ_LEASE_HELD ||
+		return (tm_leaders_read_lease() != TM_READ_LEASE_HELD && !is_restored()) ||
 			(snapshot->takenDuringRecovery && tm_mode() == TM_ARMED) || tm_is_from_another_reign(snapshot);
 	if (is_standby())
 		return is_behind_ledger(snapshot, newest_batch(snapshot));
@@ -317,7 +330,7 @@ is_stale(Snapshot snapshot)
 static bool
 lacks_markers(Snapshot snapshot)
 {
-	return !tm_stale_reads && is_standby() && is_behind_ledger(snapshot, newest_u("markers", "markers_pkey", snapshot));
+	return !tm_wants_stale_reads() && is_standby() && is_behind_ledger(snapshot, newest_u("markers", "markers_pkey", snapshot));
 }
 
 static TransactionId *
@@ -424,7 +437,8 @@ get_past(Snapshot snapshot, List *tables, Flaw has_flaw, int patience_ms)
 	{
 		Snapshot	first = GetTransactionSnapshot();
 
-		if (settled_in != tm_local_xid(MyProc) && has_flaw(first))
+		/* A WAL sender's may be that of a new slot. */
+		if (settled_in != tm_local_xid(MyProc) && !am_walsender && has_flaw(first))
 			await_sound(first, tables, has_flaw, patience_ms);
 		/* This one may have been copied from it before it was moved on. */
 		if (has_flaw(snapshot) && !TransactionIdPrecedes(first->xmax, snapshot->xmax))
@@ -482,7 +496,7 @@ require_current(Snapshot snapshot, List *tables, Flaw is_behind, Oid relid)
 static void
 judge_early(Snapshot snapshot)
 {
-	if (!IsolationUsesXactSnapshot() || tm_stale_reads || IsInParallelMode())
+	if (!IsolationUsesXactSnapshot() || tm_wants_stale_reads() || IsInParallelMode())
 		return;
 	if (is_stale(snapshot))
 	{
@@ -765,17 +779,37 @@ on_executor_start(QueryDesc *query, int flags)
 		pin_snapshot(query);
 }
 
+/*
+ * On a leader an imported snapshot is judged like any other.  A replica's lease soon demands a newer one.  So there
+ * it passes if the replica is current now.  pg_export_snapshot() has refused one that was stale when it was taken.
+ */
+static void
+judge_import(void)
+{
+	Snapshot	now;
+
+	if (!RecoveryInProgress() || tm_wants_stale_reads())
+		return;
+	now = RegisterSnapshot(GetLatestSnapshot());
+	if (is_stale(now))
+		await_sound(now, NIL, is_stale, BRIEF_PATIENCE_MS);
+	if (!is_stale(now))
+		current_in = tm_local_xid(MyProc);
+	UnregisterSnapshot(now);
+}
+
 static void
 on_process_utility(PlannedStmt *statement, const char *sql, bool read_only_tree, ProcessUtilityContext context,
 				   ParamListInfo params, QueryEnvironment *environment, DestReceiver *dest, QueryCompletion *completion)
 {
 	Node	   *tree = statement->utilityStmt;
+	bool		imports = IsA(tree, VariableSetStmt) && ((VariableSetStmt *) tree)->kind == VAR_SET_MULTI &&
+		strcmp(((VariableSetStmt *) tree)->name, "TRANSACTION SNAPSHOT") == 0;
 
 	/* Whoever imports a snapshot wants that very one. */
-	if (IsA(tree, VariableSetStmt) && ((VariableSetStmt *) tree)->kind == VAR_SET_MULTI &&
-		strcmp(((VariableSetStmt *) tree)->name, "TRANSACTION SNAPSHOT") == 0)
+	if (imports)
 	{
-		settled_in = current_in = tm_local_xid(MyProc);
+		settled_in = tm_local_xid(MyProc);
 		tm_note_imported_snapshot();
 	}
 
@@ -784,9 +818,11 @@ on_process_utility(PlannedStmt *statement, const char *sql, bool read_only_tree,
 		tm_before_reading(RangeVarGetRelid(((CopyStmt *) tree)->relation, AccessShareLock, true), GetActiveSnapshot());
 	(next_process_utility ? next_process_utility : standard_ProcessUtility)
 		(statement, sql, read_only_tree, context, params, environment, dest, completion);
+	if (imports && is_reader())
+		judge_import();
 }
 
-/* Whoever imports a snapshot does not judge it again. */
+/* See judge_import(). */
 static void
 on_object_access(ObjectAccessType access, Oid class, Oid object, int sub_id, void *arg)
 {

@@ -64,7 +64,8 @@ func (o operator) ask(cluster string, node int, sql string) int64 {
 	o.t.Helper()
 	conninfo := o.Leaders(cluster)[node].AdminConninfo
 	n, err := trial.Ask[int64](o.t.Context(), conninfo, sql)
-	if database.ServerError(err).Code == "25006" { // an operator may look at a former primary's lost writes
+	// An operator may look at a fenced server's lost writes. One that takes writes must answer without that.
+	if database.ServerError(err).Code == "25006" && o.ask(cluster, node, "SELECT writable::int FROM tidemark.state()") == 0 {
 		n, err = trial.Ask[int64](o.t.Context(), trial.Stale(conninfo), sql)
 	}
 	pgtest.Must(o.t, err)
