@@ -44,6 +44,10 @@ None of those that were turned down was built, so they have no numbers.
 We took the primary's schema for one that a restore can always load. `TestAnOperatorReplacesAStatementThatFailsOnTheStandby` failed: the operator had replaced a statement whose collation only the primary has, and the dump brought the original back.
 A standby that has run a replacement since its copy now marks each dump as `passed_over`. Its restores go by the statements alone.
 
+An independent test then found the same mistake without any replacement: a view that was made by hand on the primary, over an excluded schema. The statement was left out, but every later restore failed at the dump.
+Now a load of a logged dump leaves out each step that names something which the server lacks, and the fingerprint names the object. A restore stops for that until it is accepted, since the target may as well lack
+an extension that the application needs. A table cannot be left out, so `passed_over` stays. Falling back to the statements alone would have meant keeping all of them for ever.
+
 The guard against statements that alter a replicated table first compared whole definitions. Those name the key by which rows are looked up, so it refused `CREATE UNIQUE INDEX` and `DROP INDEX`. Two of the new tests failed, and it now leaves the key out.
 
 ## The cost

@@ -126,6 +126,7 @@ func (it *Itinerary) lastDump() (at int, schema *wire.CopySchema, err error) {
 	if err != nil || proto.Unmarshal(plain, schema) != nil {
 		return 0, nil, Forged("a dump of the schema of node %q cannot be read", it.Base.Node)
 	}
+	schema.Logged = true
 	AddDefinitions(schema, then)
 	return at, schema, nil
 }

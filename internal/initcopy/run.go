@@ -39,9 +39,10 @@ type Env struct {
 	MayReplace func(context.Context) error
 	// Progress, if set, is called often, by one goroutine at a time. It must not block.
 	Progress func(Progress)
-	// Judge is schema.Loader's.
-	Judge func(context.Context, schema.Proof) error
-	Log   *slog.Logger
+	// Judge and LeaveOut are schema.Loader's.
+	Judge    func(context.Context, schema.Proof) error
+	LeaveOut func(kind, name string, cause error) bool
+	Log      *slog.Logger
 }
 
 // Progress says how far a copy has come, earlier attempts included.
@@ -295,7 +296,7 @@ func (env Env) Loader(workers ...*pgx.Conn) *schema.Loader {
 
 func (c *copier) loader() *schema.Loader {
 	return &schema.Loader{
-		Server: c.Server, Conn: c.Conn, Term: c.Term, Workers: c.workers, Log: c.Log, Judge: c.Judge,
+		Server: c.Server, Conn: c.Conn, Term: c.Term, Workers: c.workers, Log: c.Log, Judge: c.Judge, LeaveOut: c.LeaveOut,
 		Started: func(stage string, steps int) { c.startStage(stage, 0, int64(steps)) },
 		Ran:     func(steps int) { c.report(func(p *Progress) { p.Done += int64(steps) }) },
 	}

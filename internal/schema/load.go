@@ -45,6 +45,23 @@ type Loader struct {
 	// Judge, if set, is told how the result compares with the dump's fingerprint, and may fail the load. Otherwise the
 	// differences are recorded as findings on the standby, and the load goes on.
 	Judge func(context.Context, Proof) error
+	// LeaveOut, if set, is asked about each step that needs something which this server lacks. If it agrees, the load goes on without
+	// that step, and the comparison with the fingerprint names its object. It is called by several goroutines.
+	LeaveOut func(kind, name string, cause error) bool
+}
+
+// lacking has the codes for a schema, an extension and a file that are not there.
+var lacking = []string{"3F000", "0A000", "58P01"}
+
+// strikeOffIfLacking gives the failure of a step back, unless the step is left out for it.
+func (l *Loader) strikeOffIfLacking(ctx context.Context, q database.Querier, s step, failure error) error {
+	code := database.ServerError(failure).Code
+	if l.LeaveOut == nil || !slices.Contains(undefinedName, code) && !slices.Contains(lacking, code) || !l.LeaveOut(s.Kind, s.Name, failure) {
+		return failure
+	}
+	statements := l.Term.Statements()
+	statements.Queue(`DELETE FROM tidemark.copy_steps WHERE number = $1`, s.Number)
+	return q.SendBatch(ctx, statements).Close()
 }
 
 func (l *Loader) ran(steps int) {
@@ -352,6 +369,7 @@ func (l *Loader) runStep(ctx context.Context, conn *pgx.Conn, s step) error {
 	} else {
 		err = s.try(func(w way) error { return l.attempt(ctx, conn, s, w) })
 	}
+	err = l.strikeOffIfLacking(ctx, conn, s, err)
 	if e := database.ServerError(err); e.SeverityUnlocalized == "ERROR" && e.Code != database.StaleTerm {
 		return &RefusedStep{s, problem.New(DumpFailed, "could not create %s %s: %w", s.Kind, s.Name, err).WithDetail("%s", e.Detail).
 			WithHint("Server %q needs what the primary's schemas depend on: extensions, locales, and objects in excluded schemas.", l.Server.Name)}

@@ -120,7 +120,7 @@ func (r *Rehearsal) runSteps(ctx context.Context, beforeRows bool) error {
 				return r.Attempt(ctx, statements)
 			})
 		}
-		if err != nil {
+		if err = r.loader.strikeOffIfLacking(ctx, r.tx, s, err); err != nil {
 			return fmt.Errorf("could not create %s %s: %w", s.Kind, s.Name, err)
 		}
 	}

@@ -497,7 +497,9 @@ type CopySchema struct {
 	// Only in the archive: a SchemaSecrets, sealed with the node's key. The roles and the steps then lack what that has.
 	Sealed []byte `protobuf:"bytes,5,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	// What the steps must build. A dump from before format 4 has none.
-	Fingerprint   *Fingerprint `protobuf:"bytes,50,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Fingerprint *Fingerprint `protobuf:"bytes,50,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// The primary has logged it in the stream. No standby has loaded it, so it may have objects that only the primary can have.
+	Logged        bool `protobuf:"varint,60,opt,name=logged,proto3" json:"logged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,6 +574,13 @@ func (x *CopySchema) GetFingerprint() *Fingerprint {
 		return x.Fingerprint
 	}
 	return nil
+}
+
+func (x *CopySchema) GetLogged() bool {
+	if x != nil {
+		return x.Logged
+	}
+	return false
 }
 
 // Fingerprint is a digest of each replicated object, taken from the rows of the catalog. It depends on no secret.
@@ -909,7 +918,7 @@ const file_internal_wire_seed_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x1d.tidemark.v1.SequencePositionR\x05value:\x028\x01\x1a7\n" +
 	"\tOidsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\a\x10\b\"\xe4\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\a\x10\b\"\xfc\x01\n" +
 	"\n" +
 	"CopySchema\x12\x14\n" +
 	"\x05roles\x18\x01 \x01(\fR\x05roles\x12\x1d\n" +
@@ -918,7 +927,8 @@ const file_internal_wire_seed_proto_rawDesc = "" +
 	"\x05steps\x18\x03 \x03(\v2\x15.tidemark.v1.CopyStepR\x05steps\x12 \n" +
 	"\vdefinitions\x18\x04 \x03(\fR\vdefinitions\x12\x16\n" +
 	"\x06sealed\x18\x05 \x01(\fR\x06sealed\x12:\n" +
-	"\vfingerprint\x182 \x01(\v2\x18.tidemark.v1.FingerprintR\vfingerprint\"\x8a\x01\n" +
+	"\vfingerprint\x182 \x01(\v2\x18.tidemark.v1.FingerprintR\vfingerprint\x12\x16\n" +
+	"\x06logged\x18< \x01(\bR\x06logged\"\x8a\x01\n" +
 	"\vFingerprint\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\x05R\x05rules\x12\x14\n" +
 	"\x05major\x18\x02 \x01(\x05R\x05major\x12\x1b\n" +

@@ -8,6 +8,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -100,6 +101,7 @@ type Progress struct {
 	Err error
 
 	segmentErr, choreErr error
+	dumpErr              error           // see tendPrimary
 	restorable           fleet.Timestamp // see Copies
 	restore              time.Duration
 	oldest               fleet.Timestamp // the U of the oldest sync point in live history
@@ -239,7 +241,7 @@ func (a *Archiver) Progress() Progress {
 
 	p.AwaitsBase = p.gapFrom > p.unlistedBase
 	if p.Err = p.segmentErr; p.Err == nil {
-		p.Err = p.choreErr
+		p.Err = cmp.Or(p.choreErr, p.dumpErr)
 	}
 	needed := max(prunable, p.oldest)
 	lag := p.Newest.U.Sub(needed)

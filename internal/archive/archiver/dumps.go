@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -26,6 +27,8 @@ const (
 	// dumpLockPatience bounds the wait for a running migration, since later ones queue behind us.
 	dumpLockPatience = "2s"
 	askPatience      = 10 * time.Second
+	// A dump may well fail during a migration. The status tells of it once the pause between attempts has grown to lastingPause.
+	lastingPause = 30 * time.Second
 )
 
 // mayDiffer reports whether the server's schema may be another than the archive's.
@@ -52,6 +55,7 @@ func (a *Archiver) tendPrimary(ctx context.Context, role fleet.Role) error {
 		serve = a.askForDump
 	}
 	var pause backoff
+	defer a.update(func(p *Progress) { p.dumpErr = nil })
 	return supervise.Every(ctx, pollEvery, func(ctx context.Context) error {
 		if !standby {
 			if err := a.releaseOldRows(ctx, conn, role); err != nil {
@@ -67,6 +71,12 @@ func (a *Archiver) tendPrimary(ctx context.Context, role fleet.Role) error {
 		if pause.note(failure); failure != nil && ctx.Err() == nil {
 			a.log.Warn("could not get a dump of the primary's schema for the archive, and will try again", "error", failure, "in", pause.length)
 		}
+		a.update(func(p *Progress) {
+			if p.dumpErr = nil; !standby && pause.length >= lastingPause {
+				p.dumpErr = problem.New(Behind, "could not log a dump of the schema: %w", failure).
+					WithHint("It is tried again by itself. Until then, restores may lack what was changed by hand, or before a handoff.")
+			}
+		})
 		return nil
 	})
 }

@@ -215,6 +215,26 @@ func TestARestoreHasThePrimarysSchemaWhateverTheStandbyHas(t *testing.T) {
 	s.restoreHas(map[string]bool{"public.unlogged": true, "shard_0000.by_note": true, "public.stray": false})
 }
 
+func TestAnObjectThatOnlyThePrimaryCanHaveIsNamedAndCostsNoRows(t *testing.T) {
+	s := startSite(t, rig.Options{}, createNotes, `CREATE TABLE public.doomed ()`)
+	s.archived()
+	s.locally("east", `CREATE COLLATION pg_catalog.unknown FROM "C"`)
+	s.byHand("east", `CREATE VIEW public.of_east AS SELECT 'a' COLLATE pg_catalog.unknown AS a; GRANT SELECT ON public.of_east TO PUBLIC`)
+	s.awaitDump()
+	after := s.note("after the dump")
+	s.fails(refused, "view public.of_east", "restore --point", after.Number, s.into())
+	if s.restore(after.Marker, "--accept-schema-differences"); s.digest(s.target(), "shard_0000.notes") != after.notes {
+		t.Error("the restore has other notes than the primary had")
+	}
+
+	t.Log("a refill and its rehearsal do without it too")
+	point := s.pointThatNeedsARefill()
+	s.run(nil, "failover --yes --to west --accept-loss --accept-schema-differences --point", point.Number, "--deadline", trial.Patience)
+	if s.digest(s.Leaders("west")[0], "shard_0000.notes") != after.notes {
+		t.Error("the node is not at the sync point")
+	}
+}
+
 func TestBaseSnapshotsGoOnWhileNoDumpCanEnd(t *testing.T) {
 	s := startSite(t, rig.Options{Tune: func(c *config.Config) { c.Archive.BaseEvery, c.Retention.History = 5*time.Second, time.Second }}, createNotes)
 	s.awaitPruned("west", s.archived())

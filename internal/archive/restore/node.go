@@ -220,6 +220,16 @@ func (n *node) seedEnv() initcopy.Env {
 	if !n.forAgent {
 		env.Judge = n.judgeSchema
 	}
+	// An operator may have made an object by hand on the primary just because no other server can have it. That must not cost the rows.
+	if n.Manifest.GetSchema().GetLogged() {
+		env.LeaveOut = func(kind, name string, cause error) bool {
+			if n.forAgent && (kind == "INDEX" || kind == "CONSTRAINT") {
+				return false // a node that is to take writes cannot do without its keys
+			}
+			n.log.Warn("left out an object of the primary that this server cannot have", "node", n.Base.Node, "object", kind+" "+name, "error", cause)
+			return true
+		}
+	}
 	return env
 }
 
