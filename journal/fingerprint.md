@@ -74,6 +74,6 @@ For the regression database it adds 16% to the dump. Each dump, each load and ea
 
 - A dump from before format 4 has no fingerprint. `verify --schemas` finds what an earlier copy got wrong, but nothing proves an old base snapshot.
 - A restore compares the dump before it replays later migrations. So it also stops for an object that one of those replaces, until the next base snapshot. A refill records such an object, until the next `verify --schemas` or background scan.
-- A base snapshot that is dumped from a standby has that standby's fingerprint, and cannot show that the standby was wrong.
+- A base snapshot that is dumped from a standby has that standby's fingerprint, and cannot show that the standby was wrong. [One whose load has named an object is not dumped](bugs/B610-a-misbuilt-object-reached-the-archive.md).
 - Across major versions, what an expression calls is not compared. The restore says so.
 - 16 and 17 were not tried.

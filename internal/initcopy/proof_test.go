@@ -87,6 +87,9 @@ func TestACopyEndsAndNamesWhatNoDumpCanRebuild(t *testing.T) {
 		CREATE DOMAIN one AS int DEFAULT 1; CREATE TABLE parent (lost one DEFAULT 2, harmless varchar(9) DEFAULT 'x');
 		CREATE TABLE heir () INHERITS (parent); ALTER TABLE heir ALTER lost DROP DEFAULT, ALTER harmless DROP DEFAULT`)
 	w.finishNaming("view public.defined", "table public.generated", "table public.heir")
+	if w.ask(`SELECT count(*)::text FROM tidemark.hand_changes WHERE NOT archived`) != "1" {
+		t.Error("the next base snapshot would archive those objects as the standby has them")
+	}
 
 	w.primary.Exec(`DROP VIEW defined; ALTER TABLE heir ALTER lost SET DEFAULT 1;
 		ALTER TABLE generated DROP a, ADD a text GENERATED ALWAYS AS (older(s)) STORED`)

@@ -122,4 +122,6 @@ func (l *Loader) queueFindings(statements *pgx.Batch, found []Difference) {
 	statements.Queue(`
 		INSERT INTO tidemark.scans AS s (reign, finished, mismatches, good_point) SELECT reign, $1, $2, 0 FROM tidemark.node WHERE side = 'standby'
 		ON CONFLICT (singleton) DO UPDATE SET mismatches = s.mismatches || excluded.mismatches`, time.Time{}, findings)
+	// A dump of this server would archive the wrong object with a fingerprint that fits it. This row has the primary dumped instead.
+	statements.Queue(`INSERT INTO tidemark.hand_changes VALUES (pg_current_xact_id(), false)`)
 }
