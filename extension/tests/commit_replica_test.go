@@ -22,6 +22,9 @@ func commitReplica(t *testing.T, leader *pgtest.Server, admin *pgx.Conn) *pgtest
 	commitAwait(t, admin, `EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync')`)
 	// Commits go by what the checkpointer has heard, and it reads its configuration before it starts a checkpoint.
 	commitExpect(t, admin, `CHECKPOINT`, "")
+	// Until then no commit waited for the replica, and the keeper makes four a second. "sync" does not say that it has those.
+	flushed := commitAsk(t, admin, `SELECT pg_current_wal_flush_lsn()`)
+	commitAwait(t, admin, `EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync' AND flush_lsn >= '`+flushed+`')`)
 	return r
 }
 
