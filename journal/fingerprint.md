@@ -40,6 +40,9 @@ A copy or a refill records what differs in `tidemark.scans` and goes on. A switc
 an automatic failover waits for an operator until the object is mended and verified. Other differences still stop no failover, since somebody made those by hand. If `verify` finds that the object's text differs too, it records it as one of those.
 A restore stops with `schema_differs`, and goes on with `--accept-schema-differences`, since its rows may matter more.
 
+An independent test then found three holes in that. A node that was silent during the plan, or is refilled during the failover, opened unasked (B611): each node now looks again before it opens, as for outdated indexes,
+and stays closed until the failover is given `--accept-schema-differences`. An object that a dump leaves out counted as a difference by hand. And 50 other differences could push a misbuilt object off the recorded list.
+
 ## False alarms
 
 All of this ran before anything that refuses was merged. "Loaded" means dumped, installed by the real loader and compared.
@@ -76,4 +79,5 @@ For the regression database it adds 16% to the dump. Each dump, each load and ea
 - A restore compares the dump before it replays later migrations. So it also stops for an object that one of those replaces, until the next base snapshot. A refill records such an object, until the next `verify --schemas` or background scan.
 - A base snapshot that is dumped from a standby has that standby's fingerprint, and cannot show that the standby was wrong. [One whose load has named an object is not dumped](bugs/B610-a-misbuilt-object-reached-the-archive.md).
 - Across major versions, what an expression calls is not compared. The restore says so.
+- A rejoin that reloads only some schemas from the archive does not compare them. The next background scan or `verify --schemas` does.
 - 16 and 17 were not tried.

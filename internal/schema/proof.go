@@ -25,15 +25,19 @@ const kindProof = "FINGERPRINT"
 // The details of findings about objects.
 const (
 	OnPrimaryOnly  = "The primary has it, and the standby does not."
+	NotBuilt       = "The primary's catalog has it, and the standby's does not."
 	OnStandbyOnly  = "The standby has it, and the primary does not."
 	BuiltOtherwise = "The standby's catalog has it otherwise than the primary's, so it may give other answers there."
 )
+
+// BlamesDump reports whether a finding with this detail is about an object that only the fingerprint shows to be wrong or missing.
+func BlamesDump(detail string) bool { return detail == BuiltOtherwise || detail == NotBuilt }
 
 // Detail is for a standby that was compared with its primary.
 func (d Difference) Detail() string {
 	switch {
 	case d.Missing:
-		return OnPrimaryOnly
+		return NotBuilt
 	case d.Extra:
 		return OnStandbyOnly
 	}
@@ -113,6 +117,9 @@ func (l *Loader) prove(ctx context.Context, s step) error {
 func (l *Loader) queueFindings(statements *pgx.Batch, found []Difference) {
 	if len(found) == 0 {
 		return
+	}
+	if len(found) > mostNoted && slices.ContainsFunc(found, func(d Difference) bool { return !d.Extra }) {
+		found = slices.DeleteFunc(found, func(d Difference) bool { return d.Extra }) // a failover must hear of the others
 	}
 	var findings []map[string]string
 	for _, d := range found[:min(len(found), mostNoted)] {

@@ -217,7 +217,9 @@ func (n *node) seedEnv() initcopy.Env {
 		},
 	}
 	// A node of the deployment must get its rows back whatever its schema lacks, and records the differences.
-	if !n.forAgent {
+	if n.forAgent {
+		env.Log = n.log
+	} else {
 		env.Judge = n.judgeSchema
 	}
 	// An operator may have made an object by hand on the primary just because no other server can have it. That must not cost the rows.

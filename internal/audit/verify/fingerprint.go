@@ -53,7 +53,7 @@ func hasWord(entry, name string) bool {
 // was last found, and needs nothing from the primary.
 func Misbuilt(ctx context.Context, q database.Querier) (string, error) {
 	found, err := recordedFindings(ctx, q)
-	if at := slices.IndexFunc(found, func(m Mismatch) bool { return m.Detail == schema.BuiltOtherwise }); at >= 0 {
+	if at := slices.IndexFunc(found, func(m Mismatch) bool { return schema.BlamesDump(m.Detail) }); at >= 0 {
 		return cmp.Or(found[at].Object, "table "+found[at].Shard+"."+found[at].Table), nil
 	}
 	return "", err

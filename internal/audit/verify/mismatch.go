@@ -97,7 +97,7 @@ func (m Mismatch) Hint() string {
 		return "This concerns the standby. " + database.RebuildIndexes
 	case m.isOfKeyCollation():
 		return `A partition key sorts by it. Give both twins the same C library or ICU, unless "tidemark verify --deep" finds no row in the wrong partition.`
-	case m.Detail == schema.BuiltOtherwise:
+	case schema.BlamesDump(m.Detail):
 		return `A copy may be unable to rebuild it. Create it again on the primary, or the column, check or policy of it that is older than a ` +
 			`function, cast or column that it uses. Then run "tidemark verify --schemas".`
 	case m.In == InRoles:

@@ -76,8 +76,7 @@ func (s *Service) Inventory(request *wire.InventoryRequest, stream grpc.ServerSt
 func (a *audit) checkSchemas(ctx context.Context) error {
 	suspects, obstacle := a.lastingDifferences(ctx)
 	names := slices.SortedFunc(maps.Keys(suspects), func(x, y object) int {
-		// Tables and roles first, since the list is cut short.
-		return cmp.Or(cmp.Compare(kindRank(x.kind), kindRank(y.kind)), cmp.Compare(x.schema, y.schema), cmp.Compare(x.name, y.name), cmp.Compare(x.kind, y.kind))
+		return cmp.Or(cmp.Compare(rank(x, suspects[x]), rank(y, suspects[y])), cmp.Compare(x.schema, y.schema), cmp.Compare(x.name, y.name), cmp.Compare(x.kind, y.kind))
 	})
 	if obstacle != nil {
 		a.uncompared = obstacle.Error()
@@ -130,11 +129,15 @@ func (a *audit) lastingDifferences(ctx context.Context) (map[object]string, erro
 	return suspects, nil
 }
 
-func kindRank(kind string) int {
-	if kind == "TABLE" || kind == kindRole {
+// rank orders a list that may be cut short. First comes what a failover objects to, and then tables and roles.
+func rank(o object, detail string) int {
+	switch {
+	case schema.BlamesDump(detail):
 		return 0
+	case o.kind == "TABLE" || o.kind == kindRole:
+		return 1
 	}
-	return 1
+	return 2
 }
 
 func (o object) String() string {

@@ -142,6 +142,9 @@ func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, a
 	if err := requireSortedIndexes(ctx, env, conn, role); err != nil {
 		return err
 	}
+	if err := requireRebuiltSchema(ctx, env, conn, role); err != nil {
+		return err
+	}
 	if err := raiseXids(ctx, env, conn, role, contents); err != nil {
 		return err
 	}
