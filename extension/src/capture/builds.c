@@ -9,6 +9,7 @@
  *
  * So there is a second lock.  A build holds it from that check on.  Any other
  * schema change takes it, shared, only when it has nothing left to do but commit.
+ * A validation does as a build does: see validations.c.
  */
 #include "postgres.h"
 
@@ -52,7 +53,10 @@ transaction_event(XactEvent event, void *arg)
 	if (event != XACT_EVENT_PRE_COMMIT && event != XACT_EVENT_PRE_PREPARE)
 		logged_a_change = false;
 	else if (logged_a_change)
+	{
+		tm_check_validations_at_commit();	/* first, since two that raised their lock would deadlock */
 		lock_commits(ShareLock);
+	}
 }
 
 void

@@ -642,7 +642,7 @@ tm_record_statement(TmChange *change, TmStatement *statement)
 	if (tm_like_sources(tree, CREATE_TABLE_LIKE_INDEXES) != NIL)
 		put_order(json, "index_order", psprintf("SELECT tidemark.copied_index_order(%u, $2)::text", relid), NIL,
 				  tm_like_sources(tree, CREATE_TABLE_LIKE_INDEXES));
-	else if (IsA(tree, AlterTableStmt) || IsA(tree, IndexStmt) || IsA(tree, CreateStmt))
+	else if ((IsA(tree, AlterTableStmt) && !tm_only_validates(tree)) || IsA(tree, IndexStmt) || IsA(tree, CreateStmt))
 		put_order(json, "index_order", "SELECT tidemark.index_order($1, $2, $3)::text", statement->created, statement->altered);
 	if (tm_has_subcommand(tree, AT_AlterColumnType) && statement->created != NIL)
 		put_order(json, "rebuild_order", "SELECT tidemark.rebuild_order($1, $2)::text", statement->created, NIL);

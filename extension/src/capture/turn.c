@@ -15,7 +15,7 @@
  *	- A statement does not wait for the tables that it names while it has the turn.
  *	  Whoever has such a table may need the turn next, which would be a deadlock.
  *	  Nor does it wait for the turn while it has them, which would stop their writers.
- *	- A validation takes the turn only when it has read its rows.
+ *	- A validation takes no turn: see validations.c.
  *	- CREATE ... IF NOT EXISTS of a relation that exists takes none.
  */
 #include "postgres.h"
@@ -25,9 +25,12 @@
 #include "catalog/namespace.h"
 #include "catalog/partition.h"
 #include "catalog/pg_class.h"
+#include "commands/policy.h"
 #include "commands/tablecmds.h"
+#include "commands/trigger.h"
 #include "miscadmin.h"
 #include "nodes/makefuncs.h"
+#include "rewrite/rewriteSupport.h"
 #include "storage/lmgr.h"
 #include "utils/acl.h"
 #include "utils/lsyscache.h"
@@ -99,15 +102,45 @@ want_for_alter_table(Wanted *wanted, AlterTableStmt *alter)
 	}
 }
 
+/* For CREATE TABLE IF NOT EXISTS, the name in the schema where it would create the table.  NULL for any other statement. */
+static RangeVar *
+optional_table(Node *tree)
+{
+	RangeVar   *name;
+
+	if (!IsA(tree, CreateStmt) || !((CreateStmt *) tree)->if_not_exists)
+		return NULL;
+	name = copyObject(((CreateStmt *) tree)->relation);
+	if (name->schemaname == NULL)
+		name->schemaname = get_namespace_name_or_temp(RangeVarGetCreationNamespace(name));
+	return name;
+}
+
 static void
 want_for_create_table(Wanted *wanted, CreateStmt *create)
 {
+	RangeVar   *optional = optional_table((Node *) create);
 	ListCell   *cell;
 
+	if (optional != NULL && OidIsValid(RangeVarGetRelid(optional, NoLock, true)))
+		return;
 	foreach(cell, create->inhRelations)
 		want_named(wanted, lfirst(cell), create->partbound != NULL ? AccessExclusiveLock : ShareUpdateExclusiveLock);
 	foreach(cell, create->tableElts)
 		want_referenced(wanted, lfirst(cell));
+}
+
+/* For a trigger, a policy or a rule.  PostgreSQL locks the table exclusively only if it has that. */
+static void
+want_table_of(Wanted *wanted, ObjectType kind, List *name)
+{
+	Oid			relid = list_length(name) > 1 ? owned(makeRangeVarFromNameList(list_delete_last(list_copy(name)))) : InvalidOid;
+	const char *part = strVal(llast(name));
+
+	if (OidIsValid(relid) &&
+		OidIsValid(kind == OBJECT_TRIGGER ? get_trigger_oid(relid, part, true) :
+				   kind == OBJECT_POLICY ? get_relation_policy_oid(relid, part, true) : get_rewrite_oid(relid, part, true)))
+		want(wanted, relid, AccessExclusiveLock);
 }
 
 /* An index is locked after its table, and a partition after its parent. */
@@ -118,8 +151,7 @@ want_for_drop(Wanted *wanted, DropStmt *drop)
 
 	if (drop->removeType == OBJECT_TRIGGER || drop->removeType == OBJECT_POLICY || drop->removeType == OBJECT_RULE)
 		foreach(cell, drop->objects)
-			if (list_length(lfirst(cell)) > 1)
-				want_named(wanted, makeRangeVarFromNameList(list_delete_last(list_copy(lfirst(cell)))), AccessExclusiveLock);
+			want_table_of(wanted, drop->removeType, lfirst(cell));
 	foreach(cell, tm_target_relations((Node *) drop))
 	{
 		Oid			relid = owned(lfirst(cell));
@@ -240,57 +272,13 @@ tm_take_turn_with_tables(Node *tree)
 Oid
 tm_lock_existing_namesake(Node *tree)
 {
-	RangeVar   *name;
-	Oid			relid;
+	RangeVar   *name = optional_table(tree);
+	Oid			relid = owned(name);
 
-	if (!IsA(tree, CreateStmt) || !((CreateStmt *) tree)->if_not_exists)
-		return InvalidOid;
-	name = copyObject(((CreateStmt *) tree)->relation);
-	if (name->schemaname == NULL)
-		name->schemaname = get_namespace_name_or_temp(RangeVarGetCreationNamespace(name));
-	relid = owned(name);
 	if (!OidIsValid(relid) || !ConditionalLockRelationOid(relid, AccessShareLock))
 		return InvalidOid;
 	if (relid == owned(name))
 		return relid;
 	UnlockRelationOid(relid, AccessShareLock);
 	return InvalidOid;
-}
-
-/* Does it do nothing but validate constraints? */
-bool
-tm_only_validates(Node *tree)
-{
-	ListCell   *cell;
-
-	if (!IsA(tree, AlterTableStmt))
-		return false;
-	foreach(cell, ((AlterTableStmt *) tree)->cmds)
-		if (lfirst_node(AlterTableCmd, cell)->subtype != AT_ValidateConstraint)
-			return false;
-	return true;
-}
-
-/* Locks the table of a validation, which keeps it and its schema from being renamed.  InvalidOid if there is none. */
-Oid
-tm_begin_validation(AlterTableStmt *alter)
-{
-	return AlterTableLookupRelation(alter, AlterTableGetLockLevel(alter->cmds));
-}
-
-/*
- * Other schema changes went on during a validation, and the standby runs it after
- * them.  So its text must still mean the same table, and its role still have the right.
- */
-void
-tm_take_turn_after_validation(TmStatement *statement, AlterTableStmt *as_written, Oid relid)
-{
-	tm_lock_schema_changes();
-	if (owned(as_written->relation) != relid)
-		ereport(ERROR,
-				(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
-				 errmsg("another migration changed what \"%s\" means, or the right to alter it, while it was validated", as_written->relation->relname),
-				 errhint("Run the transaction again.")));
-	tm_log_role_changes();
-	statement->environment = tm_describe_environment(statement);
 }
