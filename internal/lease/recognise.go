@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/partner"
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
 
@@ -51,18 +53,50 @@ func lacksOwnNotes(ctx context.Context, q database.Querier, serials ...[]byte) (
 	return takenBack, nil
 }
 
-func (k *keeper) recognise(ctx context.Context, serials ...[]byte) error {
-	lack, err := lacksOwnNotes(ctx, k.conn, serials...)
+func recognise(ctx context.Context, env Env, q database.Querier, serials ...[]byte) error {
+	lack, err := lacksOwnNotes(ctx, q, serials...)
 	if lack != "" {
-		return oldDisk(k.env.Server.Name).WithDetail("It is refused because %s.", lack)
+		return oldDisk(env.Server.Name).WithDetail("It is refused because %s.", lack)
 	}
 	return err
+}
+
+// RequireOwnNotes comes before each stream of a primary's log. A server that was taken back logs marks until it finds out, and a sync point
+// on one of those would pass the commits that it has lost. A revert breaks the stream that was open, so this is where they are stopped.
+// It needs the word of etcd or of a partner.
+func RequireOwnNotes(ctx context.Context, env Env, q database.Querier, role fleet.Role) error {
+	if !role.Upgraded() {
+		return nil
+	}
+	asking, cancel := context.WithTimeout(ctx, askPatience(role))
+	defer cancel()
+	incumbent, silence := env.Store.Incumbent(asking, role, env.Server.Cluster, env.Server.Node)
+	var present string
+	if err := q.QueryRow(ctx, `SELECT partner FROM tidemark.hearing()`).Scan(&present); err != nil {
+		return err
+	}
+	names := incumbent.Heard.Partners
+	if present != "" && !slices.Contains(names, present) {
+		names = append(names, present)
+	}
+	asking, cancel = context.WithTimeout(ctx, askPatience(role)/3)
+	defer cancel()
+	serials := partner.Serials(asking, env.Config, env.Transport, env.Server, names)
+	// The server also fails an empty serial, if it has found out before.
+	if err := recognise(ctx, env, q, append(serials, incumbent.Heard.Note, []byte{})...); err != nil {
+		return err
+	}
+	if silence != nil && len(serials) == 0 {
+		return problem.New(problem.Unreachable, "could not stream from %q: neither its partner nor etcd says what it has heard from that server: %w", env.Server.Name, silence).
+			WithHint("Start one of them, or mend the way to it.")
+	}
+	return nil
 }
 
 // number gives a renewal its serial, and says up to which token etcd's record may be replaced: that of the server's last lease, or
 // that of a record which etcd was seen to hold and the server recognises. ofPartner is the serial that the chosen partner keeps.
 func (k *keeper) number(ctx context.Context, r *store.Renewal, ofPartner []byte) error {
-	if err := k.recognise(ctx, ofPartner, k.recorded.Note); err != nil {
+	if err := recognise(ctx, k.env, k.conn, ofPartner, k.recorded.Note); err != nil {
 		return err
 	}
 	err := k.conn.QueryRow(ctx, `SELECT note, redeemed FROM tidemark.lease_number()`).Scan(&r.Heard.Note, (*int64)(&r.Replaces))
@@ -85,5 +119,5 @@ func (k *keeper) askFormerPartners(ctx context.Context, heard store.Heard, chose
 		defer cancel()
 		said <- partner.Serials(asking, k.env.Config, k.env.Transport, k.env.Server, former)
 	}()
-	return func() error { return k.recognise(ctx, <-said...) }
+	return func() error { return recognise(ctx, k.env, k.conn, <-said...) }
 }

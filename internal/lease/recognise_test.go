@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
 	"github.com/tidemark-db/tidemark/lab/trial"
@@ -73,8 +74,22 @@ func TestAPartnerShowsThatAServerWasTakenBackWithItsMemory(t *testing.T) {
 	n := startForSnapshots(t)
 	ctx := t.Context()
 	n.loseWithMemory("agent:east", "coordinator:east")
+	afterPayment := fleet.TimestampAt(time.Now())
+	pgtest.Eventually(t, "the second run has logged a mark beyond the payment", func() bool {
+		return n.is(primary, "resolved > $1 FROM tidemark.state()", int64(afterPayment))
+	})
 	pgtest.Must(t, n.Mend(ctx))
 	n.expectOldDisk("taken back with its memory")
+	pgtest.Eventually(t, "the twin is refused the log", func() bool {
+		head, err := n.etcd.Head(ctx)
+		pgtest.Must(t, err)
+		secured, err := n.etcd.Secured(ctx)
+		pgtest.Must(t, err)
+		if max(head.U, secured.Through) > afterPayment {
+			t.Fatalf("the last sync point (%v) or the watermark (%v) has passed a payment that the standby lacks", head.U, secured.Through)
+		}
+		return n.says("west-n0-a", "may lack commits that its node acknowledged")
+	})
 
 	// A failover settles the loss, and the same life can lead again.
 	for _, command := range [][]string{

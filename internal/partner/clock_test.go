@@ -17,9 +17,9 @@ func TestAPartnerCountsAPauseThatOnlyItsWallClockShows(t *testing.T) {
 }
 
 func TestAPartnerCountsAPauseThatOnlyTheHypervisorsClockShows(t *testing.T) {
-	const hostID, fails = -29, -1
+	const hostID, fails, absent, hour = -29, -1, -2, 3600
 	var guest, host time.Duration
-	c := machineClock{host: func() (int32, bool) { return hostID, true }, read: func(id int32) (time.Duration, error) {
+	c := machineClock{open: func() (int32, bool) { return hostID, host != absent*time.Second }, read: func(id int32) (time.Duration, error) {
 		if id != hostID {
 			return guest, nil
 		} else if host < 0 {
@@ -27,7 +27,9 @@ func TestAPartnerCountsAPauseThatOnlyTheHypervisorsClockShows(t *testing.T) {
 		}
 		return host, nil
 	}}
-	for _, reading := range []struct{ guest, host, want time.Duration }{{1, 101, 1}, {2, 102, 2}, {2, 162, 62}, {3, fails, 63}, {4, 174, 74}} {
+	for _, reading := range []struct{ guest, host, want time.Duration }{
+		{0, absent, 0}, {1, 101, 1}, {2, 102, 2}, {2, 162, 62}, {3, fails, 63 + hour}, {3, fails, 63 + hour}, {4, 174, 74 + hour},
+	} {
 		guest, host = reading.guest*time.Second, reading.host*time.Second
 		if got := c.now(); got != reading.want*time.Second {
 			t.Errorf("%+v gave %v", reading, got)
