@@ -15,8 +15,9 @@
  * so with STEER it may change its offset at will.
  *
  * With KEEPERS=2 there is a second timekeeper, or life of one, whose clock differs by any amount. With CRASH a node may restart with
- * any clock. With PUSH a timestamp of another node may raise its own. With CANCEL the faulty clock may both stand and jump, which the
- * design assumes away. Each WITHOUT_ switch removes one safeguard, and timekeeper_test.go checks that Spin then finds the failure.
+ * any clock. With PUSH a timestamp of another node may raise its own. With CANCEL the faulty clock may both stand and jump, and with
+ * BOTH_STAND the node's and the timekeeper's may stand in turn. The design assumes those away.
+ * Each WITHOUT_ switch removes one safeguard, and timekeeper_test.go checks that Spin then finds the failure.
  */
 #ifndef KEEPERS
 #define KEEPERS 1
@@ -210,6 +211,9 @@ active proctype fleet() {
 #ifdef CANCEL
 	:: d_step { ROOM -> tick(faulty) }
 	:: d_step { ROOM -> clock[faulty]++ }
+#elif defined(BOTH_STAND)
+	:: d_step { ROOM -> tick(0) }
+	:: d_step { ROOM -> tick(1) }
 #else
 	:: d_step { ROOM && stands -> tick(faulty) }
 	:: d_step { ROOM && !stands -> clock[faulty]++ }

@@ -37,6 +37,7 @@ func TestEverySafeguardOfTheTimekeeperIsNeeded(t *testing.T) {
 		"WITHOUT_SAME_KEEPER KEEPERS=2",
 		"WITHOUT_RUN_FOR_EACH_LIFE KEEPERS=2",
 		"CANCEL",          // the assumption
+		"BOTH_STAND",      // likewise
 		"REACH KEEPERS=2", // no failure: it finds a sound line while the first timekeeper is dead
 	} {
 		t.Run(switches, func(t *testing.T) {
