@@ -12,8 +12,8 @@ import (
 	"github.com/tidemark-db/tidemark/lab/trial"
 )
 
-func startForSnapshots(t *testing.T) oneNode {
-	n := startWith(t, rig.Options{Settings: []string{rig.MemorySetting, "shared_buffers = 16MB", "autovacuum = off"},
+func startForSnapshots(t *testing.T, replicas int) oneNode {
+	n := startWith(t, rig.Options{Replicas: replicas, Settings: []string{rig.MemorySetting, "shared_buffers = 16MB", "autovacuum = off"},
 		Tune: func(c *config.Config) { c.Lease = 12 * time.Second }})
 	n.exec(primary, `CREATE TABLE public.payments (id int PRIMARY KEY)`)
 	n.awaitPoint(primary)
@@ -27,14 +27,15 @@ func (n oneNode) loseWithMemory(listeners ...string) {
 	ctx := n.t.Context()
 	life, err := trial.Ask[string](ctx, n.conninfo(primary), `SELECT tidemark.incarnation()::text`)
 	pgtest.Must(n.t, err)
-	pgtest.Must(n.t, n.Kill(ctx, "agent:all", "coordinator:all"))
+	clients := append([]string{"agent:all", "coordinator:all"}, listeners...)
+	pgtest.Must(n.t, n.Kill(ctx, clients...))
 	machine, err := n.SnapshotMachine(ctx, primary)
 	pgtest.Must(n.t, err)
 	pgtest.Must(n.t, n.Start(ctx, listeners...))
 	pgtest.Eventually(n.t, "a payment is acknowledged", func() bool {
 		return trial.Exec(ctx, n.conninfo(primary), `INSERT INTO public.payments VALUES (1) ON CONFLICT DO NOTHING`) == nil
 	})
-	pgtest.Must(n.t, n.Kill(ctx, "agent:all", "coordinator:all"))
+	pgtest.Must(n.t, n.Kill(ctx, clients...))
 	pgtest.Must(n.t, machine.TakeBack(ctx))
 	// Its log soon outgrows the one that was lost, so no position shows the loss.
 	n.exec(primary, `SET tidemark.internal = on`, `SELECT pg_logical_emit_message(false, 'filler', repeat('x', 1000000))`)
@@ -57,7 +58,7 @@ func (n oneNode) expectOldDisk(because string) {
 }
 
 func TestEtcdShowsThatAServerWasTakenBackWithItsMemory(t *testing.T) {
-	n := startForSnapshots(t)
+	n := startForSnapshots(t, 0)
 	ctx := t.Context()
 	n.loseWithMemory("agent:east") // with no partner, a renewal hears of the payment
 	pgtest.Must(t, n.Start(ctx, "agent:east"))
@@ -71,7 +72,7 @@ func TestEtcdShowsThatAServerWasTakenBackWithItsMemory(t *testing.T) {
 }
 
 func TestAPartnerShowsThatAServerWasTakenBackWithItsMemory(t *testing.T) {
-	n := startForSnapshots(t)
+	n := startForSnapshots(t, 0)
 	ctx := t.Context()
 	n.loseWithMemory("agent:east", "coordinator:east")
 	afterPayment := fleet.TimestampAt(time.Now())
@@ -101,4 +102,22 @@ func TestAPartnerShowsThatAServerWasTakenBackWithItsMemory(t *testing.T) {
 	}
 	n.awaitWritable(primary)
 	n.awaitPoint(primary)
+}
+
+func TestTheReplicaOfAServerThatWasTakenBackIsAdmittedWithAllItsCommits(t *testing.T) {
+	n := startForSnapshots(t, 1)
+	ctx := t.Context()
+	const replica = "east-n0-b"
+	n.loseWithMemory("server:"+replica, "agent:east", "coordinator:east")
+	pgtest.Must(t, n.Start(ctx, "agent:all", "coordinator:all"))
+	pgtest.Eventually(t, "the server has found out", func() bool { return n.is(primary, "tidemark.taken_back()") })
+	// A replica that reaches that server has its log overwritten, which is the known bug B401.
+	pgtest.Must(t, n.Kill(ctx, "server:"+primary))
+	pgtest.Must(t, n.Start(ctx, "server:"+replica))
+	n.exec(replica, `SELECT pg_promote(wait_seconds => 120)`)
+	n.doWithoutReplicas(replica)
+	n.awaitLeader(replica)
+	if rows, err := trial.Ask[int](ctx, trial.Stale(n.conninfo(replica)), `SELECT count(*) FROM public.payments`); rows != 1 {
+		t.Errorf("the new leader has %d payments: %v", rows, err)
+	}
 }
