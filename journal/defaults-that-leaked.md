@@ -26,7 +26,9 @@ PostgreSQL's messages can quote a value, and viewers and all agents could read t
 | Keep the messages of harmless SQLSTATEs | An application's function can raise any SQLSTATE |
 | **Redact in the process that answers, by the caller's certificate, and before a report is stored in etcd** | Chosen. The console's code moved to `internal/redact`. |
 
-An operator now reads the message in `status`, and no longer in a stuck handoff's own error. `TestOnlyAnOperatorsStatusQuotesARow` fails on 62775a52. A hook's output is the operator's own text, and is stored as it is.
+My first version left a stuck failover's own error without the message, which `TestARefillDropsNothingIfARowCannotBeStored` caught. The command now asks that node's agent for it.
+An independent review found two texts that quoted a row without a SQLSTATE: a copy's conflict in a unique index, and the context of a row that failed. The first is B902. The second now stays out of etcd, which has no test of its own.
+`TestOnlyAnOperatorsStatusQuotesARow` fails on 62775a52. A hook's output is the operator's own text, and is stored as it is.
 
 ## U105: a stall was missing from the p99
 

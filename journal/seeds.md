@@ -17,7 +17,9 @@ The first three were only reasoned about. The hash leaves out the documents, the
 
 `test/runner` gives each test its seed in `TIDEMARK_SEED`, and in `RAPID_SEED` for the property tests. The lab's commands take it as their default, which covers the scripts.
 
-**What a seed does not fix.** The scheduler, the link's garbling, the ids of transfers, and `random()` in tests' SQL, which only fills rows. Random statements also choose from the catalog,
+**What a seed does not fix.** The scheduler, the link's losses and garbling, the product's own salts, `random()` in tests' SQL, and the ids of transfers, from which the workload `week` draws its documents.
+About twenty tests keep fixed seeds. An independent check also showed that a stray log in the tree changed the hash, so logs and editors' backups are left out; any other stray file still counts.
+Random statements also choose from the catalog,
 which other sessions change meanwhile. So each is now written to `statements.log` among the lab's logs, which are kept after a failure.
 
 **Keeping a failure.** `TestSeedsThatOnceFailed` replays a scenario's seed. A later generator may draw otherwise from it, so the bug also gets a test that needs no seed.

@@ -31,6 +31,9 @@ func Text(text string) string {
 	return ours + "PostgreSQL gave an error " + state + `, which "tidemark status" shows to an operator`
 }
 
+// Hides reports whether a message has been taken out of a text.
+func Hides(text string) bool { return redacted.MatchString(text) }
+
 // All redacts, in place, every string that exported fields lead to, so that a new field is covered too. That includes those in JSON.
 func All(pointer any) { walk(reflect.ValueOf(pointer)) }
 

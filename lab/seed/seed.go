@@ -42,8 +42,8 @@ func (c Code) For(test string) uint64 {
 }
 
 // notCode has what describes or measures the code, so that writing about a failure never draws other seeds.
-// A property test leaves a file *.fail when it fails. The patterns are those of .gitignore.
-var notCode = []string{".*", "*.md", "*.fail", "/docs/", "/journal/", "/evidence/", "/test/runner/costs.txt"}
+// Nor does what a run or an editor leaves behind. The patterns are those of .gitignore.
+var notCode = []string{".*", "*.md", "*.fail", "*.log", "*.out", "*~", "/docs/", "/journal/", "/evidence/", "/test/runner/costs.txt"}
 
 // Hash hashes the names and contents of a tree's files, without its documents and what its .gitignore names.
 func Hash(tree fs.FS) (Code, error) {

@@ -23,7 +23,7 @@ func TestOnlyAChangeOfTheCodeDrawsAnotherSeed(t *testing.T) {
 	for file, isCode := range map[string]bool{
 		"internal/a.go": true, "extension/sql/1.sql": true, "Makefile": true, "lab/docs/a.go": true, "cmd/bin/a.go": true,
 		"": false, "README.md": false, "docs/a.svg": false, "journal/data/a.csv": false, "evidence/a.txt": false, ".git/HEAD": false,
-		"test/runner/costs.txt": false, "bin/tidemark": false, "extension/src/a.o": false, "extension/tidemark--4.0.sql": false,
+		"test/runner/costs.txt": false, "run.log": false, "bin/tidemark": false, "extension/src/a.o": false, "extension/tidemark--4.0.sql": false,
 	} {
 		if drewAnew := seedWith(file, "lab TestOne") != first; drewAnew != isCode {
 			t.Errorf("with a change of %q, a new seed is %v", file, drewAnew)

@@ -106,7 +106,7 @@ func (s scrape) failover(r *status.Report) {
 		s.gauge("tidemark_failover_objection", "1 for each reason why it would not.", 1, "code", o.Code)
 	}
 	if r.CostMillis != nil {
-		s.gauge("tidemark_failover_cost_seconds", "How far the secured watermark lies before the primary's last renewal of a lease.", float64(*r.CostMillis)/1000)
+		s.gauge("tidemark_failover_cost_seconds", "The span of commits that a failover would lose, up to the primary's last renewal of a lease.", float64(*r.CostMillis)/1000)
 	}
 	s.flag("tidemark_automatic_failover", "Whether the automatic failover is on.", r.Automatic.Enabled)
 	for _, o := range r.Automatic.Withheld {

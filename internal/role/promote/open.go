@@ -8,6 +8,7 @@ package promote
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -259,6 +260,11 @@ func Explain(ctx context.Context, env lease.Env, epoch fleet.Epoch, m store.Mile
 	obstacle := &store.Obstacle{Fact: err.Error()}
 	if p := problem.From(err); p != nil {
 		obstacle.Code, obstacle.Detail, obstacle.Hint = p.Code, p.Detail, p.Hint
+	}
+	// Viewers can read etcd. The server's context and detail can quote a row, and carry no SQLSTATE by which they would be redacted.
+	e := database.ServerError(err)
+	for _, quoting := range []string{e.Where, e.Detail} {
+		obstacle.Detail = strings.ReplaceAll(obstacle.Detail, quoting, "")
 	}
 	_ = env.Store.Report(ctx, epoch, m, env.Server.Node, store.Report{Server: env.Server.Name, Obstacle: obstacle}) // err is what matters
 	return err
