@@ -21,4 +21,9 @@ These gave nothing in that trial: `GOGC`, `SCHED_BATCH`, a scenario's last reads
 
 I left out the trial's fallback for a kernel without lists of children. Every distribution's kernel has them.
 
+## The first whole run here
+
+It took 29 minutes with an empty build cache, and 609 minutes of CPU. For several of those minutes the machine was three quarters idle. 285 tests had no cost yet, so each counted as a long one and held the next
+back for two seconds, although most ended at once. A job that has ended now holds nothing back, and the costs were taken anew from that run.
+
 Twenty minutes would take an idle lab at a third of its cost. That cost is the product's.
