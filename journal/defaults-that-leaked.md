@@ -26,7 +26,7 @@ PostgreSQL's messages can quote a value, and viewers and all agents could read t
 | Keep the messages of harmless SQLSTATEs | An application's function can raise any SQLSTATE |
 | **Redact in the process that answers, by the caller's certificate, and before a report is stored in etcd** | Chosen. The console's code moved to `internal/redact`. |
 
-My first version left a stuck failover's own error without the message, which `TestARefillDropsNothingIfARowCannotBeStored` caught. The command now asks that node's agent for it.
+My first version left a stuck failover's own error without the message, which `TestARefillDropsNothingIfARowCannotBeStored` caught. The command now asks that node's agent for it. I first took the failure of the agent's duty, which is cleared at each new attempt and so was nearly always empty. The agent now keeps the obstacle itself.
 An independent review found two texts that quoted a row without a SQLSTATE: a copy's conflict in a unique index, and the context of a row that failed. The first is B902. The second now stays out of etcd, which has no test of its own.
 `TestOnlyAnOperatorsStatusQuotesARow` fails on 62775a52. A hook's output is the operator's own text, and is stored as it is.
 

@@ -44,7 +44,7 @@ func (d *deployment) wholeFact(ctx context.Context, report store.Report) string 
 		return fact
 	}
 	status, _ := wire.NewStatusClient(conn).Describe(ctx, &wire.StatusRequest{})
-	if whole := status.GetDutyFailure().GetFact(); strings.HasSuffix(redact.Text(whole), fact) { // and not a later failure
+	if whole := status.GetLastObstacle(); redact.Text(whole) == fact { // and not a later failure
 		return whole
 	}
 	return fact

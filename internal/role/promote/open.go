@@ -257,6 +257,9 @@ func Explain(ctx context.Context, env lease.Env, epoch fleet.Epoch, m store.Mile
 	if err == nil || ctx.Err() != nil {
 		return err
 	}
+	if env.Obstructed != nil {
+		env.Obstructed(err)
+	}
 	obstacle := &store.Obstacle{Fact: err.Error()}
 	if p := problem.From(err); p != nil {
 		obstacle.Code, obstacle.Detail, obstacle.Hint = p.Code, p.Detail, p.Hint
