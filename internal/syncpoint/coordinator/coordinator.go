@@ -214,6 +214,10 @@ func (c *Coordinator) Attend(stream wire.Barrier_AttendServer) error {
 	if r == nil || !slices.Contains(r.authority.Role.Nodes, fleet.NodeName(hello.Node)) {
 		return c.idle()
 	}
+	// The node has yet to hear of the upgrade. A marker covers the tables' ids of all its nodes, or of none.
+	if hello.LacksIds && r.authority.Role.Upgraded() {
+		return c.idle()
+	}
 	if hello.Withdraws {
 		if err := r.withdraw(stream.Context(), fleet.NodeName(hello.Node), c.securedStreams.Load()); err != nil {
 			return err
