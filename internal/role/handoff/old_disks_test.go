@@ -217,3 +217,19 @@ func TestARejoinNeedsNoGuessBesideARetiredHomeWithItsOwnDisk(t *testing.T) {
 		t.Errorf("the report is wrong (%v): %s", err, lost)
 	}
 }
+
+// The home has to stop and ask. The other node can only wait for it, and is amid an attempt without consent when that is given.
+func TestARejoinAsksOnceIfAPartWaitsForAHomeWithAnOldDisk(t *testing.T) {
+	o, ctx := withNotes(t, 2), t.Context()
+	pgtest.Must(t, o.SnapshotDisk(ctx, "server:east-n1"))
+	o.transferLeftPrepared()
+	pgtest.Must(t, o.Kill(ctx, "east"))
+	o.insist("failover --yes --accept-loss --to west")
+	pgtest.Must(t, o.RollBackDisk(ctx, "server:east-n1"))
+	pgtest.Must(t, o.Start(ctx, "east"))
+	pgtest.Eventually(t, "the rejoin stops and asks", func() bool {
+		_, err := o.Output(ctx, "rejoin", "--yes", "--deadline", "5s") // the nodes may not have started by then
+		return err != nil && strings.Contains(err.Error(), "(unreported_writes)")
+	})
+	o.must("rejoin --yes --discard-unreported --deadline " + trial.Patience.String())
+}
