@@ -53,6 +53,7 @@ So only etcd's leader needed a mend.
 |---|---|
 | `random`, seed 811, 30 faults at 300 transfers a second, with the new faults' weights raised twelvefold for this run | No violation. 27 of the faults were new ones, of 13 kinds. |
 | `random --hands 4`, seed 801, at the usual 1,000 a second | It failed at its 17th fault, a shard's move, when the oracle could not read the standby in time. Three new faults had passed, the last of them 100 s before. It shared three cores with the run above, and commits queued for 10 s. We put it down to that, and did not prove it. |
+| The same seed and faults, alone on those three cores, on later code | No violation in 22 faults. Those cores still could not carry the load: commit p50 was 9 s, and the shard's move took two minutes. Why the move was so slow was not looked into. The other three hands were not run to their end. |
 | `random --hands 72`, one run for each of the three kinds that no run had drawn, at 300 a second | No violation. |
 | `random-pairs`, seed 821, 24 harms, with congestion's weight raised fifteenfold for this run | No violation. 12 were congestion. |
 
