@@ -26,4 +26,6 @@ I left out the trial's fallback for a kernel without lists of children. Every di
 It took 29 minutes with an empty build cache, and 609 minutes of CPU. For several of those minutes the machine was three quarters idle. 285 tests had no cost yet, so each counted as a long one and held the next
 back for two seconds, although most ended at once. A job that has ended now holds nothing back, and the costs were taken anew from that run.
 
-Twenty minutes would take an idle lab at a third of its cost. That cost is the product's.
+The second took 22 minutes with a warm cache, and 584 minutes of CPU. Eight tests failed in the first, seven of them through that day's changes. One failed in the second, by [an older bug](bugs/B1-damaged-history-is-blamed-on-the-checkpoint.md).
+
+Much less would take a cheaper idle lab. That cost is the product's.
