@@ -71,6 +71,17 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
      WHERE c.vouched = c.doubted OR c.life <> tidemark.incarnation() AND NOT tidemark.started_whole(c.life);
 $$;
 
+CREATE FUNCTION tidemark.name_timekeeper(place integer, host text, port integer, key bytea) RETURNS void
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_name_timekeeper';
+REVOKE ALL ON FUNCTION tidemark.name_timekeeper FROM PUBLIC;
+
+-- Says whom the server asks for the time: see src/node/timekeepers.c. A cluster of one node has nobody.
+CREATE FUNCTION tidemark.lease_timekeepers(hosts text[], ports integer[], keys bytea[]) RETURNS void
+LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT tidemark.require_login('tidemark_lease');
+    SELECT FROM (SELECT count(tidemark.name_timekeeper(place, $1[place], $2[place], $3[place])::text) FROM generate_series(1, 3) place) named;
+$$;
+
 -- Says that there is no other node's clock to compare this one with.
 CREATE FUNCTION tidemark.lease_alone() RETURNS void
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$

@@ -50,7 +50,14 @@ func (s *Store) AskMembersIfRestarted(ctx context.Context) []error {
 // RaiseFormat writes the role record in this release's format, if it is still the same. From then on an earlier release's
 // programs can neither read it, nor write under the one that they last read.
 func (s *Store) RaiseFormat(ctx context.Context, role fleet.Role) error {
-	raise := put(s.roleKey(), role.Upgrade())
+	// No server has checked the lines so far, and the standby may have a backlog of them.
+	secured, err := s.Secured(ctx)
+	if err != nil {
+		return err
+	}
+	raised := role.Upgrade()
+	raised.UnorderedThrough = secured.Through
+	raise := put(s.roleKey(), raised)
 	reply, err := s.txn(ctx, s.roleIs(role), []clientv3.Op{raise}, clientv3.OpGet(s.roleKey()))
 	if err != nil || reply.Succeeded {
 		return err

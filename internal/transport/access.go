@@ -44,7 +44,7 @@ func audienceOf(method string) audience {
 	switch service, call, _ := strings.Cut(strings.TrimPrefix(method, "/tidemark.v1."), "/"); {
 	case service == "Status", service == "Clock", service == "Receipts":
 		return everyone
-	case service == "Partner", service == "Relief" && call == "StandIn":
+	case service == "Partner", service == "Timekeeper", service == "Relief" && call == "StandIn":
 		return renewers
 	case service == "SecondSpool" && call == "Read", service == "Barrier" && call == "Secure", service == "Gossip":
 		return region

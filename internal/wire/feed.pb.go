@@ -844,7 +844,9 @@ type Cut struct {
 	// Where sequences stood when they were restarted or dropped, since the sample before.
 	FormerPositions []*FormerPosition `protobuf:"bytes,6,rep,name=former_positions,json=formerPositions,proto3" json:"former_positions,omitempty"`
 	// The node's clock after that sample.
-	SampledAt     int64 `protobuf:"varint,4,opt,name=sampled_at,json=sampledAt,proto3" json:"sampled_at,omitempty"`
+	SampledAt int64 `protobuf:"varint,4,opt,name=sampled_at,json=sampledAt,proto3" json:"sampled_at,omitempty"`
+	// The lines that the node has found sound, as fleet.Runs. They may lie below this cut and the one before.
+	Sound         []byte `protobuf:"bytes,20,opt,name=sound,proto3" json:"sound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -912,6 +914,13 @@ func (x *Cut) GetSampledAt() int64 {
 		return x.SampledAt
 	}
 	return 0
+}
+
+func (x *Cut) GetSound() []byte {
+	if x != nil {
+		return x.Sound
+	}
+	return nil
 }
 
 // SequencePosition is a sequence's last_value and is_called.
@@ -1208,14 +1217,15 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"rolledBack\"_\n" +
 	"\fSignedSample\x12(\n" +
 	"\x06sample\x18\x01 \x01(\v2\x10.tidemark.v1.CutR\x06sample\x12%\n" +
-	"\x04word\x18\x02 \x01(\v2\x11.tidemark.v1.WordR\x04word\"\xd5\x02\n" +
+	"\x04word\x18\x02 \x01(\v2\x11.tidemark.v1.WordR\x04word\"\xeb\x02\n" +
 	"\x03Cut\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.tidemark.v1.PositionR\bposition\x12\x12\n" +
 	"\x04tags\x18\x02 \x01(\fR\x04tags\x12=\n" +
 	"\tsequences\x18\x05 \x03(\v2\x1f.tidemark.v1.Cut.SequencesEntryR\tsequences\x12F\n" +
 	"\x10former_positions\x18\x06 \x03(\v2\x1b.tidemark.v1.FormerPositionR\x0fformerPositions\x12\x1d\n" +
 	"\n" +
-	"sampled_at\x18\x04 \x01(\x03R\tsampledAt\x1a[\n" +
+	"sampled_at\x18\x04 \x01(\x03R\tsampledAt\x12\x14\n" +
+	"\x05sound\x18\x14 \x01(\fR\x05sound\x1a[\n" +
 	"\x0eSequencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x123\n" +
 	"\x05value\x18\x02 \x01(\v2\x1d.tidemark.v1.SequencePositionR\x05value:\x028\x01J\x04\b\x03\x10\x04\"@\n" +

@@ -32,13 +32,14 @@ func (s situation) reach() fleet.Timestamp {
 			if s.watermarkLost() {
 				report.Earliest = 0 // an agent that has just started may take its node for one that is still being copied
 			}
-			nodes, held[node] = append(nodes, node), barrier.Secured{Earliest: report.Earliest, Through: report.Reach}
+			nodes, held[node] = append(nodes, node), barrier.Secured{Earliest: report.Earliest, Through: report.Reach, Sound: report.Sound}
 		}
 	}
+	order := barrier.OrderOf(s.Role, s.Secured.Through)
 	if len(s.Role.Aim.Without) > 0 {
-		return min(barrier.Watermark(nodes, held), s.beforeJoining(s.Role.Aim.Without))
+		return min(barrier.Watermark(nodes, held, order), s.beforeJoining(s.Role.Aim.Without))
 	}
-	return barrier.Watermark(nodes, held)
+	return barrier.Watermark(nodes, held, order)
 }
 
 // stuck says why a node cannot apply, if one has said so.

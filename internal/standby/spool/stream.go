@@ -210,6 +210,7 @@ func (t *Stream) startSegment(frame *wire.Frame) (location, error) {
 }
 
 func (s *Spool) add(at location, frame *wire.Frame) {
+	s.noteVerdicts(frame)
 	s.addEntry(s.file(entryOf(at, frame), frame))
 	if len(s.index) >= s.maxEntries {
 		s.joinRuns()
