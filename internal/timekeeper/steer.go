@@ -14,7 +14,7 @@ import (
 // Spans that are compared with timestamps are in microseconds.
 const (
 	steerEvery = 100 * time.Millisecond
-	// together is how far a timekeeper may be behind another before it steps.
+	// together is how far a timekeeper may be from another, and still go with it.
 	together = 2_000
 	// furthestAhead is how far beyond the agreed time, or the reign's base, another process can push the clock.
 	furthestAhead = 3_000_000
@@ -97,28 +97,28 @@ func (k *Keeper) steer(others []*reading, place int, agreed, base fleet.Timestam
 	credible := func(lead fleet.Timestamp) bool { return lead >= agreed-furthestBehind && lead <= limit }
 	started = started && credible(own)
 
-	goal, steps := agreed, !started
-	var fastest *reading
-	for _, r := range others {
-		if r != nil && credible(r.middle()) && (fastest == nil || r.least > fastest.least) {
-			fastest = r
+	var heard []fleet.Timestamp // in the order of the list
+	first := -1                 // the first of those before this one that it is close to
+	for i, r := range others {
+		if r == nil || !credible(r.middle()) {
+			continue
 		}
-	}
-	if fastest != nil && (!started || fastest.least > own+together) {
-		goal, steps = fastest.middle(), true
-	}
-	if floor <= limit && floor > max(goal, own)+together {
-		goal, steps = floor, true
-	}
-	if steps {
-		k.stepTo(goal)
-		return
-	}
-	for _, r := range others[:place] {
-		if r != nil && credible(r.middle()) && r.most > own-together {
-			k.slewTo(max(r.least, min(r.most, (own+r.middle())/2)), mostSlew)
-			return
+		if first < 0 && i < place && near(r.middle(), own) {
+			first = len(heard)
 		}
+		heard = append(heard, r.middle())
 	}
-	k.slewTo(agreed, firstsSlew)
+	isOddOneOut := len(heard) == Most-1 && near(heard[0], heard[1]) && !near(own, heard[0]) && !near(own, heard[1])
+	switch {
+	case started && floor <= limit && floor > own+together:
+		k.stepTo(floor)
+	case !started || isOddOneOut:
+		k.stepTo(append(heard, agreed)[0])
+	case first >= 0:
+		k.slewTo(heard[first], mostSlew)
+	default:
+		k.slewTo(agreed, firstsSlew)
+	}
 }
+
+func near(a, b fleet.Timestamp) bool { return max(a-b, b-a) <= together }

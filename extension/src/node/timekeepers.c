@@ -39,6 +39,7 @@
 #define DRIFT(span)		((span) * 11 / 10000 + 1)
 #define PUT_OFF			100000
 #define SILENT_AFTER	250000
+#define STEADY_AFTER	1000000
 /* More than a restart's ceiling leads the clock. */
 #define FLOOR_LEAD		1100000
 #define SAMPLES			16
@@ -138,7 +139,7 @@ typical(const Timekeeper *keeper)
 	return (Bounds) {least[count / 2], most[(count - 1) / 2]};
 }
 
-/* Goes by the second fastest of three timekeepers, or the faster of two.  Safety does not rest on the choice. */
+/* Goes by the middle one of three timekeepers, and else by the first.  Safety does not rest on the choice. */
 static void
 steer(int64 now)
 {
@@ -161,8 +162,9 @@ steer(int64 now)
 	}
 	if (count == 0)
 		return;
-	qsort(leads, count, sizeof(int64), compare);
-	chosen = leads[count / 2];
+	if (count == TM_TIMEKEEPERS)
+		qsort(leads, count, sizeof(int64), compare);
+	chosen = leads[count == TM_TIMEKEEPERS ? 1 : 0];
 	for (int i = 0; i < count; i++)
 	{
 		if (llabs(usual[i].least / 2 + usual[i].most / 2 - chosen) > TOGETHER)
@@ -199,6 +201,11 @@ judge(Timekeeper *keeper, const Question *question, Bounds exchange, int64 readi
 		/* One of the two clocks has stood still or jumped. */
 		if (exchange.least > usual.most + MARGIN || exchange.most < usual.least - MARGIN)
 		{
+			/* If it was ours, another timekeeper may have stood with it, and show nothing.  One that is often wrong ends only its own run. */
+			bool		was_steady = keeper->runs && keeper->through - keeper->from >= STEADY_AFTER;
+
+			for (int i = 0; i < TM_TIMEKEEPERS && was_steady; i++)
+				keepers[i].runs = false;
 			keeper->sampled = 0;
 			keeper->runs = false;
 		}
@@ -259,6 +266,8 @@ receive(bool *extended)
 		/* A step of the wall clock must not make the answer seem earlier than it was. */
 		memcpy(&came, CMSG_DATA(CMSG_FIRSTHDR(&header)), sizeof(came));
 		waited = wall - ((int64) came.tv_sec * 1000000 + came.tv_nsec / 1000) - llabs(wall - now - question->wall_lead) - 1;
+		if (waited > now - question->left_at)
+			waited = 0;
 	}
 	for (int i = 0; i < TM_TIMEKEEPERS; i++)
 	{
@@ -355,16 +364,17 @@ listen_for(int64 span)
 }
 
 /*
- * Checks the clock once for each line, and gives the newest line for which it has.  The
- * question leaves just after the line, so that the timekeeper's clock has reached it too.
+ * Checks the clock at each multiple of TM_ASK_EVERY_US, which are the lines of the default
+ * grid, and gives the last.  The question leaves just after that time, so that the
+ * timekeeper's clock has reached it too.
  */
 int64
-tm_timekeepers_check(int64 grid)
+tm_timekeepers_check(void)
 {
 	static int64 checked;
 	int64		line = tm_clock_running() - TM_ASK_AFTER_US;
 
-	line -= line % grid;
+	line -= line % TM_ASK_EVERY_US;
 	if (line == checked)
 		return line;
 	(void) listen_for(0);

@@ -11,6 +11,8 @@ type Order struct {
 	grid fleet.Grid
 	// given are lines that need no verdict.
 	given fleet.Runs
+	// closed says that nothing more may be received, as in a failover.
+	closed bool
 }
 
 // OrderOf gives the rule under a role record. A stored watermark was sound when it was stored, though a spool may have lost the verdict since.
@@ -18,7 +20,7 @@ func OrderOf(role fleet.Role, watermark fleet.Timestamp) Order {
 	if !role.Upgraded() || len(role.Covering()) <= 1 {
 		return Order{}
 	}
-	return Order{role.Grid, fleet.Runs{{Through: role.UnorderedThrough}, {From: watermark - 1, Through: watermark}}}
+	return Order{role.Grid, fleet.Runs{{Through: role.UnorderedThrough}, {From: watermark - 1, Through: watermark}}, role.CatchingUp}
 }
 
 // sound gives the lines that suit all of these nodes.

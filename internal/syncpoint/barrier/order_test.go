@@ -25,7 +25,7 @@ func TestTargetsAndTheWatermarkLieOnlyOnLinesThatAllHaveFoundSoundAgainstOneLife
 		"the whole batch is":      {b: run(1, 170, 900), target: 180, watermark: 200},
 		"by the other timekeeper": {b: run(2, 0, 200), target: 140, watermark: 140},
 		"by a third":              {b: run(3, 0, 200)},
-		"not received yet":        {b: run(1, 200, 900)},
+		"not received yet":        {b: run(1, 200, 900), target: 210},
 		"the stored watermark":    {stored: 170, target: 170, watermark: 170},
 		"an operator's consent":   {unordered: 185, target: 150, watermark: 180},
 	} {
