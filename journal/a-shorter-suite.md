@@ -28,4 +28,6 @@ back for two seconds, although most ended at once. A job that has ended now hold
 
 The second took 22 minutes with a warm cache, and 584 minutes of CPU. Eight tests failed in the first, seven of them through that day's changes. One failed in the second, by [an older bug](bugs/B1-damaged-history-is-blamed-on-the-checkpoint.md).
 
+The third took as long, and one test failed, again by [an older bug](bugs/B2-init-meets-a-replicas-restart.md). Both bugs were races that no seed decides.
+
 Much less would take a cheaper idle lab. That cost is the product's.

@@ -23,21 +23,26 @@ const (
 	waiverPatience = 2 * restartPatience
 )
 
-// onServers works on every server of some nodes, in both clusters, replicas too.
+// onServers works on every server of some nodes, in both clusters, replicas too. The work is repeated if its connection is lost.
 func onServers(ctx context.Context, cfg *config.Config, nodes []fleet.NodeName, work func(*pgx.Conn, config.Server, config.Node) error) error {
 	servers := slices.DeleteFunc(slices.Concat(cfg.Clusters[0].Servers(), cfg.Clusters[1].Servers()),
 		func(s config.Server) bool { return !slices.Contains(nodes, s.Node) })
 	failures := make([]error, len(servers))
 	_ = each(servers, func(i int, server config.Server) error {
-		conn, err := database.Connect(ctx, server, "init")
-		for giveUp := time.Now().Add(restartPatience); err != nil && time.Now().Before(giveUp) && supervise.Pause(ctx, 200*time.Millisecond) == nil; {
-			conn, err = database.Connect(ctx, server, "init")
-		}
-		if err == nil {
+		try := func() (answered bool) {
+			conn, err := database.Connect(ctx, server, "init")
+			if failures[i] = err; err != nil {
+				return false
+			}
 			defer database.Close(conn)
-			err = work(conn, server, cfg.Cluster(server.Cluster).Node(server.Node))
+			failures[i] = work(conn, server, cfg.Cluster(server.Cluster).Node(server.Node))
+			return failures[i] == nil || !conn.IsClosed()
 		}
-		failures[i] = err
+		for giveUp := time.Now().Add(restartPatience); !try() && time.Now().Before(giveUp); {
+			if supervise.Pause(ctx, 200*time.Millisecond) != nil {
+				break
+			}
+		}
 		return nil
 	})
 	// A mistake is usually made on every server, and is told once.
