@@ -4,7 +4,7 @@
 # Optional. "tidemark upgrade" writes the format that it has raised the deployment to. The programs of an earlier release stop at this key.
 format: 0
 
-# Optional. With true, agents write the archive in plain text. "tidemark upgrade" sets it for an archive from before version 2.0.
+# Optional. With true, agents write the archive in plain text. An upgrade from format 1 has set it.
 unencrypted_archive: false
 
 # Names the deployment in etcd, in its certificates and in its databases, so that two deployments cannot be mixed up.
@@ -13,7 +13,8 @@ deployment: payments
 # Optional. The schemas that are shards; * matches any text. Other schemas are replicated too, but belong to no shard.
 shards: "shard_*"
 
-# Optional. Schemas that are not replicated. By default there are none. This and shards are fixed by "tidemark init".
+# Optional. Schemas that are not replicated. By default there are none. This and shards are fixed by "tidemark init",
+# which refuses a name that misses its schema. Write each as pg_namespace has it.
 exclude_schemas: [scratch]
 
 # Optional. Where each process keeps its spool, its etcd data and its reports. It must survive a restart of the machine.
@@ -42,7 +43,8 @@ retention:
   history: 1h   # in SQL on the standby, with tidemark.at
   archive: 840h # with "tidemark restore"
 
-# Optional. The safeguards that "tidemark init" is to do without: narrow_roles, archive, wal_bound, outside_settings. By default none.
+# Optional. The safeguards that "tidemark init" is to do without: narrow_roles, archive, wal_bound, outside_settings,
+# verified_servers, guarded_etcd, page_checksums. By default none.
 waive: []
 
 # Where sync points are kept for "tidemark restore".

@@ -31,6 +31,8 @@ type attempt struct {
 	home    *leg
 	gid     string
 	receipt Receipt
+	// prepareAnew says that it runs no statement whose types were chosen in an earlier transaction.
+	prepareAnew bool
 }
 
 // run makes attempts until one is not refused for a passing reason. work must end with commit.
@@ -41,8 +43,9 @@ func (c *Client) run(ctx context.Context, shards []string, work func(*attempt) e
 	deadline := time.Now().Add(c.patience)
 	var rebuffs int
 	var rebuffedBy string
+	var prepareAnew bool
 	for {
-		t := &attempt{client: c, shards: shards}
+		t := &attempt{client: c, shards: shards, prepareAnew: prepareAnew}
 		lost, err := t.try(ctx, deadline, work)
 		retry := err != nil && t.receipt.Outcome == Refused && ctx.Err() == nil && time.Now().Before(deadline)
 		switch {
@@ -51,7 +54,9 @@ func (c *Client) run(ctx context.Context, shards []string, work func(*attempt) e
 			retry = sleep(ctx, probeEvery)
 		case isOvertaken(err): // it has waited a second already
 		case errors.Is(err, errMoved):
-		case isFenced(err) || isStalePlan(err) || isOutdated(err):
+		case slices.ContainsFunc(t.legs, func(l *leg) bool { return l.outdated }):
+			prepareAnew = true // whatever the error, an outdated statement may have caused it
+		case isFenced(err) || isStalePlan(err):
 			if servers := t.servers(); servers != rebuffedBy {
 				rebuffs, rebuffedBy = 0, servers
 			}
@@ -163,7 +168,7 @@ func (t *attempt) conclude(ctx context.Context, last *leg, steps []step) error {
 
 // prepare sends a leg's last steps, and step 1 with them.
 func (t *attempt) prepare(ctx context.Context, l *leg, steps []step) error {
-	steps = append(steps, prepareAs(t.gid))
+	steps = append(steps, prepareAs(t.gid).stating(l.restsOn))
 	x, receipt := sendToEnd(ctx, l.conn.Conn(), steps)
 	l.prepared, l.ticket = x.done == len(steps), receipt.ticket
 	t.client.Observe(receipt.clock)
@@ -190,9 +195,9 @@ func (t *attempt) tickets() (tickets []string) {
 // commit sends the home's last steps, and step 2 with them.
 func (t *attempt) commit(ctx context.Context, steps []step) (err error) {
 	if len(t.legs) == 1 {
-		steps = append(steps, commitAfter(t.client.Clock()))
+		steps = append(steps, commitAfter(t.client.Clock()).stating(t.home.restsOn))
 	} else {
-		steps = append(steps, commitAsHome(t.client.Clock(), t.gid, t.tickets()))
+		steps = append(steps, commitAsHome(t.client.Clock(), t.gid, t.tickets()).stating(t.home.restsOn))
 		defer t.commitPartsOnceDecided(ctx)()
 	}
 	t.receipt.Outcome, t.receipt.Timestamp, err = t.commitLeg(ctx, t.home, steps)

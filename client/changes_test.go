@@ -1,12 +1,15 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"database/sql"
 	"database/sql/driver"
 	"errors"
 	"fmt"
+	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -71,10 +74,13 @@ type (
 	account struct{ digits string }
 	cents   int64
 	code    struct{ digits string }
+	postal  struct{ digits string }
 )
 
 func (a account) Value() (driver.Value, error) { return a.digits, nil }
 func (c cents) Value() (driver.Value, error)   { return float64(c) / 100, nil }
+
+func (p postal) String() string { return p.digits }
 
 func (c code) TextValue() (pgtype.Text, error) {
 	return pgtype.Text{String: c.digits, Valid: true}, nil
@@ -100,6 +106,8 @@ func TestAWidenedColumnGetsTheWholeValue(t *testing.T) {
 		{"int", "text", "1", sql.NullString{String: "00501", Valid: true}, "00501"},
 		{"int", "text", "1", account{"00501"}, "00501"},
 		{"int", "text", "1", code{"00501"}, "00501"},
+		{"int", "text", "1", postal{"00501"}, "00501"},
+		{"bytea", "text", []byte("a"), []byte("plain"), "plain"},
 		{"int", "numeric", 1, cents(1275), "12.75"},
 		{"int[]", "numeric[]", []int{1}, []any{1.5}, "{1.5}"},
 		{"uuid", "text", uuid, strings.ToUpper(uuid), strings.ToUpper(uuid)},
@@ -122,6 +130,94 @@ func TestAWidenedColumnGetsTheWholeValue(t *testing.T) {
 		if got := store(column.large); got != column.want {
 			t.Errorf("after a change from %s to %s, %s was stored as %q", column.narrow, column.wide, column.want, got)
 		}
+	}
+}
+
+func part(shard, sql string, args ...any) client.Part {
+	batch := &pgx.Batch{}
+	batch.Queue(sql, args...)
+	return client.Part{Shard: shard, Batch: batch}
+}
+
+func TestNoWayToWidenAColumnLeavesItsStatementsOutdated(t *testing.T) {
+	c, servers := startNodes(t, "a", "b")
+	servers[1].Exec("CREATE SCHEMA shard_y; CREATE TABLE shard_y.t (a int)")
+	admin := servers[0].Connect("postgres")
+	commit := func(parts ...client.Part) {
+		t.Helper()
+		_, err := c.Commit(t.Context(), parts...)
+		pgtest.Must(t, err)
+	}
+	const widen = "ALTER TABLE shard_x.payments ALTER amount TYPE numeric"
+	pay := func(amount float64) client.Part {
+		return part("shard_x", "INSERT INTO shard_x.payments VALUES ($1)", amount)
+	}
+	large, other := pay(1234567.89), insert("shard_y", 1)
+	for name, widenAndPay := range map[string]func(){
+		"on the home":                  func() { servers[0].Exec(widen); commit(large, other) },
+		"on a node that prepares":      func() { servers[0].Exec(widen); commit(other, large) },
+		"in the payment's transaction": func() { commit(part("shard_x", widen), large) },
+		"by renaming schemas": func() {
+			servers[0].Exec(`CREATE SCHEMA next; CREATE TABLE next.payments (amount numeric); BEGIN; ALTER SCHEMA shard_x RENAME TO former; ALTER SCHEMA next RENAME TO shard_x; COMMIT`)
+			commit(large)
+		},
+	} {
+		servers[0].Exec("DROP TABLE IF EXISTS shard_x.payments; CREATE TABLE shard_x.payments (amount real)")
+		commit(pay(1))
+		widenAndPay()
+		if got := ask[string](t, admin, "SELECT string_agg(amount::text, ' ') FROM shard_x.payments WHERE amount > 1"); got != "1234567.89" {
+			t.Errorf("after a change %s, the table has %s", name, got)
+		}
+	}
+}
+
+func TestShardsThatShareAStatementsTextKeepTheirOwnTypes(t *testing.T) {
+	c, servers := startNodes(t, "a")
+	servers[0].Exec("CREATE TABLE shard_x.payments (amount real); CREATE SCHEMA shard_y; CREATE TABLE shard_y.payments (amount numeric)")
+	for _, shard := range []string{"shard_x", "shard_y"} {
+		_, err := c.Commit(t.Context(), part(shard, "SET LOCAL search_path = "+shard), part(shard, "INSERT INTO payments VALUES ($1)", 1234567.89))
+		pgtest.Must(t, err)
+	}
+	if got := ask[string](t, servers[0].Connect("postgres"), "SELECT amount::text FROM shard_y.payments"); got != "1234567.89" {
+		t.Errorf("1234567.89 was stored as %s", got)
+	}
+}
+
+// payingConn counts the writes to a connection, from the first that has an INSERT. The package writes once for each round trip.
+type payingConn struct {
+	net.Conn
+	pays   bool
+	writes *atomic.Int64
+}
+
+func (c *payingConn) Write(data []byte) (int, error) {
+	if c.pays = c.pays || bytes.Contains(data, []byte("INSERT")); c.pays {
+		c.writes.Add(1)
+	}
+	return c.Conn.Write(data)
+}
+
+func TestACommitTakesOneRoundTripWhateverItsTypes(t *testing.T) {
+	c, servers := startNodes(t, "a")
+	var writes atomic.Int64
+	c.WrapConnections(func(conn net.Conn) net.Conn { return &payingConn{Conn: conn, writes: &writes} })
+	servers[0].Exec("CREATE TABLE shard_x.payments (day date, amount numeric, id uuid)")
+	payment := part("shard_x", "INSERT INTO shard_x.payments VALUES ($1, $2, $3)", time.Now(), cents(1275), account{"a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"})
+	pay := func() (trips int64) {
+		writes.Store(0)
+		_, err := c.Commit(t.Context(), payment)
+		pgtest.Must(t, err)
+		return writes.Load()
+	}
+	pay()
+	for _, change := range []string{"SELECT", "ALTER TABLE shard_x.payments ADD note text"} {
+		servers[0].Exec(change)
+		pay()
+		// The pool pings a connection that has been idle for a second, as it may be on a busy machine.
+		pgtest.Eventually(t, "a commit takes one round trip", func() bool {
+			servers[0].Exec("CREATE TEMP TABLE scratch () ON COMMIT DROP; ANALYZE shard_x.payments")
+			return pay() == 1
+		})
 	}
 }
 

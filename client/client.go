@@ -96,7 +96,7 @@ func New(config Config) (*Client, error) {
 		n := byName[server.Node]
 		if n == nil {
 			n = &node{client: c, name: server.Node, index: len(c.nodes), found: make(chan struct{}), spares: map[*endpoint]*spare{}}
-			n.repertoire.steps = map[string]step{}
+			n.repertoire.steps = map[statementKey]step{}
 			byName[n.name], c.nodes = n, append(c.nodes, n)
 		}
 		n.endpoints = append(n.endpoints, endpoints...)

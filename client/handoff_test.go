@@ -16,9 +16,12 @@ func TestACallOnTheOldPrimaryGetsTimeToHearItsRefusal(t *testing.T) {
 	for name, c := range map[string]struct {
 		grace time.Duration
 		want  client.Outcome
+		// isFirstUse has the call wait while it is still preparing its statements, before it has sent its commit.
+		isFirstUse bool
 	}{
-		"it answers in time": {pgtest.Patience, client.Committed},
-		"it never answers":   {time.Millisecond, client.Unknown},
+		"it answers in time":              {pgtest.Patience, client.Committed, false},
+		"it never answers":                {time.Millisecond, client.Unknown, false},
+		"it has not been sent the commit": {time.Millisecond, client.Committed, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -33,11 +36,15 @@ func TestACallOnTheOldPrimaryGetsTimeToHearItsRefusal(t *testing.T) {
 			defer fleet.Close()
 			fleet.SetAnswerGrace(c.grace)
 
-			holder := east.Connect("postgres")
-			ask[bool](t, holder, `SELECT pg_try_advisory_lock(1)`)
 			var slow pgx.Batch
 			slow.Queue(`SELECT pg_advisory_xact_lock(1)`)
 			slow.Queue(`INSERT INTO shard_a.t VALUES (1)`)
+			if !c.isFirstUse {
+				_, err := fleet.Commit(t.Context(), client.Part{Shard: "shard_a", Batch: &slow})
+				pgtest.Must(t, err)
+			}
+			holder := east.Connect("postgres")
+			ask[bool](t, holder, `SELECT pg_try_advisory_lock(1)`)
 			done := make(chan client.Receipt, 1)
 			go func() {
 				receipt, _ := fleet.Commit(t.Context(), client.Part{Shard: "shard_a", Batch: &slow})
@@ -54,7 +61,7 @@ func TestACallOnTheOldPrimaryGetsTimeToHearItsRefusal(t *testing.T) {
 				_, err := fleet.Commit(t.Context(), insert("shard_a", 2))
 				return err == nil
 			})
-			if c.want == client.Committed {
+			if c.want == client.Committed && !c.isFirstUse {
 				holder.Close(t.Context())
 			}
 			if got := <-done; got.Outcome != c.want || (got.Cluster == "west") != (c.want == client.Committed) {

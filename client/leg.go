@@ -26,6 +26,11 @@ type leg struct {
 	prepared bool
 	ticket   string // of its prepared part
 	err      error
+	// keptAt is the count of schema changes at which the connection's statements were prepared, if it has any from earlier transactions.
+	// restsOn is the same, once the leg has been given a statement with arguments.
+	keptAt, restsOn schemaCount
+	// outdated says that the server's count was found to differ from restsOn.
+	outdated bool
 	// notPrimary is or wraps errFenced if the server was asked on this leg whether it takes writes, and did not say yes.
 	notPrimary error
 }
@@ -35,13 +40,33 @@ func (l *leg) connect(ctx context.Context, deadline time.Time) (err error) {
 		return err
 	}
 	l.unwatch = l.node.watch()
-	if l.conn, err = l.route.pool.Acquire(ctx); err == nil {
-		preparedOn(l.conn.Conn()).forgetBefore(l.node.generation.Load())
-	}
+	l.conn, err = l.route.pool.Acquire(ctx)
 	return err
 }
 
-// rollBackAndAsk ends the leg's transaction, and sets notPrimary. It gives the server's clock, or 0.
+// reviewStatements decides, before the leg's transaction begins, whether that may run statements that were prepared earlier.
+// It asks the server only if there is a reason to doubt them.
+func (l *leg) reviewStatements(ctx context.Context, prepareAnew bool) (err error) {
+	p := preparedOn(l.conn.Conn())
+	if p.statements == nil {
+		return nil
+	}
+	good := !prepareAnew && p.count != noCount && p.count == schemaCount(l.node.schemaCount.Load())
+	if !good {
+		if good, err = p.recount(ctx, l.conn.Conn()); err != nil {
+			return err
+		}
+		l.node.schemaCount.Store(int64(p.count))
+	}
+	if prepareAnew {
+		p.forget()
+	} else if good {
+		l.keptAt = p.count
+	}
+	return nil
+}
+
+// rollBackAndAsk ends the leg's transaction, and sets notPrimary and outdated. It gives the server's clock, or 0.
 //
 // Both go in one message, because a pooler could send a second one to another server. A replica has no clock, and answers with an
 // error. That, like any other failure, leaves it open whether the rows that were read are the primary's.
@@ -56,7 +81,7 @@ func (l *leg) rollBackAndAsk(ctx context.Context) Timestamp {
 }
 
 func (l *leg) ask(ctx context.Context) (clock Timestamp, open bool, err error) {
-	conn, sql := l.conn.Conn().PgConn(), `SELECT tidemark.clock(), tidemark.current_epoch()`
+	conn, sql := l.conn.Conn().PgConn(), `SELECT tidemark.clock(), tidemark.current_epoch(), `+schemaCountIs
 	if conn.IsBusy() {
 		// The caller has left a result open. The pool closes such a connection, which rolls it back.
 		if conn, err = pgconn.ConnectConfig(ctx, &l.route.config.ConnConfig.Config); err != nil {
@@ -71,6 +96,11 @@ func (l *leg) ask(ctx context.Context) (clock Timestamp, open bool, err error) {
 		return 0, false, err
 	}
 	row := results[len(results)-1].Rows[0]
+	count, err := parseSchemaCount(row[2])
+	if err != nil {
+		return 0, false, err
+	}
+	l.outdated = l.restsOn != noCount && count != l.restsOn
 	reading, err := strconv.ParseInt(string(row[0]), 10, 64)
 	return Timestamp(reading), row[1] != nil, err
 }
@@ -87,16 +117,13 @@ func (l *leg) release(ctx context.Context, err error) (lost bool) {
 		lost = code == "" || strings.HasPrefix(code, "57") || strings.HasPrefix(code, "53") || strings.HasPrefix(code, "08")
 	} else {
 		conn := l.conn.Conn()
-		lost = conn.IsClosed() && !isArgumentError(err)
-		if isOutdated(err) {
-			l.node.generation.Add(1)
-		}
+		lost = conn.IsClosed()
 		p := preparedOn(conn)
 		if len(p.untold) > 0 {
 			l.node.repertoire.learn(p.untold)
 			p.untold = nil
 		}
-		if !conn.IsClosed() && (isStalePlan(err) || len(p.statements)+len(p.forgotten) > maxPrepared) {
+		if !conn.IsClosed() && (isStalePlan(err) || len(p.statements) > maxPrepared) {
 			conn.Close(ctx)
 		}
 		l.conn.Release()

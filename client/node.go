@@ -36,7 +36,8 @@ type node struct {
 	index      int
 	endpoints  []*endpoint
 	repertoire repertoire
-	generation atomic.Int64 // rises whenever a prepared statement may have been outdated by a schema change
+	// schemaCount is the last that a connection has read. It spares the others a refused commit after a schema change.
+	schemaCount atomic.Int64
 
 	trusted atomic.Pointer[route] // current, or nil while that is in doubt
 

@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/sha256"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -11,16 +9,15 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-// maxPrepared bounds the statements that one connection keeps. A connection that has more is replaced.
-const maxPrepared = 2000
-
 // step is one statement of a pipeline.
 //
 // pgx's SendBatch prepares every statement, and PREPARE TRANSACTION takes no parameters. So each cross-node transaction
 // would pay two more round trips, and push useful statements out of the cache.
 type step struct {
-	sql  string
-	args []any
+	sql string
+	// shard is that of the part, or empty for a statement of our own.
+	shard string
+	args  []any
 	// types declares parameters that the text does not use.
 	types []uint32
 	// read takes the result, if anyone wants it.
@@ -29,9 +26,9 @@ type step struct {
 	once bool
 }
 
-func stepsOf(ctx context.Context, conn *pgx.Conn, batch *pgx.Batch, steps []step) ([]step, error) {
-	for _, query := range batch.QueuedQueries {
-		s := step{sql: query.SQL, args: query.Arguments, read: query.Fn}
+func stepsOf(ctx context.Context, conn *pgx.Conn, part Part, steps []step) ([]step, error) {
+	for _, query := range part.Batch.QueuedQueries {
+		s := step{sql: query.SQL, shard: part.Shard, args: query.Arguments, read: query.Fn}
 		if len(s.args) > 0 {
 			if rewriter, ok := s.args[0].(pgx.QueryRewriter); ok {
 				var err error
@@ -45,107 +42,6 @@ func stepsOf(ctx context.Context, conn *pgx.Conn, batch *pgx.Batch, steps []step
 	return steps, nil
 }
 
-// prepared is the statements of one connection, by their text.
-type prepared struct {
-	statements map[string]*pgconn.StatementDescription // nil if the connection may not keep any
-	untold     []step                                  // prepared since the node's repertoire was last told
-	// forgotten are those that the server still has, and that must be prepared anew before they are used.
-	forgotten map[string]bool
-	// generation is the node's, as of the statements.
-	generation int64
-}
-
-// forgetBefore has every statement prepared anew, if one has been found outdated on the node since they were.
-func (p *prepared) forgetBefore(generation int64) {
-	if p.generation == generation {
-		return
-	}
-	p.generation = generation
-	for sql := range p.statements {
-		p.forgotten[sql] = true
-	}
-	clear(p.statements)
-}
-
-// outdatedError is the failure of a statement that may only have been prepared before a schema change. A prepared statement keeps
-// the types of its parameters, and the server parses it again with those.
-type outdatedError struct{ error }
-
-func (e outdatedError) Unwrap() error { return e.error }
-
-// isTypeMismatch lists a wrong type, a missing or ambiguous operator or function, a missing cast, a value that the type does not take,
-// and a type that is gone.
-func isTypeMismatch(err error) bool {
-	return slices.Contains([]string{"42804", "42883", "42725", "42846", "22P02", "42704", "XX000"}, sqlState(err))
-}
-
-func isOutdated(err error) bool {
-	_, ok := errors.AsType[outdatedError](err)
-	return ok
-}
-
-func preparedOn(conn *pgx.Conn) *prepared {
-	const key = "tidemark.prepared"
-	p, ok := conn.PgConn().CustomData()[key].(*prepared)
-	if !ok {
-		p = &prepared{forgotten: map[string]bool{}}
-		conn.PgConn().CustomData()[key] = p
-	}
-	return p
-}
-
-// statementName depends on the text alone. A pooler may send a statement's name to a server connection on which another
-// client has prepared that name, and it must never mean another statement there.
-func statementName(sql string) string {
-	digest := sha256.Sum256([]byte(sql))
-	return fmt.Sprintf("tidemark_%x", digest[:24])
-}
-
-// distrusts says whether a step's statement must be prepared anew though it is kept. Types that we declared cannot be outdated.
-func (p *prepared) distrusts(s step) bool {
-	kept := p.statements[s.sql]
-	return kept != nil && len(s.args) > len(s.types) && mayRound(kept.ParamOIDs, s.args)
-}
-
-// add prepares all the new statements in one round trip.
-func (p *prepared) add(ctx context.Context, conn *pgx.Conn, steps []step) error {
-	var fresh []step
-	for _, s := range steps {
-		if p.distrusts(s) {
-			delete(p.statements, s.sql)
-			p.forgotten[s.sql] = true
-		}
-		if p.statements != nil && !s.once && p.statements[s.sql] == nil && !slices.ContainsFunc(fresh, func(f step) bool { return f.sql == s.sql }) {
-			fresh = append(fresh, s)
-		}
-	}
-	if len(fresh) == 0 {
-		return nil
-	}
-	pipeline := conn.PgConn().StartPipeline(ctx)
-	for _, s := range fresh {
-		if p.forgotten[s.sql] {
-			pipeline.SendDeallocate(statementName(s.sql))
-		}
-		pipeline.SendPrepare(statementName(s.sql), s.sql, s.types)
-	}
-	err := pipeline.Sync()
-	for i := 0; err == nil && i < len(fresh); i++ {
-		var result any
-		if result, err = pipeline.GetResults(); err == nil && p.forgotten[fresh[i].sql] {
-			delete(p.forgotten, fresh[i].sql)
-			result, err = pipeline.GetResults()
-		}
-		if description, ok := result.(*pgconn.StatementDescription); ok {
-			description.Name = statementName(fresh[i].sql)
-			description.SQL = fresh[i].sql
-			p.statements[fresh[i].sql] = description
-			p.untold = append(p.untold, step{sql: fresh[i].sql, types: fresh[i].types})
-		}
-	}
-	return firstOf(err, pipeline.Close())
-}
-
 func firstOf(err, next error) error {
 	if err != nil {
 		return err
@@ -155,6 +51,7 @@ func firstOf(err, next error) error {
 
 // exchange is how far a pipeline got.
 type exchange struct {
+	// sent says that the last step, which may be the commit, has left.
 	sent bool
 	// done counts the steps that the server completed. err is why there are no more.
 	done int
@@ -163,95 +60,83 @@ type exchange struct {
 	readErr error
 }
 
-// send runs steps that begin a transaction, or are inside one.
+// send runs steps that begin a transaction, or are inside one. That takes one round trip, and one more for each statement that the
+// connection has yet to prepare. The server skips all that follows a statement that fails.
 //
-// Preparing a statement waits for its tables' locks, and an earlier step may set a lock_timeout. So the steps before the first
-// statement that is prepared anew go ahead of it.
-func send(ctx context.Context, conn *pgx.Conn, steps []step) exchange {
-	first := slices.IndexFunc(steps, preparedOn(conn).distrusts)
-	if first <= 0 || first == 1 && steps[0].sql == `BEGIN` {
-		return sendAtOnce(ctx, conn, steps)
+// A statement is prepared in its turn, inside the transaction. Its locks then keep its parameters' types as they are, and the wait
+// for those is bounded by a lock_timeout that an earlier step has set.
+func send(ctx context.Context, conn *pgx.Conn, steps []step) (x exchange) {
+	for x.err == nil && x.done < len(steps) {
+		ready, next := steps[x.done:], (*step)(nil)
+		if i := slices.IndexFunc(ready, preparedOn(conn).lacks); i >= 0 {
+			ready, next = ready[:i], &ready[i]
+		}
+		x.roundTrip(ctx, conn, ready, next)
 	}
-	ahead := sendAtOnce(ctx, conn, steps[:first])
-	if ahead.err != nil {
-		ahead.sent = false // the last step, which may be the commit, has not left
-		return ahead
-	}
-	x := sendAtOnce(ctx, conn, steps[first:])
-	x.done, x.readErr = first+x.done, firstOf(ahead.readErr, x.readErr)
 	return x
 }
 
-// sendAtOnce runs the steps in one round trip, once the connection has seen their text. The server skips all that follows a
-// statement that fails.
-func sendAtOnce(ctx context.Context, conn *pgx.Conn, steps []step) (x exchange) {
-	p := preparedOn(conn)
-	known := len(p.untold)
-	if x.err = firstOf(ctx.Err(), p.add(ctx, conn, steps)); x.err != nil {
-		return x
+// roundTrip runs the steps that are ready, and then prepares the next, if there is one.
+func (x *exchange) roundTrip(ctx context.Context, conn *pgx.Conn, ready []step, next *step) {
+	if x.err = ctx.Err(); x.err != nil {
+		return
 	}
-	// blame gives a step's error as that of an outdated statement, if it may be one.
-	blame := func(failed step, err error) error {
-		isFresh := slices.ContainsFunc(p.untold[known:], func(s step) bool { return s.sql == failed.sql })
-		if p.statements[failed.sql] != nil && !isFresh && len(failed.args) > len(failed.types) {
-			return outdatedError{err}
+	p := preparedOn(conn)
+	// Nothing can be taken out of a pipeline, so all arguments are encoded first.
+	encoded := make([]pgx.ExtendedQueryBuilder, len(ready))
+	for i, s := range ready {
+		if err := encoded[i].Build(conn.TypeMap(), p.statements[s.key()], s.args); err != nil {
+			x.err = fmt.Errorf("cannot encode the arguments of %q: %w", s.sql, err)
+			return
 		}
-		return err
 	}
 	pipeline := conn.PgConn().StartPipeline(ctx)
-	var encoder pgx.ExtendedQueryBuilder
-	for _, s := range steps {
-		description := p.statements[s.sql]
-		if err := encoder.Build(conn.TypeMap(), description, s.args); err != nil {
-			// Earlier steps are only in the buffer, but cannot be taken out of it.
-			conn.PgConn().Conn().Close()
-			pipeline.Close()
-			conn.Close(ctx)
-			return exchange{err: blame(s, &argumentError{s.sql, err})}
-		}
-		if description != nil {
-			pipeline.SendQueryStatement(description, encoder.ParamValues, encoder.ParamFormats, slices.Clone(encoder.ResultFormats))
+	for i, s := range ready {
+		if e, description := &encoded[i], p.statements[s.key()]; description != nil {
+			pipeline.SendQueryStatement(description, e.ParamValues, e.ParamFormats, e.ResultFormats)
 		} else {
-			pipeline.SendQueryParams(s.sql, encoder.ParamValues, s.types, encoder.ParamFormats, encoder.ResultFormats)
+			pipeline.SendQueryParams(s.sql, e.ParamValues, s.types, e.ParamFormats, e.ResultFormats)
 		}
 	}
-
-	x.sent = true
-	for x.err = pipeline.Sync(); x.err == nil && x.done < len(steps); {
-		var next any
-		if next, x.err = pipeline.GetResults(); x.err != nil {
-			break
-		}
-		reader, ok := next.(*pgconn.ResultReader)
-		if !ok {
-			x.err = fmt.Errorf("expected a statement's result, but got %T", next)
-			break
-		}
-		var readErr error
-		if read := steps[x.done].read; read != nil {
-			readErr = read(result{conn, reader})
-		}
-		if _, x.err = reader.Close(); x.err == nil {
-			x.done, x.readErr = x.done+1, firstOf(x.readErr, readErr)
-		}
+	if x.sent = next == nil; !x.sent {
+		sendPrepare(pipeline, *next)
 	}
-	if err := pipeline.Close(); x.done < len(steps) {
-		if x.err = firstOf(x.err, err); isTypeMismatch(x.err) {
-			x.err = blame(steps[x.done], x.err)
-		}
+
+	x.err = pipeline.Sync()
+	for i := 0; x.err == nil && i < len(ready); i++ {
+		x.readResult(conn, pipeline, ready[i])
 	}
-	return x
+	if x.err == nil && next != nil {
+		x.err = p.keep(pipeline, *next)
+	}
+	// Once the last step is complete, a failure of the connection changes nothing.
+	if err := pipeline.Close(); next != nil {
+		x.err = firstOf(x.err, err)
+	}
 }
 
-type argumentError struct {
-	sql string
-	err error
+func (x *exchange) readResult(conn *pgx.Conn, pipeline *pgconn.Pipeline, s step) {
+	var reader *pgconn.ResultReader
+	if reader, x.err = nextResult[*pgconn.ResultReader](pipeline); x.err != nil {
+		return
+	}
+	var readErr error
+	if s.read != nil {
+		readErr = s.read(result{conn, reader})
+	}
+	if _, x.err = reader.Close(); x.err == nil {
+		x.done, x.readErr = x.done+1, firstOf(x.readErr, readErr)
+	}
 }
 
-func (e *argumentError) Error() string {
-	return fmt.Sprintf("cannot encode the arguments of %q: %v", e.sql, e.err)
+func nextResult[Result any](pipeline *pgconn.Pipeline) (Result, error) {
+	next, err := pipeline.GetResults()
+	result, ok := next.(Result)
+	if err == nil && !ok {
+		err = fmt.Errorf("expected %T from the server, but got %T", result, next)
+	}
+	return result, err
 }
-func (e *argumentError) Unwrap() error { return e.err }
 
 // result shows one statement's result to the function that was queued with it.
 type result struct {
@@ -275,9 +160,4 @@ func (r result) Scan(dest ...any) error {
 		return firstOf(rows.Err(), pgx.ErrNoRows)
 	}
 	return rows.Scan(dest...)
-}
-
-func isArgumentError(err error) bool {
-	_, ok := errors.AsType[*argumentError](err)
-	return ok
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -50,6 +51,15 @@ func commitAsHome(after Timestamp, gid string, tickets []string) step {
 
 func prepareAs(gid string) step {
 	return step{sql: "PREPARE TRANSACTION '" + gid + "'", args: []any{int64(0)}, types: orderTypes, once: true}
+}
+
+// stating adds to a statement that ends a transaction the count that the server must still have, if there is one.
+func (s step) stating(count schemaCount) step {
+	if count != noCount {
+		s.sql += ` /* unless the schema has changed */`
+		s.args, s.types = append(s.args, int64(count)), append(slices.Clip(s.types), pgtype.Int8OID)
+	}
+	return s
 }
 
 // keepReceipt handles a connection's notices. The node's own comes after any that a statement could raise.

@@ -30,14 +30,14 @@ func parseEndpoints(server Server, shared Config) ([]*endpoint, error) {
 	first.OnNotice = keepReceipt
 	first.Tracer = shared.Tracer
 	// pgx's caches keep a parameter's type after a migration has changed it, and then round values in silence. So a statement of Transact
-	// is described anew each time, inside its transaction. Commit has a cache of its own, which knows when to distrust a statement.
+	// is described anew each time, inside its transaction. Commit has a cache of its own, which the server checks.
 	mode := first.DefaultQueryExecMode
 	if mode == pgx.QueryExecModeCacheStatement || mode == pgx.QueryExecModeCacheDescribe {
 		first.DefaultQueryExecMode = pgx.QueryExecModeDescribeExec
 	}
 	all.AfterConnect = func(_ context.Context, conn *pgx.Conn) error {
 		if mode == pgx.QueryExecModeCacheStatement {
-			preparedOn(conn).statements = map[string]*pgconn.StatementDescription{}
+			preparedOn(conn).statements = map[statementKey]*pgconn.StatementDescription{}
 		}
 		return nil
 	}

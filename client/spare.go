@@ -32,16 +32,16 @@ type spare struct {
 // repertoire is the statements that a node's connections have prepared.
 type repertoire struct {
 	mu      sync.Mutex
-	steps   map[string]step // by text, and without arguments
-	version int             // rises with each new one
+	steps   map[statementKey]step // without arguments
+	version int                   // rises with each new one
 }
 
 func (r *repertoire) learn(steps []step) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, s := range steps {
-		if _, known := r.steps[s.sql]; !known && len(r.steps) < maxRepertoire {
-			r.steps[s.sql] = s
+		if _, known := r.steps[s.key()]; !known && len(r.steps) < maxRepertoire {
+			r.steps[s.key()] = s
 			r.version++
 		}
 	}
@@ -50,7 +50,7 @@ func (r *repertoire) learn(steps []step) {
 func (r *repertoire) forget(s step) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	delete(r.steps, s.sql)
+	delete(r.steps, s.key())
 }
 
 func (r *repertoire) since(version int) (steps []step, now int) {
@@ -136,10 +136,19 @@ func (n *node) warm(s *spare, connections int, steps []step) {
 // schema change that the standby is applying.
 func (n *node) rehearse(s *spare, conn *pgxpool.Conn, steps []step) {
 	p := preparedOn(conn.Conn())
-	p.forgetBefore(n.generation.Load())
-	for i := 0; i < len(steps) && s.idle.Err() == nil && !conn.Conn().IsClosed(); i++ {
+	if p.statements == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(n.client.life, warmTimeout)
+	_, err := p.recount(ctx, conn.Conn())
+	cancel()
+	for i := 0; err == nil && i < len(steps) && s.idle.Err() == nil && !conn.Conn().IsClosed(); i++ {
+		if !p.lacks(steps[i]) {
+			continue
+		}
 		ctx, cancel := context.WithTimeout(n.client.life, warmTimeout)
-		if err := p.add(ctx, conn.Conn(), steps[i:i+1]); sqlState(err) != "" {
+		var x exchange
+		if x.roundTrip(ctx, conn.Conn(), nil, &steps[i]); sqlState(x.err) != "" {
 			n.repertoire.forget(steps[i]) // its shard may have moved
 		}
 		cancel()

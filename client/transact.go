@@ -18,8 +18,8 @@ type Part struct {
 }
 
 // Commit runs the parts in the order given, as one transaction. On one node that takes one round trip; on two, four.
-// The first part's node is the home. A part takes up to two more if a parameter's type could alter its value, as real and date do,
-// and most types given a string.
+// The first part's node is the home. A statement takes one more when a connection first runs it. After a schema change on a node,
+// the transaction may be rolled back and run again, so that no argument is sent in a type that its column no longer has.
 //
 // Functions queued with a statement get its result, once for each attempt. The commit is already on its way by then,
 // so their errors cannot be relied on to stop it: make the statement itself fail, or use Transact. The batches must not
@@ -39,13 +39,19 @@ func (p Protected) Commit(ctx context.Context, parts ...Part) (Receipt, error) {
 		for i, part := range parts {
 			l, later := t.legOf[i], t.legOf[i+1:]
 			if !l.begun {
+				if err := l.reviewStatements(ctx, t.prepareAnew); err != nil {
+					return err
+				}
 				l.begun, steps = true, append(steps, step{sql: `BEGIN`})
 				if p.setting != "" {
 					steps = append(steps, step{sql: p.setting})
 				}
 			}
-			if steps, err = stepsOf(ctx, l.conn.Conn(), part.Batch, steps); err != nil {
+			if steps, err = stepsOf(ctx, l.conn.Conn(), part, steps); err != nil {
 				return err
+			}
+			if slices.ContainsFunc(steps, func(s step) bool { return len(s.args) > 0 }) {
+				l.restsOn = l.keptAt
 			}
 			switch {
 			case len(later) == 0:

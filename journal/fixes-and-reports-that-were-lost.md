@@ -23,3 +23,15 @@ These leads came from the same work, and were not followed:
 - `archive list`, and a drill without etcd, end at a retired node that is still configured.
 - A primary that is refused as `old_disk` answers plain reads.
 - More than 16 changes by hand that wait for base snapshots give only a warning.
+
+Later reading gave more leads. Each of these was tried on real servers, and each was a bug:
+
+| Lead | Verdict |
+|---|---|
+| R103 and R104 with a lagging replica that is promoted, in place of an old disk | Both showed, and are mended with [R103](bugs/R103-a-disk-from-amid-the-drain.md) and [R104](bugs/R104-a-node-opens-twice.md). |
+| `failover --point` across one node's adding and another's retiring | [B200](bugs/B200-a-failover-crosses-a-replaced-node.md), mended |
+| A node that is added during a stuck failover | [B201](bugs/B201-a-node-added-to-a-stuck-failover.md), mended |
+| A retired node's slot that Patroni made anew | [B202](bugs/B202-a-retired-nodes-slot-made-anew.md), mended |
+| A ticket names no deployment | [B203](bugs/B203-a-ticket-of-another-deployment.md), mended |
+
+Nothing shows whether any of them is one of the lost reports.

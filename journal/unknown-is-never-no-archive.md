@@ -35,7 +35,7 @@ errors that are dropped or only logged. That is not a reading of every line.
 
 | Place | What can happen |
 |---|---|
-| `missedPoints` after 20 s | Sync points whose markers nobody gave are passed over. |
+| `missedPoints` after 20 s, in a failover | Sync points whose markers nobody gave are passed over. Outside a failover [the node now asks](bugs/B600-a-salvage-passed-over-markers.md). |
 | `promotedAt` cannot read the marker before a fork | A node that was promoted and lost its disk salvages only through the fork's point. |
 | `describeFork` cannot follow the archive | The sync points between a fork and the next migration are logged as lost. |
 | An outline cannot be left with the twin | A lost disk before the base snapshot may then cost sync points (U1c). |

@@ -4,8 +4,10 @@ package main
 import (
 	"os"
 
-	"github.com/tidemark-db/tidemark/internal/release"
 	"github.com/tidemark-db/tidemark/lab/cli"
 )
 
-func main() { os.Exit(cli.Main(release.Version())) }
+// commit is set by "make". Measurements and verdicts are filed under it.
+var commit = "unknown"
+
+func main() { os.Exit(cli.Main(commit)) }

@@ -177,7 +177,7 @@ def signed_parts(block: bytes) -> tuple[bytes, bytes, bytes]:
 
 
 def check_signature_of_books(segment: Segment, authorities: str) -> None:
-    """Commits name a table by its id, and only the books say which name has which id. No marker covers that, so an agent's signature must."""
+    """Commits name a table by its id, and only the books say which name has which id. No marker from before format 4 covers that, so an agent's signature must."""
     certificate = signed_parts(segment.bytes_at(*segment.index))[1]
     signature, _, data = signed_parts(segment.bytes_at(*segment.books))
     previous = segment.bytes_at(segment.books[0] - 36, 32)
@@ -301,7 +301,12 @@ def headings_of(definitions: dict[int, dict]) -> dict[int, tuple[str, str, str]]
     return {id: (d["schema"], d["name"], shard.entry(d, 0, "")) for id, d in definitions.items() if d["kind"] == "table"}
 
 
-def check_ids(segment: Segment, before: Books, after: Books) -> None:
+def digest_of_ids(books: Books) -> str:
+    tables = (struct.pack(">q", id) + f"{d['schema']}\0{d['name']}\0".encode() for id, d in sorted(books.definitions.items()) if d["kind"] == "table")
+    return hashlib.sha256(b"tidemark ids 1\0" + b"".join(tables)).hexdigest()
+
+
+def check_ids(segment: Segment, before: Books, after: Books, claimed: dict) -> None:
     """A table keeps its id, its name and its key, unless one of the commits says otherwise. And every changed row is of some table."""
     if headings_of(follow_schema(segment, segment.end, before)[0]) != headings_of(after.definitions):
         raise ValueError("its commits do not lead from the tables' ids at the one sync point to those at the other")
@@ -316,6 +321,9 @@ def check_ids(segment: Segment, before: Books, after: Books) -> None:
             known.update(int(d["id"]) for d in record.schema_change.get("defined") or [])
     if changed - known:
         raise ValueError(f"its commits change the table with the id {min(changed - known)}, which its books lack")
+    for side, books in ("before", before), ("after", after):
+        if claimed[side].get("ids") not in (None, digest_of_ids(books)):
+            raise ValueError("its books give the tables other ids than the marker does")
 
 
 def follow_schema(segment: Segment, at: int, before: Books) -> tuple[dict[int, dict], set[tuple[int, bool]]]:
@@ -446,7 +454,7 @@ class Replay:
 def check_rows(segment: Segment, at: int, claimed: dict, checked: shard.Checked, library: str | None, before: str | None) -> bool:
     """Takes the commits up to the instant out of the restored rows, and adds the later ones. That must give the one sync point, and the other."""
     sides = {False: books_at(segment, segment.start, claimed["before"]["digest"]), True: books_at(segment, segment.end, claimed["after"]["digest"])}
-    check_ids(segment, sides[False], sides[True])
+    check_ids(segment, sides[False], sides[True], claimed)
     definitions, unlogged = follow_schema(segment, at, sides[False])
     ids = {(d["schema"], d["name"]): id for id, d in definitions.items() if d["kind"] == "table"}
     headings = {(s["name"], table["name"]): shard.entry(table, 0, "") for s in checked.node["shards"] for table in s["tables"]}
@@ -505,7 +513,7 @@ def main() -> int:
                 beside_key = os.path.join(os.path.dirname(args.key or ""), "ca.crt")
                 if args.authority or args.key and os.path.exists(beside_key):
                     check_signature_of_books(segment, args.authority or beside_key)
-                elif ok:
+                elif ok and "ids" not in claimed["after"]:
                     print("Without --authority, commits that undo each other before the next sync point could be passed off as another table's.")
             except (ValueError, LookupError, OSError) as failure:
                 print(f"DIFFERS the archive: {failure}")

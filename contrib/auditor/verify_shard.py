@@ -14,6 +14,7 @@ import concurrent.futures
 import ctypes
 import datetime
 import functools
+import hashlib
 import itertools
 import json
 import math
@@ -211,8 +212,13 @@ def check_instant(statement: dict) -> None:
     instant, before, after = statement["instant"], statement["marker"], (statement["chain"] or [{}])[0]
     at, nodes, zero = int(instant["at"]), instant["nodes"], bytes(32).hex()
 
+    def part(end: dict, field: str) -> str:
+        if field == "link" and "ids" in end:
+            return hashlib.sha256(b"tidemark chain part 1\0" + bytes.fromhex(end["link"]) + bytes.fromhex(end["ids"])).hexdigest()
+        return end[field]
+
     def rolled_up(level: str, side: str, field: str) -> str:
-        return roll_up(level, [(node["name"], node[side][field]) for node in nodes])
+        return roll_up(level, [(node["name"], part(node[side], field)) for node in nodes])
 
     if "commits" not in after or not int(before["u"]) < at < int(after["u"]):
         sys.exit("the bundle's instant does not lie between two sync points that have a chain of commits")
@@ -642,7 +648,7 @@ def find_shard(args: argparse.Namespace, statement: dict) -> tuple[dict, dict]:
 
 def verify(args: argparse.Namespace, library: str | None) -> Checked:
     statement = signed_statement(args.bundle, args.public_key)
-    if statement["format"] not in (["tidemark proof 3"] if "instant" in statement else ["tidemark proof 1", "tidemark proof 2"]):
+    if statement["format"] not in (["tidemark proof 3", "tidemark proof 4"] if "instant" in statement else ["tidemark proof 1", "tidemark proof 2"]):
         sys.exit(f"this script does not know the format {statement['format']!r}")
     marker = statement["marker"]
     follow_chain(statement)

@@ -41,7 +41,8 @@ CREATE TABLE tidemark.batches (
     based      boolean NOT NULL DEFAULT false, -- it opens, and the node has stored a base snapshot for the history after it
     link       bytea, -- the last one of the chain of commits
     has_commits boolean NOT NULL DEFAULT false, -- tidemark.commits has all that it did
-    link_in_doubt boolean NOT NULL DEFAULT false -- it was sealed again, and the link may not be the published one
+    link_in_doubt boolean NOT NULL DEFAULT false, -- it was sealed again, and the link may not be the published one
+    chain_part bytea -- the hash of the link and the tables' ids; NULL if markers cover the link alone
 ) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000, vacuum_truncate = false);
 
 -- The ledger.

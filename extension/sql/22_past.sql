@@ -38,3 +38,9 @@ REVOKE ALL ON FUNCTION tidemark.images_at FROM PUBLIC;
 CREATE FUNCTION tidemark.net_since(id bigint, u bigint) RETURNS SETOF bytea
     LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_net_since';
 REVOKE ALL ON FUNCTION tidemark.net_since FROM PUBLIC;
+
+-- The planner puts these in the place of pg_sequence_last_value() and pg_get_sequence_data(): see src/past/sequences.c.
+CREATE FUNCTION tidemark.sequence_last_value(sequence regclass) RETURNS bigint
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_sequence_last_value';
+CREATE FUNCTION tidemark.sequence_data(sequence regclass, OUT last_value bigint, OUT is_called boolean)
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_sequence_data';

@@ -4,7 +4,10 @@
 CREATE TABLE tidemark.slot_gap (
     singleton boolean PRIMARY KEY DEFAULT true CHECK (singleton),
     through   bigint,
-    made      int NOT NULL DEFAULT 0 -- how often a slot has been made on this primary; the first time is its enrolment
+    made      int NOT NULL DEFAULT 0, -- how often a slot has been made on this primary; the first time is its enrolment
+    -- Where the slot stood when the server was enrolled as a primary, or NULL if that was before format 4. Unlike "made", it also
+    -- shows a slot that somebody else has made anew or moved, for as long as no sync point covers the node.
+    enrolled_at pg_lsn
 );
 INSERT INTO tidemark.slot_gap (through) VALUES (0);
 

@@ -75,7 +75,7 @@ $$;
 CREATE FUNCTION tidemark.create_table_sql(relid oid) RETURNS text LANGUAGE sql STABLE AS $$
     SELECT format('CREATE %sTABLE %s (%s) USING %I', CASE WHEN c.relpersistence = 'u' THEN 'UNLOGGED ' END, c.oid::regclass,
                (SELECT string_agg(format('%I %s', attname, format_type(atttypid, atttypmod)) ||
-                           CASE WHEN attcollation <> typcollation THEN ' COLLATE ' || attcollation::regcollation ELSE '' END,
+                           CASE WHEN attcollation <> typcollation THEN ' COLLATE ' || attcollation::regcollation::text ELSE '' END,
                            ', ' ORDER BY attnum)
                 FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attrelid = c.oid AND attnum > 0),
                (SELECT amname FROM pg_am WHERE oid = c.relam))

@@ -26,6 +26,15 @@ BEGIN
     IF change ? 'then' THEN
         change := jsonb_set(change, '{then}', (SELECT jsonb_agg(s - secret) FROM jsonb_array_elements(change->'then') s));
     END IF;
+    IF NOT change ?| '{by_hand,schema_dump,truncates}' THEN
+        change := change || tidemark.take_remedies();
+    END IF;
+    -- An operator has replaced a statement that this server could not run. The primary's dump has the original, and a restore may be as unable.
+    IF change ? 'schema_dump' AND EXISTS (
+        SELECT FROM tidemark.failed_changes WHERE replacement IS NOT NULL AND commit_ts > coalesce((SELECT ready_at FROM tidemark.copy), 0))
+    THEN
+        change := change || '{"passed_over": true}';
+    END IF;
     RETURN convert_to((change - secret || '{"format": 2}')::text, 'UTF8');
 END $$;
 

@@ -118,22 +118,26 @@ END $$;
 -- partition that is being detached. Its twin has neither. Sessions that use those tables are ended.
 --
 -- The invalid indexes of an unfinished refill are no leftovers. It has switched them off, and builds them when it goes on.
--- Spares are only retired, which disturbs no reader.
+-- Spares are only retired, which disturbs no reader. The working copies of a running REINDEX CONCURRENTLY are no leftovers either,
+-- until a true leftover on its table has it ended. So each is looked for anew.
 CREATE FUNCTION tidemark.finish_interrupted_changes() RETURNS void
     LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET session_replication_role = replica AS $$
 DECLARE
     leftover record;
 BEGIN
     PERFORM tidemark.retire_spares();
-    FOR leftover IN
-        SELECT ARRAY[indrelid] AS tables, format('DROP INDEX IF EXISTS %s', indexrelid::regclass) AS sql
-        FROM pg_index JOIN tidemark.tables ON relid = indrelid
-        WHERE NOT indisvalid AND indrelid NOT IN (SELECT p.relid FROM pg_stat_progress_create_index p WHERE command LIKE 'REINDEX%')
+    LOOP
+        SELECT ARRAY[indrelid] AS tables, format('DROP INDEX IF EXISTS %s', indexrelid::regclass) AS sql INTO leftover
+        FROM pg_index JOIN tidemark.tables ON relid = indrelid JOIN pg_class c ON c.oid = indexrelid
+        WHERE NOT indisvalid AND NOT (relname ~ '_cc(new|old)[0-9]*$' AND indexrelid IN (
+                SELECT relation FROM pg_locks l JOIN pg_stat_progress_create_index p USING (pid)
+                WHERE command = 'REINDEX CONCURRENTLY' AND mode = 'ShareUpdateExclusiveLock' AND l.database = p.datid AND datname = current_database()))
           AND NOT EXISTS (SELECT FROM tidemark.restore WHERE stage <> 'done') AND indexrelid NOT IN (SELECT index FROM tidemark.spares())
         UNION ALL
         SELECT ARRAY[inhparent, inhrelid], format('ALTER TABLE %s DETACH PARTITION %s FINALIZE', inhparent::regclass, inhrelid::regclass)
         FROM pg_inherits WHERE inhdetachpending
-    LOOP
+        LIMIT 1;
+        EXIT WHEN NOT FOUND;
         PERFORM pg_terminate_backend(pid) FROM pg_locks
         WHERE relation = ANY (leftover.tables) AND pid <> pg_backend_pid()
           AND database = (SELECT oid FROM pg_database WHERE datname = current_database());

@@ -31,11 +31,11 @@ BEGIN
                (WITH RECURSIVE above (name, parent) AS (
                     SELECT NULL::name, c.conparentid UNION ALL SELECT p.conname, p.conparentid FROM above JOIN pg_constraint p ON p.oid = parent)
                 SELECT above.name FROM above WHERE parent = 0), nullif(conindid, 0)
-        FROM pg_constraint c, coalesce('DOMAIN ' || nullif(contypid, 0)::regtype, 'TABLE ' || conrelid::regclass) owner
+        FROM pg_constraint c, coalesce('DOMAIN ' || nullif(contypid, 0)::regtype::text, 'TABLE ' || conrelid::regclass::text) owner
         WHERE class = 'pg_constraint'::regclass AND c.oid = object AND (contype = 'f' OR contype = 'c' AND coninhcount = 0)
         UNION ALL
         -- A child's NOT NULL may have another name than its parent's, and then RENAME CONSTRAINT takes neither.
-        SELECT format('constraint n on %s (%s)', coalesce('DOMAIN ' || nullif(contypid, 0)::regtype, 'TABLE ' || conrelid::regclass),
+        SELECT format('constraint n on %s (%s)', coalesce('DOMAIN ' || nullif(contypid, 0)::regtype::text, 'TABLE ' || conrelid::regclass::text),
                       (SELECT attname FROM pg_attribute WHERE attrelid = conrelid AND attnum = conkey[1])),
                conname, connamespace, format('UPDATE pg_catalog.pg_constraint SET conname = %%2$L WHERE oid = %s', c.oid), NULL, NULL
         FROM pg_constraint c WHERE class = 'pg_constraint'::regclass AND c.oid = object AND contype = 'n'
@@ -102,9 +102,9 @@ BEGIN
                     DETAIL = format('The %s, named %s, exists on one side only.', pair.place, coalesce(pair.has, pair.wants));
             END IF;
             -- In two steps, since one object may hold the name that another wants.
-            EXECUTE format(pair.rename, pair.has, 'tidemark_renaming_' || cardinality(later));
-            wanted := wanted || jsonb_build_object('tidemark_renaming_' || cardinality(later), pair.wants);
-            later := later || format(pair.rename, 'tidemark_renaming_' || cardinality(later), pair.wants);
+            EXECUTE format(pair.rename, pair.has, 'tidemark_renaming_' || cardinality(later)::text);
+            wanted := wanted || jsonb_build_object('tidemark_renaming_' || cardinality(later)::text, pair.wants);
+            later := later || format(pair.rename, 'tidemark_renaming_' || cardinality(later)::text, pair.wants);
         END LOOP;
     END LOOP;
     FOREACH rename IN ARRAY later LOOP

@@ -10,7 +10,7 @@ $$;
 CREATE FUNCTION tidemark.foreign_table_sql(relid oid) RETURNS text LANGUAGE sql STABLE AS $$
     SELECT format('CREATE FOREIGN TABLE %s (%s) SERVER %I%s', relid::regclass, concat_ws(', ',
         (SELECT string_agg(concat(format('%I %s', attname, format_type(atttypid, atttypmod)), tidemark.options_sql(attfdwoptions),
-                    CASE WHEN attcollation <> typcollation THEN ' COLLATE ' || attcollation::regcollation END,
+                    CASE WHEN attcollation <> typcollation THEN ' COLLATE ' || attcollation::regcollation::text END,
                     CASE WHEN attgenerated = '' THEN ' DEFAULT ' || expression ELSE ' GENERATED ALWAYS AS (' || expression || ')' END,
                     CASE attgenerated WHEN 's' THEN ' STORED' END,
                     (SELECT format(' CONSTRAINT %I', conname) FROM pg_constraint WHERE conrelid = relid AND contype = 'n' AND conkey[1] = attnum),

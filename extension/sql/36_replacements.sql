@@ -13,12 +13,6 @@ CREATE TABLE tidemark.failed_changes (
     replaced_at timestamptz
 );
 
--- The transactions in which an operator has changed this server's schema by hand, and whether a base snapshot has that yet.
-CREATE TABLE tidemark.hand_changes (made_by xid8 NOT NULL, archived boolean NOT NULL);
-
--- The schema just after some changes by hand, as of the batch at u and sealed with the node's key, until a base snapshot has it.
-CREATE TABLE tidemark.hand_dumps (u bigint PRIMARY KEY, covers xid8[] NOT NULL, sealed bytea NOT NULL);
-
 -- Has a row from an update of the extension until the node has stored a base snapshot with a new dump, for the batches above after.
 CREATE TABLE tidemark.dump_owed (after bigint NOT NULL);
 

@@ -11,8 +11,8 @@ DECLARE
     firing constant text = current_setting('session_replication_role');
 BEGIN
     FOR unfit IN
-        SELECT pubname, ('retired_' || p.oid || '_' || pubname)::name AS retired FROM pg_publication p
-        WHERE NOT starts_with(pubname, 'retired_' || p.oid || '_') AND EXISTS (
+        SELECT pubname, ('retired_' || p.oid::text || '_' || pubname)::name AS retired FROM pg_publication p
+        WHERE NOT starts_with(pubname, 'retired_' || p.oid::text || '_') AND EXISTS (
             SELECT FROM pg_get_publication_tables(pubname::text) g JOIN pg_class c ON c.oid = g.relid
             WHERE relkind = 'p' OR g.relid = ANY (interrupted)
                OR g.relid IN (SELECT relid FROM tidemark.tables) AND (NOT (pubinsert AND pubupdate AND pubdelete AND pubtruncate)

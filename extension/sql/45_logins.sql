@@ -34,7 +34,7 @@ BEGIN
             UNION ALL
             SELECT 'USAGE ON SCHEMA tidemark' WHERE NOT has_schema_privilege(r.oid, 'tidemark', 'USAGE')
             UNION ALL
-            SELECT 'EXECUTE ON ROUTINE ' || p.oid::regprocedure FROM pg_proc p
+            SELECT 'EXECUTE ON ROUTINE ' || p.oid::regprocedure::text FROM pg_proc p
               JOIN pg_depend ON (classid, objid, deptype) = (p.tableoid, p.oid, 'e')
               LEFT JOIN pg_init_privs ON (classoid, objoid) = (p.tableoid, p.oid)
              WHERE pronamespace = 'tidemark'::regnamespace AND NOT has_function_privilege(r.oid, p.oid, 'EXECUTE')
@@ -85,7 +85,7 @@ $$;
 CREATE FUNCTION tidemark.peer_digests(points bigint[]) RETURNS TABLE (u bigint, digest bytea, link bytea)
 LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT tidemark.require_login('tidemark_peer');
-    SELECT b.u, b.digest, b.link FROM tidemark.batches b WHERE b.u = ANY ($1);
+    SELECT b.u, b.digest, coalesce(b.chain_part, b.link) FROM tidemark.batches b WHERE b.u = ANY ($1);
 $$;
 
 -- All that the renewal of a lease rests on, in one object. The server's own secret is not in it.
@@ -102,7 +102,8 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
         'pins', (SELECT to_jsonb(p) - 'role' FROM tidemark.pins p),
         'ceiling', (SELECT to_jsonb(c) FROM tidemark.clock_ceiling c),
         'cut_short', ARRAY(SELECT incarnation::text FROM tidemark.lives JOIN tidemark.node USING (reign) WHERE cut_short
-                           UNION ALL SELECT life::text FROM tidemark.clock_ceiling WHERE life <> tidemark.incarnation() AND tidemark.started_short()),
+                           UNION ALL SELECT life::text FROM tidemark.clock_ceiling WHERE life <> tidemark.incarnation() AND tidemark.started_short()
+                           UNION ALL SELECT tidemark.incarnation()::text WHERE tidemark.taken_back()),
         'knows_time', tidemark.agreed_time() IS NOT NULL);
 $$;
 

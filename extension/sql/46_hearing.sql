@@ -16,6 +16,20 @@ REVOKE ALL ON FUNCTION tidemark.listen, tidemark.note_is_signed, tidemark.replay
 CREATE FUNCTION tidemark.peer_hear(secret bigint, question bigint, clock bigint) RETURNS bytea
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_peer_hear';
 
+-- Shows the server the serial of a note from its life. It gives false if the server has been taken back: see src/node/serial.c.
+CREATE FUNCTION tidemark.peer_recognise(serial bytea) RETURNS boolean
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_peer_recognise';
+
+CREATE FUNCTION tidemark.number_renewal(OUT note bytea, OUT redeemed bigint)
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_number_renewal';
+REVOKE ALL ON FUNCTION tidemark.number_renewal FROM PUBLIC;
+
+CREATE FUNCTION tidemark.lease_number(OUT note bytea, OUT redeemed bigint)
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT tidemark.require_login('tidemark_lease');
+    SELECT * FROM tidemark.number_renewal();
+$$;
+
 -- Gives a token its partner and the way for datagrams to it, and returns what etcd must record.
 CREATE FUNCTION tidemark.lease_listen(
     token bigint, partner text, secret bigint, clock bigint, patience_ms integer,

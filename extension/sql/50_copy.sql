@@ -245,7 +245,7 @@ $$;
 CREATE FUNCTION tidemark.lend_rights(roles jsonb, runner text, statement text, sets_privileges boolean, manages_roles boolean) RETURNS text
     LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    lender constant name = 'tidemark_loan_' || gen_random_uuid();
+    lender constant name = 'tidemark_loan_' || gen_random_uuid()::text;
     has_options constant boolean = current_setting('server_version_num')::int >= 160000; -- of memberships
     borrower record;
     lent record;
@@ -340,3 +340,7 @@ REVOKE ALL ON FUNCTION tidemark.page_images, tidemark.run_dumped, tidemark.key_f
 -- Has an enum or a composite type that the table stores changed its text since the transaction's snapshot?
 CREATE FUNCTION tidemark.types_have_changed(table_id bigint) RETURNS boolean LANGUAGE c STABLE STRICT AS 'MODULE_PATHNAME', 'tidemark_types_have_changed';
 REVOKE ALL ON FUNCTION tidemark.types_have_changed FROM PUBLIC;
+
+-- On a primary: its twin has no replica, and no base snapshot of the copy that began at "since". If that twin loses its disk, its sync points
+-- are made again from this server's rows and the log. So a statement that destroys rows logs them, however large the table is.
+CREATE TABLE tidemark.unbased_twin (reign bigint NOT NULL, since bigint NOT NULL);

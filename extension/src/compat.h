@@ -131,6 +131,7 @@
 #define TM_EXECUTOR_RUN_ARGUMENTS	query, direction, count
 #define tm_run_executor(query, count) ExecutorRun(query, ForwardScanDirection, count)
 #define tm_refresh_view(statement, sql) ExecRefreshMatView(statement, sql, NULL)
+#define tm_free_change(buffer, change) ReorderBufferFreeChange(buffer, change, true)
 #define tm_worker_iter			dlist_iter
 #define tm_foreach_worker(iter)	dlist_foreach(iter, &BackgroundWorkerList)
 
@@ -145,6 +146,7 @@
 #define TM_EXECUTOR_RUN_ARGUMENTS	query, direction, count, once
 #define tm_run_executor(query, count) ExecutorRun(query, ForwardScanDirection, count, true)
 #define tm_refresh_view(statement, sql) ExecRefreshMatView(statement, sql, NULL, NULL)
+#define tm_free_change(buffer, change) ReorderBufferReturnChange(buffer, change, true)
 #define tm_worker_iter			slist_iter
 #define tm_foreach_worker(iter)	slist_foreach(iter, &BackgroundWorkerList)
 #define tm_has_no_nulls(desc, i) (TupleDescAttr(desc, i)->attnotnull)
@@ -170,6 +172,15 @@
 #define tm_writer_of(target, estate) (OidIsValid(tm_view_owner_of(target, estate)) ? tm_view_owner_of(target, estate) : GetUserId())
 #endif
 
+/* The tables of a foreign scan, and the owner of the view through which it reads the first of them, if any. */
+#if PG_VERSION_NUM >= 160000
+#define tm_scanned_by(plan) ((plan)->fs_base_relids)
+#define tm_view_owner_in(plan, first) ((plan)->checkAsUser)
+#else
+#define tm_scanned_by(plan) ((plan)->fs_relids)
+#define tm_view_owner_in(plan, first) ((first)->checkAsUser)
+#endif
+
 /* Locks the leaf of a B-tree where a key belongs, for reading. */
 #if PG_VERSION_NUM >= 170000
 #define tm_find_leaf(index, table, key, leaf) _bt_search(index, table, key, leaf, BT_READ)
@@ -184,6 +195,13 @@
 #define tm_forget_login_triggers() (MyDatabaseHasLoginEventTriggers = false)
 #else
 #define tm_forget_login_triggers() ((void) 0)
+#endif
+
+/* The function with which pg_dump reads sequences.  Before it, pg_dump scans each. */
+#if PG_VERSION_NUM >= 180000
+#define TM_GET_SEQUENCE_DATA F_PG_GET_SEQUENCE_DATA
+#else
+#define TM_GET_SEQUENCE_DATA InvalidOid
 #endif
 
 /* Rewrites a table that the caller has locked, in its present order. */

@@ -136,6 +136,69 @@ func TestPostgresFdwSplitsNoTransactionWithinTheDeployment(t *testing.T) {
 		payment+`; INSERT INTO stranger VALUES (1); DROP USER MAPPING FOR postgres SERVER stranger`, "", remote+`; CREATE TEMP TABLE gone (); DROP TABLE gone`, "")
 }
 
+// linkTo makes a node of the same deployment, and a foreign server of that name for it.
+func linkTo(t *testing.T, from *pgtest.Server, name string) *pgtest.Server {
+	to := pgtest.Start(t)
+	to.Exec(`CREATE TABLE far (a int); CREATE VIEW paying AS SELECT 1 AS a; CREATE EXTENSION postgres_fdw;
+		CREATE FUNCTION pay() RETURNS int LANGUAGE sql AS 'INSERT INTO public.far VALUES (1) RETURNING a'`)
+	to.Exec(`SELECT tidemark.enrol('d', 'east', $1, 'primary', 1, 'shard_*', '{}')`, name)
+	to.Exec(fmt.Sprintf(commitGrant, 1, 600_000))
+	to.Exec(`CREATE OR REPLACE VIEW paying AS SELECT pay() AS a`)
+	from.Exec(fmt.Sprintf(`CREATE SERVER %[1]s FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '%[2]d', dbname 'postgres');
+		CREATE USER MAPPING FOR postgres SERVER %[1]s; CREATE FOREIGN TABLE %[1]s (a int) SERVER %[1]s OPTIONS (table_name 'far');
+		CREATE FOREIGN TABLE %[1]s_paying (a int) SERVER %[1]s OPTIONS (table_name 'paying')`, name, to.Port))
+	return to
+}
+
+func TestEveryCommitThatATransactionCausesInTheDeploymentCounts(t *testing.T) {
+	s := startLossServer(t)
+	s.Exec(`CREATE EXTENSION postgres_fdw; CREATE TABLE old (); CREATE MATERIALIZED VIEW totals AS SELECT 1 a`)
+	peer := linkTo(t, s.Server, "peer")
+	third := linkTo(t, peer, "third")
+	s.Exec(`CREATE FOREIGN TABLE relayed (a int) SERVER peer OPTIONS (table_name 'third_paying');
+		CREATE FOREIGN TABLE relayed_rows (a int) SERVER peer OPTIONS (table_name 'third')`)
+	const remote, function = `INSERT INTO peer VALUES (1)`, `CREATE FUNCTION made() RETURNS int RETURN 1`
+
+	part := third.Connect("postgres")
+	commitExpect(t, part, `BEGIN; PREPARE TRANSACTION 'tidemark:n0:x'`, "")
+	decide := `SELECT tidemark.decide('tidemark:n0:x', '` + commitAsk(t, part, `SELECT tidemark.ticket()`) + `')`
+	for _, split := range []string{remote + `; ` + decide, function + `; ` + remote, `DROP TABLE old; ` + remote,
+		payment + `; TABLE peer_paying`, `INSERT INTO t TABLE peer_paying`, payment + `; SELECT count(*) FROM peer_paying a, peer_paying b`,
+		payment + `; TABLE peer_paying; DROP FOREIGN TABLE peer_paying`, payment + `; TABLE relayed`, payment + `; INSERT INTO relayed_rows VALUES (1)`} {
+		commitExpect(t, s.admin, split, "0A000")
+	}
+	for _, server := range []*pgtest.Server{peer, third} {
+		commitExpect(t, server.Connect("postgres"), `SELECT count(*) FROM far`, "0")
+	}
+
+	for _, whole := range []string{remote + `; REFRESH MATERIALIZED VIEW totals`, `BEGIN; SAVEPOINT a; ` + function + `; ROLLBACK TO a; ` + remote + `; COMMIT`,
+		`TABLE peer_paying; ` + remote, `INSERT INTO t TABLE relayed_rows`, `INSERT INTO t TABLE peer; DROP FOREIGN TABLE peer`,
+		`BEGIN; ` + payment + `; TABLE relayed_rows; SAVEPOINT a; TABLE peer_paying; ROLLBACK TO a; COMMIT`} {
+		commitExpect(t, s.admin, whole+`; SELECT 'done'`, "done")
+	}
+	commitExpect(t, peer.Connect("postgres"), `SELECT count(*) FROM far`, "4")
+}
+
+// Such a trigger fires only as the wrapper commits, which is after the server has been asked.
+func TestAForeignServersDeferredTriggerCountsAsAWrite(t *testing.T) {
+	s := startLossServer(t)
+	s.Exec(`CREATE EXTENSION postgres_fdw`)
+	peer := linkTo(t, s.Server, "peer")
+	peer.Exec(`CREATE UNLOGGED TABLE inbox (a int); CREATE FUNCTION post() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM public.pay(); RETURN NULL; END';
+		CREATE CONSTRAINT TRIGGER post AFTER INSERT ON inbox INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.a > 0) EXECUTE FUNCTION post()`)
+	s.Exec(`CREATE FOREIGN TABLE inbox (a int) SERVER peer`)
+	commitExpect(t, s.admin, payment+`; INSERT INTO inbox VALUES (1)`, "0A000", payment+`; INSERT INTO inbox VALUES (0)`, "", `INSERT INTO inbox VALUES (1)`, "")
+	commitExpect(t, peer.Connect("postgres"), `SELECT count(*) FROM far`, "1")
+}
+
+func TestTheQuestionToAForeignServerNeedsNoRights(t *testing.T) {
+	s := startLossServer(t)
+	s.Exec(`CREATE EXTENSION postgres_fdw`)
+	linkTo(t, s.Server, "peer").Exec(`CREATE ROLE guest LOGIN; GRANT ALL ON far TO guest; REVOKE SELECT ON pg_locks FROM PUBLIC`)
+	s.Exec(`ALTER USER MAPPING FOR postgres SERVER peer OPTIONS (user 'guest')`)
+	commitExpect(t, s.admin, `INSERT INTO peer VALUES (1); CREATE TEMP TABLE gone (); DROP TABLE gone`, "", payment+`; INSERT INTO peer VALUES (1)`, "0A000")
+}
+
 func TestTheSettingsCanBeListedWithoutTheExtension(t *testing.T) {
 	t.Parallel()
 	commitExpect(t, pgtest.Start(t).Connect("postgres"), `SET tidemark.internal = on; DROP EXTENSION tidemark`, "",

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/lab/pgserver"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
@@ -112,6 +113,48 @@ func TestAnOldDiskDoesNotBringTheWaiverBack(t *testing.T) {
 	s.Stop()
 	s.Boot()
 	expect("", "with a waiver that was given again")
+}
+
+// The test cannot reboot its machine. It gives the disk the id of another boot instead, which is all that the server can see of one.
+func TestAWaiverEndsAtARebootUnlessTheServerWasReleased(t *testing.T) {
+	t.Parallel()
+	s := pgtest.Start(t)
+	s.WaiveAsTheGuideDoes()
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	pgtest.Must(t, err)
+	const write = `INSERT INTO t VALUES (1)`
+	restart := func(reboot bool) {
+		s.Stop()
+		path := filepath.Join(s.Dir, "tidemark_waiver")
+		if text, _ := os.ReadFile(path); reboot && string(text) == string(boot) {
+			pgtest.Must(t, os.WriteFile(path, []byte("7c0fa1d2-0000-4000-8000-000000000000\n"), 0o600))
+		}
+		s.Boot()
+	}
+	restart(false)
+	s.Exec(`CREATE TABLE t (a int)`)
+	restart(false)
+	s.Exec(write)
+
+	for range 2 {
+		restart(true)
+		admin := s.Connect("postgres")
+		if _, err := admin.Exec(t.Context(), write); database.ServerError(err).Code != "25006" {
+			t.Fatalf("after a reboot, a write gave %v", err)
+		}
+		s.Exec(`ALTER SYSTEM SET tidemark.require_enrolment = off`)
+		s.Exec(`SELECT pg_reload_conf()`)
+		commitAwait(t, admin, `NOT tidemark.enrolment_required()`)
+		s.Exec(write)
+	}
+
+	ours := s.Connect("postgres")
+	_, err = ours.Exec(t.Context(), `SET tidemark.internal = on`)
+	pgtest.Must(t, err)
+	pgtest.Must(t, database.Waive(t.Context(), ours))
+	s.Exec(`ALTER SYSTEM SET tidemark.require_enrolment = off`)
+	restart(true)
+	s.Exec(write)
 }
 
 func TestAServerSaysIfItCannotNoteTheEndOfItsWaiver(t *testing.T) {

@@ -14,7 +14,10 @@ import (
 
 const commitGrant = `SELECT tidemark.grant_lease(tidemark.begin_lease(), %d, %d, 20000)`
 
-// commitPrimary gives a primary with a long lease, a superuser's session and an application's. Some tests hold a commit
+// commitInspect lets a session see what a server holds, whether or not that may be shown to an application.
+const commitInspect = `SET tidemark.stale_reads = on`
+
+// commitPrimary gives a primary with a long lease, a superuser's session that inspects it, and an application's. Some tests hold a commit
 // up on purpose, so a commit waits as long as a test does, unless the settings say otherwise.
 func commitPrimary(t *testing.T, settings ...string) (s *pgtest.Server, admin, app *pgx.Conn) {
 	t.Parallel()
@@ -22,7 +25,9 @@ func commitPrimary(t *testing.T, settings ...string) (s *pgtest.Server, admin, a
 	s.Exec(`CREATE ROLE app LOGIN; CREATE TABLE t (a int); CREATE SEQUENCE q; GRANT ALL ON t, q TO app`)
 	s.Exec(`SELECT tidemark.enrol('d', 'east', 'n0', 'primary', 1, 'shard_*', '{}')`)
 	s.Exec(fmt.Sprintf(commitGrant, 1, 600_000))
-	return s, s.Connect("postgres"), s.Connect("app")
+	admin = s.Connect("postgres")
+	commitExpect(t, admin, commitInspect, "")
+	return s, admin, s.Connect("app")
 }
 
 // commitAsk gives the last value that the statements return, or the SQLSTATE, or "cut off".

@@ -30,8 +30,8 @@ func TestOnlyALeaderWithALeaseConfirmsAFinding(t *testing.T) {
 	commitExpect(t, open, `BEGIN; SELECT pay(1)`, "")
 	commitExpect(t, s.admin, `SELECT tidemark.void_lease(false)`, "")
 	s.tell(0)
-	commitExpect(t, app, `SELECT pay(1)`, "25006", `BEGIN READ ONLY; SELECT pay(1); COMMIT`, "")
-	commitExpect(t, s.session(anyLoss), `SELECT pay(1)`, "")
+	commitExpect(t, app, commitInspect, "", `SELECT pay(1)`, "25006", `BEGIN READ ONLY; SELECT pay(1); COMMIT`, "")
+	commitExpect(t, s.session(anyLoss), `SELECT pay(1)`, "25006", commitInspect, "", `SELECT pay(1)`, "")
 	s.Exec(`SELECT tidemark.take_side('standby', 2)`)
 	commitExpect(t, open, `COMMIT`, "25006")
 }
@@ -52,7 +52,7 @@ func TestTheStandbyConfirmsOnlyWhatIsInASyncPoint(t *testing.T) {
 	app := s.Connect("postgres")
 	commitExpect(t, app, noLoss, "", `SELECT paid()`, "0")
 	s.run(`INSERT INTO tidemark.reigns (reign, base_u, todo) VALUES (1, 1000000, 'ask')`)
-	commitExpect(t, app, `SELECT paid()`, "25006", `SELECT count(*) FROM k`, "0")
+	commitExpect(t, app, commitInspect, "", `SELECT paid()`, "25006", `SELECT count(*) FROM k`, "0", `RESET tidemark.stale_reads`, "")
 	s.run(`UPDATE tidemark.reigns SET todo = NULL`)
 	s.run(`INSERT INTO tidemark.batches (u, resume_lsn, mark, mark_lsn) VALUES (2000000, '0/0', 2000000, '0/0')`)
 	commitExpect(t, app, `SELECT paid()`, "25006", `SET tidemark.max_loss = '1s'`, "", `SELECT paid()`, "0")
@@ -85,7 +85,7 @@ func TestNoRetryFindsACommitThatTheReplicaLacks(t *testing.T) {
 			replica.Boot()
 		}
 	}
-	commitExpect(t, s.session(anyLoss), `SELECT pay(1)`, "25006", `BEGIN READ ONLY; SELECT pay(1); COMMIT`, "", `INSERT INTO k VALUES (1)`, "cut off")
+	commitExpect(t, s.session(anyLoss), `SELECT pay(1)`, "25006", `TABLE k`, "25006", commitInspect, "", `TABLE k`, "1", `INSERT INTO k VALUES (1)`, "cut off")
 	app := s.session(anyLoss)
 	replica.Boot()
 	pgtest.Eventually(t, "the replica has the commit", func() bool { return commitAsk(t, app, `SELECT pay(1)`) == "" })
@@ -98,6 +98,7 @@ func TestNoRetryFindsACommitThatTheReplicaLacks(t *testing.T) {
 	app = s.session(anyLoss)
 	commitExpect(t, app, `SELECT pay(1)`, "25006")
 	replica.Boot()
+	s.Exec(fmt.Sprintf(commitGrant, 1, 600_000))
 	pgtest.Eventually(t, "the retry succeeds", func() bool { return commitAsk(t, app, `SELECT pay(1)`) == "" })
 }
 
@@ -164,17 +165,49 @@ func TestARetrysOwnErrorWaitsForWhatItFound(t *testing.T) {
 		`DO $$BEGIN PERFORM FROM k; RAISE 'paid before' USING ERRCODE = '55000'; END$$`: "55000",
 		`DO $$BEGIN ASSERT NOT EXISTS (TABLE k); END$$`:                                 "P0004",
 		`INSERT INTO t SELECT 1 / (1 - count(*)) FROM k`:                                "22012",
+		`DO $$BEGIN IF EXISTS (TABLE k) THEN PERFORM FROM paid_before; END IF; END$$`:   "42P01",
 	}
 	for retry := range retries {
 		s.unanswered(noLoss, retry)
 	}
 	s.unanswered(anyLoss, `SELECT pay_once()`)
 	// These tell of no row, or come from a plain read, or from a session without the setting.
-	commitExpect(t, s.session(noLoss+`; SET tidemark.max_loss_timeout = 1`), payment+`; TABLE missing`, "42P01", `SELECT 1 / (1 - count(*)) FROM k`, "22012")
+	commitExpect(t, s.session(noLoss+`; SET tidemark.max_loss_timeout = 1`), `TABLE missing`, "42P01", `SELECT 1 / (1 - count(*)) FROM k`, "22012")
 	commitExpect(t, s.session(anyLoss), `DO $$BEGIN PERFORM FROM k; RAISE 'paid before'; END$$`, "P0001")
 	s.tell(0)
 	for retry, want := range retries {
 		commitExpect(t, s.session(noLoss), retry, want)
+	}
+}
+
+func TestANoticeWaitsForWhatItsTransactionHasFound(t *testing.T) {
+	s := startLossServer(t)
+	commitAwait(t, s.admin, `clock > boot_ceiling FROM tidemark.state()`)
+	s.tell(0)
+	commitExpect(t, s.session(anyLoss), `SELECT pay(1)`, "")
+	call := callOnWire(t, s.session(noLoss+`; SET tidemark.max_loss_timeout = 1`), simpleQuery(`DO $$BEGIN PERFORM FROM k; RAISE NOTICE 'paid before'; END$$`)...)
+	// On a slow machine the watermark has stopped by then, and a warning takes the notice's place.
+	if got := <-call.answer; got != "cut off" && got != "25006 TM001" {
+		t.Errorf("the client was told %q", got)
+	}
+	s.tell(0)
+	callOnWire(t, s.session(noLoss), simpleQuery(`DO $$BEGIN PERFORM FROM k; RAISE NOTICE 'paid before'; END$$`)...).expect(t, "00000")
+}
+
+func TestAnErrorUnderASavepointGivesUpItsLocksOnceTheWatermarkHasStopped(t *testing.T) {
+	s := startLossServer(t)
+	commitAwait(t, s.admin, `clock > boot_ceiling FROM tidemark.state()`)
+	s.tell(0)
+	other, app := s.session(anyLoss), s.session(noLoss)
+	commitExpect(t, other, `INSERT INTO k VALUES (1), (2)`, "")
+	commitExpect(t, app, `BEGIN; DELETE FROM k WHERE a = 1; SAVEPOINT s`, "")
+	answer := commitStart(t, app, `INSERT INTO k VALUES (2)`)
+	commitExpect(t, other, fmt.Sprintf(`SET lock_timeout = %d`, pgtest.Patience.Milliseconds()), "", `DELETE FROM k WHERE a = 1 RETURNING a`, "1")
+	if t.Failed() {
+		s.tell(0)
+	}
+	if got := <-answer; got != "cut off" {
+		t.Errorf("the error's client got %q", got)
 	}
 }
 
@@ -203,6 +236,9 @@ func TestTheStandbyGivesAFunctionsErrorIfASyncPointVouchesForItsRows(t *testing.
 	app := s.Connect("postgres")
 	const fails = `DO $$BEGIN PERFORM FROM k; RAISE 'not paid'; END$$`
 	commitExpect(t, app, noLoss, "", fails, "P0001", `DO $$BEGIN RAISE 'nothing was read'; END$$`, "P0001")
+	// The setting may come into force only after the read.
+	s.run(`CREATE FUNCTION complain(bigint) RETURNS int LANGUAGE plpgsql SET tidemark.max_loss = 0 AS $$BEGIN RAISE 'too few'; END$$`)
+	commitExpect(t, s.Connect("postgres"), `SELECT complain(count(*)) FROM k`, "P0001")
 	s.run(`INSERT INTO tidemark.batches (u, resume_lsn, mark, mark_lsn) VALUES (2000000, '0/0', 2000000, '0/0')`)
 	commitExpect(t, app, `SET tidemark.max_loss = '1s'`, "", fails, "P0001", noLoss, "", fails, "cut off")
 }

@@ -45,7 +45,7 @@ func TestTheLastStepOfATransferNeverSaysToTryAgain(t *testing.T) {
 	finish := `COMMIT PREPARED 'tidemark:n0:a@` + clock + `'`
 	commitExpect(t, replica.Connect("app"), finish, "55000")
 	s.Exec(`SELECT tidemark.void_lease(false)`)
-	commitExpect(t, app, finish, "55000", `SELECT count(*) FROM t`, "0")
+	commitExpect(t, app, finish, "55000", commitInspect, "", `SELECT count(*) FROM t`, "0")
 	commitExpect(t, admin, `SET tidemark.internal = on`, "", finish, "")
 	commitExpect(t, app, finish, "55000", `SELECT count(*) FROM t`, "1")
 }

@@ -141,6 +141,50 @@ func TestARetryIsToldOfNoCommitThatThePartnerHasNotHeardOf(t *testing.T) {
 	}
 }
 
+// Whatever a message is, it may show a commit. A result within a transaction that has written holds only if that commits.
+func TestNoAnswerShowsACommitWhoseReplyIsHeld(t *testing.T) {
+	s, admin, _ := commitPrimary(t)
+	peer := hearingPeer(s)
+	var note hearingNote
+	for key, c := range []struct{ look, want string }{
+		{`TABLE t`, ""},
+		{`BEGIN; TABLE t`, ""},
+		{`BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ; SELECT 1 FROM t WHERE false`, ""},
+		{`COPY t TO STDOUT`, ""},
+		{`SELECT repeat('more than a buffer', 10000) FROM t`, ""},
+		{`SELECT 1 / (a - a) FROM t`, "22012"},
+		{`DO $$BEGIN PERFORM FROM t; RAISE 'paid before'; END$$`, "P0001"},
+		{`DO $$BEGIN PERFORM FROM t; PERFORM FROM paid_before; END$$`, "42P01"},
+		{`DO $$BEGIN PERFORM FROM t; RAISE NOTICE 'paid before'; END$$`, "00000"},
+		{`DO $$BEGIN DELETE FROM t WHERE false; ROLLBACK; RAISE WARNING 'paid before'; END$$`, "01000"},
+		{`BEGIN; DELETE FROM t WHERE false; DO $$BEGIN RAISE NOTICE 'paid before'; END$$`, "00000"},
+		{`CREATE TABLE t ()`, "42P07"},
+	} {
+		hearingGrant(t, admin, "p", hearingSecret)
+		app, retry := s.Connect("app"), s.Connect("postgres")
+		first := frozenSend(t, app, fmt.Sprintf(`INSERT INTO t VALUES (%d)`, key))
+		// Questions may also come before the commit.
+		for note = hearingNext(t, peer, note); commitAsk(t, admin, `SELECT count(*) FROM t`) != fmt.Sprint(key+1); note = hearingNext(t, peer, note) {
+			hearingCall(t, peer, hearingSecret, note.Question, 0)
+		}
+		commitExpect(t, s.Connect("app"), `SELECT count(*) > 0 FROM pg_stat_activity`, "t", `SET statement_timeout = 100`, "", `TABLE t`, "57014")
+
+		second := callOnWire(t, retry, simpleQuery(c.look)...)
+		frozenAwaitWait(t, admin, retry, "Extension", second.answer)
+		if second.told.Load() != 0 {
+			t.Errorf("%s: the client was told something before the partner had heard", c.look)
+		}
+		pgtest.Eventually(t, "both are answered once the partner has heard", func() bool {
+			note = hearingCall(t, peer, hearingSecret, note.Question, 0)
+			return len(first) > 0 && len(second.answer) > 0
+		})
+		hearingExpect(t, first, "")
+		if got := <-second.answer; got != c.want {
+			t.Errorf("%s: got %q, want %q", c.look, got, c.want)
+		}
+	}
+}
+
 func TestAServerThatItsPartnerKnowsToBeLateRefusesNewWrites(t *testing.T) {
 	s, admin, app := commitPrimary(t)
 	peer := hearingPeer(s)

@@ -59,7 +59,7 @@ func TestADiskThatLacksAnAcknowledgedCommitIsKnownToHoweverOftenItStarts(t *test
 		s.Boot()
 		admin := s.Connect("postgres")
 		cutShort := `SET tidemark.internal = on; SELECT tidemark.lease_facts() -> 'cut_short' ? '` + life + `'`
-		commitExpect(t, admin, `SELECT count(*) FROM t`, rows, cutShort, short)
+		commitExpect(t, admin, commitInspect, "", `SELECT count(*) FROM t`, rows, cutShort, short)
 		commitAwait(t, admin, `life = tidemark.incarnation() FROM tidemark.clock_ceiling`)
 		commitExpect(t, admin, cutShort, short, `CHECKPOINT`, "")
 		s.Crash()

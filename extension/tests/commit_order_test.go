@@ -1,6 +1,7 @@
 package extension_test
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
@@ -15,6 +16,21 @@ func TestNoReplyComesJustAfterTheGridLineBelowItsCommit(t *testing.T) {
 		if pastLine := commitNumber(t, app, commit); pastLine < 2970 {
 			t.Fatalf("a reply came %d microseconds after its grid line", pastLine)
 		}
+	}
+}
+
+func TestAReaderIsNotShownACommitWhileItsReplyIsHeldAtAGridLine(t *testing.T) {
+	s, admin, app := commitPrimary(t)
+	reader := s.Connect("app")
+	commitExpect(t, admin, `SELECT tidemark.hold_replies(0, 0, 0, 500000, false)`, "")
+	answer := commitStart(t, app, `INSERT INTO t VALUES (1); COMMIT; SELECT tidemark.last_commit_ts()`)
+	commitAwait(t, reader, `count(*) = 1 FROM t`)
+	shownAt := commitNumber(t, reader, `SELECT tidemark.clock()`)
+	committedAt, err := strconv.ParseInt(<-answer, 10, 64)
+	pgtest.Must(t, err)
+	// Less the grid's interval, and the 1% by which a clock may run slow.
+	if shownAt-committedAt < 470_000 {
+		t.Errorf("a commit was shown after %d microseconds, while other clocks may be 500000 behind", shownAt-committedAt)
 	}
 }
 

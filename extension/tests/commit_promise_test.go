@@ -17,7 +17,7 @@ func TestSetvalDoesNotPassTheFence(t *testing.T) {
 		refused = "0A000" // PostgreSQL itself no longer resets that setting
 	}
 	commitExpect(t, app, `SELECT setval('q', `+writable+`7 END)`, refused, `SELECT setval('q', scratch())`, "25006",
-		`SELECT is_called FROM q`, "f", `BEGIN; SELECT `+writable+`nextval('q') END`, refused, `ROLLBACK`, "")
+		commitInspect, "", `SELECT is_called FROM q`, "f", `BEGIN; SELECT `+writable+`nextval('q') END`, refused, `ROLLBACK`, "")
 }
 
 func TestNextvalInAStatementThatOutlivesTheSealFails(t *testing.T) {

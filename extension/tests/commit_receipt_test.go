@@ -117,7 +117,7 @@ func TestACommitsParametersOrderItAndBringAReceipt(t *testing.T) {
 	commitExpect(t, app.Conn, write, "")
 	s.Exec(`SELECT tidemark.void_lease(false)`)
 	app.end("25006", `COMMIT`, 0)
-	commitExpect(t, app.Conn, `BEGIN; SELECT count(*) FROM t`, "3")
+	commitExpect(t, app.Conn, commitInspect, "", `BEGIN; SELECT count(*) FROM t`, "3")
 	if read := app.end("", `COMMIT`, 0); read.ts != 0 || read.epoch != -1 {
 		t.Errorf("a read on a fenced server got %+v", read)
 	}

@@ -22,6 +22,9 @@ func commitReplica(t *testing.T, leader *pgtest.Server, admin *pgx.Conn) *pgtest
 	commitAwait(t, admin, `EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync')`)
 	// Commits go by what the checkpointer has heard, and it reads its configuration before it starts a checkpoint.
 	commitExpect(t, admin, `CHECKPOINT`, "")
+	// Until then no commit waited for the replica, and the keeper makes four a second. "sync" does not say that it has those.
+	flushed := commitAsk(t, admin, `SELECT pg_current_wal_flush_lsn()`)
+	commitAwait(t, admin, `EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync' AND flush_lsn >= '`+flushed+`')`)
 	return r
 }
 
@@ -60,7 +63,7 @@ func TestClockAndMarksNeverGoBackOverAPromotion(t *testing.T) {
 
 	replica.Boot()
 	admin, app = replica.Connect("postgres"), replica.Connect("app")
-	commitExpect(t, admin, `SELECT pg_promote(wait_seconds => 120)`, "t", `SELECT string_agg(a::text, ' ') FROM t`, "1",
+	commitExpect(t, admin, `SELECT pg_promote(wait_seconds => 120)`, "t", commitInspect, "", `SELECT string_agg(a::text, ' ') FROM t`, "1",
 		fmt.Sprintf(`SELECT tidemark.clock() > greatest(%s, %s, %s)`, shown, acknowledged, marked), "t")
 	commitAwait(t, admin, `resolved > 0 FROM tidemark.state()`)
 	commitExpect(t, admin, `SELECT resolved > `+marked+` FROM tidemark.state()`, "t")

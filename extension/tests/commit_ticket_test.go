@@ -1,6 +1,7 @@
 package extension_test
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"strings"
 	"testing"
@@ -35,7 +36,7 @@ func TestAConnectionHasATicketOnlyForThePartThatItLastPrepared(t *testing.T) {
 	commitExpect(t, s.Connect("app"), ask, "55000")
 	commitExpect(t, app, `BEGIN; `+ask, first, `ROLLBACK`, "",
 		commitPrepare("tidemark:n0:a"), "42710", ask, "55000", `ROLLBACK PREPARED 'tidemark:n0:a'`, "")
-	if second := commitAsk(t, app, commitPrepare("tidemark:n0:a")); second == first || !strings.HasPrefix(second, "t1:n0:1:") {
+	if second := commitAsk(t, app, commitPrepare("tidemark:n0:a")); second == first || !strings.HasPrefix(second, fmt.Sprintf("t1:n0@%.4x:1:", sha256.Sum256([]byte(commitAsk(t, s.Connect("postgres"), `SELECT deployment FROM tidemark.node`))))) {
 		t.Errorf("the ticket %q was followed by %q", first, second)
 	}
 	commitExpect(t, app, `BEGIN; SELECT 1 / 0`, "22012", `PREPARE TRANSACTION 'tidemark:n0:b'`, "25P02", `ROLLBACK`, "", ask, "55000")
@@ -92,16 +93,6 @@ func TestATicketDecidesOnlyOnceEvenAfterItsDecisionIsDropped(t *testing.T) {
 	commitExpect(t, s.Connect("app"), decide, "40001", `SELECT count(*) FROM t`, "1")
 }
 
-func TestAnUpdateKeepsTheIdentifiersThatWereDecidedOrRefused(t *testing.T) {
-	s := pgtest.Start(t)
-	offerReleasedScript(t, s)
-	admin := s.Connect("postgres")
-	commitExpect(t, admin, `SET tidemark.internal = on`, "", `DROP EXTENSION tidemark`, "", `CREATE EXTENSION tidemark VERSION '1.0'`, "",
-		`INSERT INTO tidemark.decisions VALUES ('tidemark:n0:a', 7, 5, '{app}', 7, 1, 1), ('tidemark:n0:b', NULL, NULL, NULL, NULL, NULL, NULL)`, "",
-		`ALTER EXTENSION tidemark UPDATE`, "",
-		`SELECT string_agg(d::text, ' ' ORDER BY gid) FROM tidemark.decisions d`, "(tidemark:n0:a,7,7,) (tidemark:n0:b,,,)")
-}
-
 func TestASpentTicketIsRefusedWhileFurtherDecisionsAreDropped(t *testing.T) {
 	s, admin, app := commitPrimary(t)
 	decide := fmt.Sprintf(`BEGIN; SELECT tidemark.decide('tidemark:n0:a', '%s'); COMMIT; SELECT tidemark.last_commit_ts()`,
@@ -124,4 +115,17 @@ func TestASpentTicketIsRefusedWhileFurtherDecisionsAreDropped(t *testing.T) {
 			t.Fatalf("in round %d a spent ticket gave %v", round, err)
 		}
 	}
+}
+
+// Two deployments may well name their nodes alike, and be in the same epoch. The part's agent asks only its own deployment's home,
+// and would roll back what the other one has committed.
+func TestTheHomeRefusesATicketOfAnotherDeployment(t *testing.T) {
+	_, admin, app := commitPrimary(t)
+	other := pgtest.Start(t)
+	other.Exec(`SELECT tidemark.enrol('another', 'east', 'n1', 'primary', 1, 'shard_*', '{}')`)
+	other.Exec(`SELECT tidemark.grant_lease(tidemark.begin_lease(), 1, 600000, 20000)`)
+	const gid = "tidemark:n0:a"
+	ticket := commitAsk(t, other.Connect("postgres"), commitPrepare(gid))
+	commitExpect(t, app, `BEGIN; INSERT INTO t VALUES (1); SELECT tidemark.decide('`+gid+`', '`+ticket+`'); COMMIT`, "22023", `COMMIT`, "")
+	commitExpect(t, admin, `SELECT (SELECT count(*) FROM t) + count(*) FROM tidemark.decisions`, "0")
 }

@@ -1,6 +1,7 @@
 package extension_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
@@ -29,9 +31,9 @@ func TestARaisedXidEpochSurvivesACrashAndReachesTheReplica(t *testing.T) {
 	// No checkpoint has been made since the raise.
 	s.Crash()
 	s.Boot()
-	commitExpect(t, s.Connect("postgres"), `SELECT tidemark.next_xid() >> 32`, "7", `SELECT count(*) FROM t`, "2")
+	commitExpect(t, s.Connect("postgres"), `SELECT tidemark.next_xid() >> 32`, "7", commitInspect, "", `SELECT count(*) FROM t`, "2")
 	s.Crash()
-	commitExpect(t, replica.Connect("postgres"), `SELECT pg_promote()`, "t", `SELECT tidemark.next_xid() >> 32`, "7", `SELECT count(*) FROM t`, "2")
+	commitExpect(t, replica.Connect("postgres"), `SELECT pg_promote()`, "t", `SELECT tidemark.next_xid() >> 32`, "7", commitInspect, "", `SELECT count(*) FROM t`, "2")
 }
 
 func TestNoSnapshotLivesAcrossARaiseOfTheXidEpoch(t *testing.T) {
@@ -50,7 +52,12 @@ func TestNoSnapshotLivesAcrossARaiseOfTheXidEpoch(t *testing.T) {
 	commitExpect(t, watcher, `ALTER SYSTEM SET max_standby_streaming_delay = 0`, "", `SELECT pg_reload_conf()`, "t")
 	commitExpect(t, reader, snapshot, "0")
 	commitAwait(t, admin, `tidemark.raise_xid_epoch(1) = '{}'`)
-	commitAwait(t, replica.Connect("postgres"), fmt.Sprintf(`NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid = %d)`, reader.PgConn().PID()))
+	// The reader only listens. Any query on the replica would have a snapshot of its own, and could meet the same conflict.
+	ctx, cancel := context.WithTimeout(t.Context(), pgtest.Patience)
+	defer cancel()
+	if err := reader.PgConn().WaitForNotification(ctx); database.ServerError(err).Code != "40001" || !reader.IsClosed() {
+		t.Fatalf("the reader's session was not ended: %v", err)
+	}
 }
 
 // pg_upgrade drops and restores the database that the extension's workers connect to.

@@ -57,6 +57,7 @@ func TestRowsNoReaderHoldsUpAShutdown(t *testing.T) {
 func TestRowsFlowDuringASmartShutdown(t *testing.T) {
 	t.Parallel()
 	s := rowsStartDecoding(t)
+	s.run(`RESET application_name`) // a smart shutdown ends Tidemark's own sessions
 	messages := rowsStream(t.Context(), s)
 	<-messages
 	pgtest.Must(t, s.Install.Run("pg_ctl", "stop", "-D", s.Dir, "-m", "smart", "--no-wait"))

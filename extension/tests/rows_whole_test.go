@@ -3,6 +3,7 @@ package extension_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -239,11 +240,13 @@ func TestASnapshotFromBeforeACopyIsNotTakenForAWholeOne(t *testing.T) {
 	reader.refuses("40001", wholeSums)
 }
 
-func TestAFormerPrimaryCanBeReadUntilItsRejoinUndoesRows(t *testing.T) {
+func TestAFormerPrimaryGivesStaleReadsUntilItsRejoinUndoesRows(t *testing.T) {
 	t.Parallel()
 	s, _ := wholeStart(t) // its history above the last batch stands for the lost writes that a rejoin has saved
 	reader := s.as(pgserver.Superuser)
 	s.run(`INSERT INTO tidemark.reigns (reign, base_u, todo) VALUES (2, 100, 'ask')`)
+	reader.refuses("25006", wholeSums)
+	reader.run(commitInspect)
 	reader.expect("-5/0", wholeSums)
 	s.run(`UPDATE tidemark.reigns SET todo = 'rewind'`)
 	reader.run(`BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT`)
@@ -263,6 +266,7 @@ func TestASnapshotThatWasReadWithOnThePrimaryIsNotMovedOnTheStandby(t *testing.T
 			s.run(`SELECT tidemark.undo($1, 100, 1000000)`, s.term)
 			s.run(`SELECT tidemark.take_side('primary', 2); UPDATE tidemark.pins SET follows_ledger = true;
 				CREATE SCHEMA excluded; CREATE MATERIALIZED VIEW excluded.gate AS SELECT 0 AS v`)
+			s.run(fmt.Sprintf(commitGrant, 2, 600_000))
 			s.run(`BEGIN; REFRESH MATERIALIZED VIEW excluded.gate; PREPARE TRANSACTION 'gate'`)
 			result := rowsBlocked(t, s, sql)
 			s.run(`SELECT tidemark.take_side('standby', 3)`)
@@ -302,6 +306,7 @@ func TestAStandbysSnapshotIsStillJudgedOnceItsServerIsThePrimary(t *testing.T) {
 	finish()
 	whole, querying, copying := begin(), begin(), begin()
 	s.run(`SELECT tidemark.take_side('primary', 2)`)
+	s.run(fmt.Sprintf(commitGrant, 2, 600_000))
 	whole.expect("-5/5", wholeSums)
 	whole.run(`COMMIT`)
 	importer := s.as(pgserver.Superuser)
@@ -314,6 +319,7 @@ func TestAStandbysSnapshotIsStillJudgedOnceItsServerIsThePrimary(t *testing.T) {
 	s.run(`SELECT tidemark.take_side('standby', 3)`)
 	s.run(`TRUNCATE tidemark.batches, tidemark.history, shard_1.debits; INSERT INTO shard_1.debits VALUES (1, -5)`)
 	s.run(`SELECT tidemark.take_side('primary', 4)`)
+	s.run(fmt.Sprintf(commitGrant, 4, 600_000))
 	querying.refuses("40001", wholeSums)
 	copying.refuses("40001", `COPY shard_1.debits TO STDOUT`)
 	begin().expect("-5/5", wholeSums)
@@ -325,9 +331,9 @@ func TestPlainReadsEndWithTheirLease(t *testing.T) {
 	finish()
 	s.run(`UPDATE tidemark.pins SET follows_ledger = true`)
 	lease := func(length, etcdTakes time.Duration) {
-		pgtest.Must(t, history.LeaseToReaders(t.Context(), s.rowsConn.Conn, history.AsLeader, length, func(context.Context) (fleet.Marker, error) {
+		pgtest.Must(t, history.LeaseToReaders(t.Context(), s.rowsConn.Conn, history.AsLeader, length, func(context.Context) (fleet.Timestamp, error) {
 			time.Sleep(etcdTakes)
-			return fleet.Marker{U: 200}, nil
+			return 200, nil
 		}))
 	}
 	reader := s.as(pgserver.Superuser)
@@ -335,6 +341,8 @@ func TestPlainReadsEndWithTheirLease(t *testing.T) {
 	reader.run(`BEGIN ISOLATION LEVEL REPEATABLE READ; ` + wholeSums)
 	lease(time.Second, time.Second)
 	s.as(pgserver.Superuser).refuses("40001", wholeSums)
+	reader.expect("-5/5", wholeSums) // this snapshot was taken under the lease
+	reader.run(`COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ`)
 	reader.expect("0", `SELECT v FROM tidemark.at(NULL::shard_1.debits, 101)`)
 	result := wholeRead(t, s, reader, wholeQuery(reader, wholeSums))
 	lease(history.NoLimit, 0)
@@ -352,8 +360,8 @@ func TestAFunctionInAParallelWorkerReadsNoServerThatIsBehind(t *testing.T) {
 	reader := s.as(pgserver.Superuser)
 	reader.run(`SELECT set_config(name, 'on', false) FROM pg_settings WHERE name IN ('force_parallel_mode', 'debug_parallel_query')`)
 	reader.refuses("40001", sql)
-	pgtest.Must(t, history.LeaseToReaders(t.Context(), s.rowsConn.Conn, history.AsLeader, history.NoLimit, func(context.Context) (fleet.Marker, error) {
-		return fleet.Marker{U: 200}, nil
+	pgtest.Must(t, history.LeaseToReaders(t.Context(), s.rowsConn.Conn, history.AsLeader, history.NoLimit, func(context.Context) (fleet.Timestamp, error) {
+		return 200, nil
 	}))
 	reader.expect("-5", sql)
 }

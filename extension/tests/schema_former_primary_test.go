@@ -88,17 +88,54 @@ func TestAStandbyRefusesToClusterByAnotherIndex(t *testing.T) {
 	owner.run(`CLUSTER scratch USING scratch_pkey`)
 }
 
-func TestAStandbysOtherConsumersHearOfRowsThatGoWithTheirFiles(t *testing.T) {
+// Such rows leave no record of their own, so only that of the truncation can stop a slot.
+func TestAStandbysOtherConsumersAreStoppedAtRowsThatGoWithTheirFiles(t *testing.T) {
 	w := startSchemaTwins(t)
 	w.replicates(`CREATE TABLE t (id int PRIMARY KEY, v int); CREATE TABLE u (LIKE t INCLUDING ALL)`,
 		`INSERT INTO t SELECT generate_series(1, 50000); INSERT INTO u VALUES (1, 1)`)
-	w.exec(w.applier, `SELECT pg_create_logical_replication_slot('cdc', 'test_decoding')`)
-	const heard = `SELECT string_agg(split_part(data, ':', 1) || split_part(data, ':', 2), ', ') FROM pg_logical_slot_get_changes('cdc', NULL, NULL) WHERE data LIKE 'table s.%'`
-	w.replicates(`TRUNCATE t`)
-	w.expect(w.applier, heard, "table s.t TRUNCATE")
-	rowsConn{w.applier, t}.run(`SELECT tidemark.replace_rows($1, 9, 0, ARRAY[id], ARRAY[$2::bytea]) FROM tidemark.tables WHERE relid = 's.u'::regclass`,
-		w.term, rowsDelta(rowsDelete(1, 1), rowsInsert(2, 1)))
-	w.expect(w.applier, heard, "table s.u TRUNCATE, table s.u INSERT")
+	standby := rowsConn{w.applier, t}
+	for _, empty := range []func(){
+		func() { w.replicates(`TRUNCATE t`) },
+		func() {
+			standby.run(`SELECT tidemark.replace_rows($1, 9, 0, ARRAY[id], ARRAY[$2::bytea]) FROM tidemark.tables WHERE relid = 's.u'::regclass`,
+				w.term, rowsDelta(rowsDelete(1, 1)))
+		},
+	} {
+		const read = `SELECT FROM pg_logical_slot_get_changes('cdc', NULL, NULL)`
+		standby.run(`SELECT pg_create_logical_replication_slot('cdc', 'test_decoding')`)
+		standby.run(read)
+		empty()
+		standby.refuses("55000", read)
+		standby.run(`SELECT pg_drop_replication_slot('cdc')`)
+	}
+}
+
+func TestNoOtherPluginSendsWhatAStandbyHasApplied(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "standby", "logical_decoding_work_mem = 64kB")
+	s.define(`CREATE TABLE t (id int)`)
+	const read = `SELECT FROM pg_logical_slot_get_changes('feed', NULL, NULL, 'stream-changes', 'on')`
+	for name, apply := range map[string]func(){
+		"small":    func() { s.run(`INSERT INTO t VALUES (1)`) },
+		"streamed": func() { s.run(`INSERT INTO t SELECT generate_series(1, 5000)`) },
+		"prepared": func() {
+			s.run(`BEGIN; INSERT INTO t VALUES (1); PREPARE TRANSACTION 'p'`)
+			s.run(`COMMIT PREPARED 'p'`)
+		},
+		"prepared, and read before its commit": func() {
+			s.run(`BEGIN; INSERT INTO t VALUES (1); PREPARE TRANSACTION 'p'`)
+			s.run(read)
+			s.run(`COMMIT PREPARED 'p'`)
+		},
+	} {
+		t.Log(name)
+		s.run(`SELECT pg_create_logical_replication_slot('feed', 'test_decoding', twophase => true)`)
+		s.run(`UPDATE tidemark.node SET side = side`)
+		s.run(read)
+		apply()
+		s.refuses("55000", read)
+		s.run(`SELECT pg_drop_replication_slot('feed')`)
+	}
 }
 
 func TestAStandbyRetiresThePublicationsThatItCannotKeepRight(t *testing.T) {

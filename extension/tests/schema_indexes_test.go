@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+
 	"github.com/tidemark-db/tidemark/lab/migrate"
 )
 
@@ -189,6 +191,58 @@ func TestAFencedPrimaryMakesNoIndexValid(t *testing.T) {
 	w.exec(w.admin, "SELECT tidemark.grant_lease(tidemark.begin_lease(), 1, 600000, 20000)", "SELECT tidemark.drain(1)")
 	w.exec(w.app, "REINDEX INDEX t_pkey")
 	w.fails(w.app, "REINDEX INDEX once", "25006")
+}
+
+// leaveInvalidIndexOnStandby gives the standby what a former primary has after a concurrent build has failed on it.
+func (w *schemaTwins) leaveInvalidIndexOnStandby() {
+	w.replicates("CREATE TABLE t (i int PRIMARY KEY, j int); INSERT INTO t VALUES (1, 1); ALTER TABLE t CLUSTER ON t_pkey")
+	w.exec(w.applier, "CREATE UNIQUE INDEX once ON s.t (j); CREATE INDEX plain ON s.t (j)",
+		"UPDATE pg_index SET indisvalid = false WHERE indrelid = 's.t'::regclass AND NOT indisprimary")
+}
+
+const indexesOfT = "SELECT string_agg(indexrelid::regclass::text, ' ' ORDER BY indexrelid::regclass::text) FROM pg_index WHERE indrelid = 's.t'::regclass"
+
+func TestTheStandbyMakesNoIndexValid(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.leaveInvalidIndexOnStandby()
+	job := w.standby.Connect("app")
+	for _, sql := range []string{"REINDEX TABLE t", "REINDEX INDEX once", "REINDEX SCHEMA s", "VACUUM FULL t", "CLUSTER t", "REINDEX INDEX CONCURRENTLY once"} {
+		w.fails(job, sql, "25006")
+		w.expect(w.reader, indexesOfT+" AND indisvalid", "s.t_pkey")
+	}
+	w.exec(job, "REINDEX INDEX t_pkey", "REINDEX TABLE CONCURRENTLY t", "VACUUM t")
+	w.exec(w.applier, "SELECT tidemark.finish_interrupted_changes()")
+	w.exec(job, "REINDEX TABLE t", "VACUUM FULL t")
+	w.expect(w.reader, indexesOfT, "s.t_pkey")
+}
+
+func TestARunningReindexHidesNoLeftover(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.leaveInvalidIndexOnStandby()
+	// reindexing starts a REINDEX that waits for an old snapshot, until the function that it gives is called.
+	reindexing := func() func() error {
+		report, job, ended := w.standby.Connect("app"), w.standby.Connect("app"), make(chan error, 1)
+		w.exec(report, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+		go func() {
+			_, err := job.Exec(t.Context(), "REINDEX INDEX CONCURRENTLY t_pkey")
+			ended <- err
+		}()
+		pgtest.Eventually(t, "the REINDEX waits", func() bool {
+			return w.text(w.reader, "SELECT count(*) FROM pg_stat_progress_create_index WHERE phase = 'waiting for old snapshots'") == "1"
+		})
+		return func() error { w.exec(report, "COMMIT"); return <-ended }
+	}
+	finish := reindexing()
+	w.exec(w.applier, "SELECT tidemark.finish_interrupted_changes()")
+	w.expect(w.reader, indexesOfT, "s.t_pkey")
+	_ = finish()
+
+	finish = reindexing()
+	w.exec(w.applier, "SELECT tidemark.finish_interrupted_changes()")
+	if err := finish(); err != nil {
+		t.Fatalf("a REINDEX with no leftover beside it was disturbed: %v", err)
+	}
+	w.expect(w.reader, indexesOfT+" AND indisvalid", "s.t_pkey")
 }
 
 func TestAConcurrentBuildThatAMigrationOvertakes(t *testing.T) {

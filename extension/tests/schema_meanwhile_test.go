@@ -219,3 +219,44 @@ func TestAStatementWithAnOldSnapshotMeetsAHalfDetachedPartition(t *testing.T) {
 		})
 	}
 }
+
+// Some frameworks keep a template of each shard's tables in "public", and choose the shard by search_path.
+func TestNoStatementFallsThroughToPublicWhenItsShardHasLeft(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.primary.Connect(pgserver.Superuser), `CREATE TABLE public.ledger (id int); GRANT ALL ON public.ledger TO app`)
+	w.exec(w.app, `CREATE SCHEMA shard_1; CREATE TABLE shard_1.ledger (id int); CREATE SCHEMA shard_2; CREATE TABLE elsewhere (id int)`)
+	late := w.primary.Connect("app")
+	w.exec(late, `SET search_path = shard_1, public`, `PREPARE pay AS INSERT INTO ledger VALUES (1)`, `EXECUTE pay`)
+
+	w.exec(w.app, `BEGIN; LOCK shard_1.ledger`)
+	waiting := w.startBlocked(late, `INSERT INTO ledger VALUES (2)`)
+	w.exec(w.app, `ALTER SCHEMA shard_1 RENAME TO departed`, `COMMIT`)
+	if err := <-waiting; database.ServerError(err).Code != "42P01" {
+		t.Errorf("a write that waited for the move gave %v", err)
+	}
+	for _, sql := range []string{`INSERT INTO ledger VALUES (3)`, `EXECUTE pay`, `TABLE ledger`, `COPY ledger TO STDOUT`, `TRUNCATE ledger`} {
+		if _, err := late.Exec(t.Context(), sql); database.ServerError(err).Code != "42P01" {
+			t.Errorf("%s gave %v", sql, err)
+		}
+	}
+	w.expect(w.app, `SELECT count(*) FROM public.ledger`, "0")
+
+	w.exec(late, `TABLE tidemark.shards`, `SELECT FROM pg_class`, `INSERT INTO s.elsewhere VALUES (1)`, `CREATE TEMP TABLE scratch AS SELECT 1`, `TABLE scratch`)
+	for _, path := range []string{`public, shard_1`, `shard_1, shard_2, public`, `no_such_schema, public`, `"$user", public`} {
+		w.exec(late, `SET search_path = `+path, `TABLE ledger`)
+	}
+	w.exec(late, `SET search_path = shard_1, public`)
+	w.exec(w.app, `ALTER SCHEMA departed RENAME TO shard_1`)
+	w.exec(late, `EXECUTE pay`, `TABLE public.ledger`)
+}
+
+// Workers examine the path too, and so does a function with a path of its own. Neither may take a new snapshot.
+func TestAParallelQueryRunsWithAMissingSchemaInItsPath(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.app, `CREATE TABLE ledger AS SELECT 1 AS id`,
+		`CREATE FUNCTION total() RETURNS bigint STABLE PARALLEL SAFE LANGUAGE plpgsql SET search_path = shard_1, s AS 'BEGIN RETURN count(*) FROM ledger; END'`,
+		`SELECT set_config(name, 'on', false) FROM pg_settings WHERE name IN ('force_parallel_mode', 'debug_parallel_query')`,
+		`SET search_path = no_such_schema, s`)
+	w.expect(w.app, `SELECT count(*) FROM ledger`, "1")
+	w.fails(w.app, `SELECT total() FROM ledger`, "42P01")
+}

@@ -109,5 +109,5 @@ func TestASequenceThatIsSetBackKeepsItsFormerPosition(t *testing.T) {
 	commitExpect(t, app, `SELECT setval('up', 9)`, "42501", `SELECT tidemark.setval('up', 9)`, "42501")
 
 	s.Exec(`SELECT tidemark.void_lease(false)`)
-	commitExpect(t, app, `SELECT setval('up', 9, true)`, "25006", `SELECT tidemark.setval('up', 9, true)`, "25006", `SELECT last_value FROM up`, "4")
+	commitExpect(t, app, `SELECT setval('up', 9, true)`, "25006", `SELECT tidemark.setval('up', 9, true)`, "25006", commitInspect, "", `SELECT last_value FROM up`, "4")
 }

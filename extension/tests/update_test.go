@@ -1,19 +1,15 @@
 package extension_test
 
 import (
-	"compress/gzip"
 	"context"
 	"fmt"
-	"io"
-	"os"
-	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/lab/pgserver"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
@@ -44,37 +40,8 @@ const catalogSQL = `
 	UNION ALL SELECT format('rows of %s: %s', relname, query_to_xml(format('SELECT count(*) FROM tidemark.%I', relname), false, true, ''))
 	  FROM r WHERE relkind = 'r'`
 
-// offerReleasedScript lets a server create version 1.0. Its library may lack some of that version's functions, so all are given the same.
-func offerReleasedScript(t *testing.T, s *pgtest.Server) {
-	file, err := os.Open("../update/1.0.sql.gz")
-	pgtest.Must(t, err)
-	defer file.Close()
-	unpacked, err := gzip.NewReader(file)
-	pgtest.Must(t, err)
-	script, err := io.ReadAll(unpacked)
-	pgtest.Must(t, err)
-	present, err := os.ReadFile(filepath.Join(s.Install.ExtensionDir, "tidemark--2.0.sql"))
-	pgtest.Must(t, err)
-	symbol := regexp.MustCompile(`'MODULE_PATHNAME', '\w+'`)
-	kept := symbol.FindAllString(string(present), -1)
-	text := symbol.ReplaceAllStringFunc(string(script), func(name string) string {
-		if slices.Contains(kept, name) {
-			return name
-		}
-		return kept[0]
-	})
-	pgtest.Must(t, os.WriteFile(filepath.Join(s.Install.ExtensionDir, "tidemark--1.0.sql"), []byte(text), 0o644))
-}
-
 func TestAnUpdatedCatalogEqualsAFreshOne(t *testing.T) {
-	for _, version := range []string{"1.0", "2.0"} {
-		t.Run(version, func(t *testing.T) { compareUpdatedCatalog(t, version) })
-	}
-}
-
-func compareUpdatedCatalog(t *testing.T, version string) {
 	s := pgtest.Start(t)
-	offerReleasedScript(t, s)
 	conn := s.Connect(pgserver.Superuser)
 	after := func(statements ...string) []string {
 		for _, statement := range statements {
@@ -87,7 +54,7 @@ func compareUpdatedCatalog(t *testing.T, version string) {
 		return lines
 	}
 	fresh := after(`SET tidemark.internal = on`)
-	updated := after(`DROP EXTENSION tidemark`, `CREATE EXTENSION tidemark VERSION '`+version+`'`,
+	updated := after(`DROP EXTENSION tidemark`, `CREATE EXTENSION tidemark VERSION '3.0'`,
 		// What an application has built on the documented objects must not stand in the way.
 		`CREATE VIEW public.own AS SELECT tidemark.clock(), tidemark.last_commit_ts(), tidemark.current_epoch() FROM tidemark.sync_points, tidemark.shards`,
 		`ALTER EXTENSION tidemark UPDATE`)
@@ -120,43 +87,30 @@ func TestASchemaChangeOfALaterReleaseIsNotApplied(t *testing.T) {
 	}
 }
 
-// The server has restarted with the new package, and the former release's agent is still at work.
-func TestTheLibraryDoesNoWorkOnTheFormerCatalog(t *testing.T) {
+// The server has restarted with this release's package, although its deployment has skipped the former release.
+// test/upgrade has the same with a real catalog of version 2.0.
+func TestTheLibraryDoesNoWorkOnAnEarlierCatalog(t *testing.T) {
 	s := pgtest.Start(t)
-	offerReleasedScript(t, s)
-	admin := s.Connect(pgserver.Superuser)
-	for _, statement := range []string{`SET tidemark.internal = on`, `DROP EXTENSION tidemark`, `CREATE EXTENSION tidemark VERSION '1.0'`,
-		`INSERT INTO tidemark.node VALUES (true, 'test', 'east', 'n0', 'shard_*', '{}', 'primary', 1, false)`} {
-		_, err := admin.Exec(t.Context(), statement)
-		pgtest.Must(t, err)
-	}
-	work := []string{`SELECT tidemark.grant_lease(tidemark.begin_lease(), 1, 6000, 20000)`, `SELECT tidemark.take_term()`,
-		`SELECT tidemark.hold_replies(0, 0, 0)`, `SELECT tidemark.prepared_part('tidemark:n0:1')`}
-	// The last has more arguments by now, and would crash the server.
-	for _, statement := range append(work, `SELECT tidemark.former_rows(1, 1, '{}', '{}')`) {
-		if _, err := admin.Exec(t.Context(), statement); !strings.Contains(fmt.Sprint(err), "this database has 1.0") {
-			t.Errorf("%s gave %v", statement, err)
+	s.Exec(`SELECT tidemark.enrol('test', 'east', 'n0', 'primary', 1, 'shard_*', '{}')`)
+	for _, version := range []string{"1.0", "2.0", "3.0"} {
+		s.Exec(`SET tidemark.internal = on; UPDATE pg_extension SET extversion = '` + version + `' WHERE extname = 'tidemark'`)
+		admin := s.Connect(pgserver.Superuser)
+		for _, statement := range []string{`SELECT tidemark.grant_lease(tidemark.begin_lease(), 1, 6000, 20000)`, `SELECT tidemark.take_term()`,
+			`SELECT tidemark.hold_replies(0, 0, 0)`, `SELECT tidemark.prepared_part('tidemark:n0:1')`} {
+			_, err := admin.Exec(t.Context(), `SET tidemark.internal = on; `+statement)
+			if version == "3.0" {
+				pgtest.Must(t, err)
+			} else if !strings.Contains(fmt.Sprint(err), "this database has "+version) || !strings.Contains(database.ServerError(err).Hint, "release 0.3.0") {
+				t.Errorf("%s gave %v", statement, err)
+			}
 		}
 	}
-	for _, statement := range append([]string{`ALTER EXTENSION tidemark UPDATE`}, work...) {
-		_, err := admin.Exec(t.Context(), statement)
-		pgtest.Must(t, err)
-	}
-}
-
-func TestTheUpdateRetiresAFormerPrimarysPublications(t *testing.T) {
-	t.Parallel()
-	commitExpect(t, pgtest.Start(t).Connect(pgserver.Superuser), `SET tidemark.internal = on`, "", `DROP EXTENSION tidemark`, "",
-		`CREATE EXTENSION tidemark VERSION '2.0'`, "", `SELECT tidemark.enrol('test', 'east', 'n0', 'primary', 1, 'shard_*', '{}')`, "",
-		`CREATE TABLE t (id int)`, "", `SELECT count(tidemark.track(u)) FROM tidemark.untracked() u`, "1", `CREATE PUBLICATION reports FOR TABLE t`, "",
-		fmt.Sprintf(commitGrant, 1, 600_000), "t", `SELECT tidemark.take_side('standby', 2)`, "",
-		`ALTER EXTENSION tidemark UPDATE`, "", `SELECT pubname LIKE 'retired%' FROM pg_publication`, "t")
 }
 
 // Every commit needs the keeper to write to that table, the update's own commit too.
 func TestARollingUpdateDoesNotLockOutTheKeeper(t *testing.T) {
 	admin := pgtest.Start(t).Connect(pgserver.Superuser)
-	commitExpect(t, admin, `SET tidemark.internal = on`, "", `DROP EXTENSION tidemark`, "", `CREATE EXTENSION tidemark VERSION '2.0'`, "",
+	commitExpect(t, admin, `SET tidemark.internal = on`, "", `DROP EXTENSION tidemark`, "", `CREATE EXTENSION tidemark VERSION '3.0'`, "",
 		`BEGIN`, "", `ALTER EXTENSION tidemark UPDATE`, "",
 		`SELECT count(*) FROM pg_locks WHERE relation = 'tidemark.clock_ceiling'::regclass AND pid = pg_backend_pid() AND mode <> 'AccessShareLock'`, "0")
 }

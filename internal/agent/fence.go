@@ -54,11 +54,8 @@ func (a *Agent) tendFence(ctx context.Context, conn *pgx.Conn, role fleet.Role, 
 	if err := database.RequireReplica(ctx, conn, hasReplicas); err != nil {
 		return err
 	}
-	// The last release's library would not start with that setting either.
-	if role.Upgraded() {
-		if err := database.RequireLibraryForWorkers(ctx, conn); err != nil {
-			return err
-		}
+	if err := database.RequireLibraryForWorkers(ctx, conn); err != nil {
+		return err
 	}
 	var armed, leads bool
 	err := conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tidemark.node WHERE armed), NOT pg_is_in_recovery()`).Scan(&armed, &leads)

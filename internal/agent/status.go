@@ -34,6 +34,7 @@ func (a *Agent) describe(ctx context.Context, status *wire.ProcessStatus) {
 		status.DutyFailure = probe.Failure(a.standing.get())
 		status.LeaseFailure = probe.Failure(a.renewal.get())
 	}
+	status.LastObstacle = probe.Failure(a.obstacle.get()).GetFact()
 	a.lastError.Describe(status)
 	probe.DescribeTime(a.time, status)
 	status.NodeKeys, status.UnencryptedArchive = identity.Generations(a.config), a.config.UnencryptedArchive

@@ -20,30 +20,47 @@ func (k *checker) checkCommits(ctx context.Context, c *Catalog, index *Index) er
 		return nil
 	}
 	own, err := k.followCommits(ctx, index)
-	if err != nil || own.LinkInDoubt {
+	if err != nil || own.last().LinkInDoubt {
 		return err
 	}
-	link := fleet.DigestFrom(own.Link)
-	if next, err := k.batchAt(ctx, c, last, last.Number+1); err != nil || next != nil && fleet.DigestFrom(next.Link) == link {
+	if next, err := k.batchesTo(ctx, c, last, last.Number+1); err != nil || next != nil && fleet.DigestFrom(next.last().Link) == fleet.DigestFrom(own.last().Link) {
 		return err
 	}
-	links := []checksum.Part{{Name: string(c.Node), Digest: link}}
+	chain, err := k.chainAt(index.label(), c.Node, own)
+	if err != nil {
+		return err
+	}
+	links := []checksum.NodeChain{chain}
 	for _, other := range k.Catalogs {
-		if theirs, err := k.batchAt(ctx, other, last, last.Number); err != nil {
+		theirs, err := k.batchesTo(ctx, other, last, last.Number)
+		if err != nil {
 			return err
-		} else if theirs != nil && !theirs.LinkInDoubt && other.Node != c.Node {
-			links = append(links, checksum.Part{Name: string(other.Node), Digest: fleet.DigestFrom(theirs.Link)})
+		} else if theirs == nil || theirs.last().LinkInDoubt || other.Node == c.Node {
+			continue
+		}
+		if chain, err := k.chainAt("", other.Node, theirs); err == nil { // else the check of that segment reports it
+			links = append(links, chain)
 		}
 	}
 	// If a node has not come that far, this check is made at its own end.
-	if len(links) == last.Nodes && checksum.RollUp(checksum.Chain, links) != last.Commits {
+	if fit, _ := checksum.FitChains(links, last.Commits); len(links) == last.Nodes && !fit {
 		return damaged(index.label(), "Its commits, or those of another node, are not the ones of sync point %d.", last.Number)
 	}
 	return nil
 }
 
-// followCommits gives the segment's last batch.
-func (k *checker) followCommits(ctx context.Context, index *Index) (*wire.ArchivedBatch, error) {
+// batchRun is a segment's batches, from its first to some other.
+type batchRun []*wire.ArchivedBatch
+
+func (r batchRun) last() *wire.ArchivedBatch { return r[len(r)-1] }
+
+func (k *checker) chainAt(label string, node fleet.NodeName, run batchRun) (checksum.NodeChain, error) {
+	contents, err := k.addUp(label, run)
+	return checksum.NodeChain{Node: node, Link: fleet.DigestFrom(run.last().Link), IDs: checksum.TableIDs(contents.Definitions)}, err
+}
+
+// followCommits gives the segment's batches.
+func (k *checker) followCommits(ctx context.Context, index *Index) (batchRun, error) {
 	batches, err := k.batches(ctx, index.Segment)
 	if err != nil {
 		return nil, err
@@ -74,7 +91,7 @@ func (k *checker) followCommits(ctx context.Context, index *Index) (*wire.Archiv
 			return nil, damaged(index.label(), "Its commits from %v to %v are not those of their chain.", above, through)
 		}
 	}
-	return batches[len(batches)-1], nil
+	return batches, nil
 }
 
 func (i *Index) find(u fleet.Timestamp) (int, bool) {
@@ -87,9 +104,9 @@ func (i *Index) beginsEpochAt(u fleet.Timestamp) bool {
 	return found && at+1 < len(i.Markers) && i.Markers[at].Epoch != i.Markers[at+1].Epoch
 }
 
-// batchAt gives a node's batch at a marker, according to its segment that leads into some sync point. It is nil if there is no such segment,
+// batchesTo gives a node's batches up to a marker, according to its segment that leads into some sync point. It is nil if there is no such segment,
 // or the chain may start again on the way. Damage there is for that segment's own check to report.
-func (k *checker) batchAt(ctx context.Context, c *Catalog, m fleet.Marker, into uint64) (_ *wire.ArchivedBatch, err error) {
+func (k *checker) batchesTo(ctx context.Context, c *Catalog, m fleet.Marker, into uint64) (_ batchRun, err error) {
 	defer func() {
 		if problem.Has(err, Damaged) {
 			err = nil
@@ -105,9 +122,9 @@ func (k *checker) batchAt(ctx context.Context, c *Catalog, m fleet.Marker, into 
 		}
 	}
 	batches, err := k.batches(ctx, s)
-	for _, b := range batches {
+	for i, b := range batches {
 		if b.U == int64(m.U) {
-			return b, nil
+			return batches[:i+1], nil
 		}
 	}
 	return nil, err

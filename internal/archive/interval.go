@@ -23,6 +23,9 @@ type Interval struct {
 	SchemaChanges       [][]byte         // in the order of the log
 	Contents            history.Contents // at the later sync point
 
+	// LastIDs is the checksum.TableIDs that the later marker covers. It is zero before format 4.
+	LastIDs fleet.Digest
+
 	FirstInDoubt, LastInDoubt bool // of the two links; see history.Batch
 }
 
@@ -70,12 +73,17 @@ func (v *View) Intervals(ctx context.Context, itineraries []*Itinerary, next fle
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	var digests, links []checksum.Part
+	var digests []checksum.Part
+	var chains []checksum.NodeChain
 	for _, in := range intervals {
 		digests = append(digests, checksum.Part{Name: string(in.Node), Digest: in.Contents.Digest()})
-		links = append(links, checksum.Part{Name: string(in.Node), Digest: in.LastLink})
+		chains = append(chains, checksum.NodeChain{Node: in.Node, Link: in.LastLink, IDs: checksum.TableIDs(in.Contents.Definitions)})
 	}
-	rowsFit, linksFit := checksum.RollUp(checksum.Fleet, digests) == next.Checksum, checksum.RollUp(checksum.Chain, links) == next.Commits
+	rowsFit := checksum.RollUp(checksum.Fleet, digests) == next.Checksum
+	linksFit, coversIDs := checksum.FitChains(chains, next.Commits)
+	for i := 0; coversIDs && i < len(intervals); i++ {
+		intervals[i].LastIDs = chains[i].IDs
+	}
 	if i := slices.IndexFunc(intervals, func(in *Interval) bool { return in.LastInDoubt }); rowsFit && !linksFit && i >= 0 {
 		return nil, Inexact(itineraries[0].Marker, next, Unvouched, intervals[i].Node)
 	} else if !rowsFit || !linksFit {

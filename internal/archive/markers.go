@@ -197,10 +197,10 @@ func checkClock(m fleet.Marker, t time.Time) error {
 // MaxSegmentMarkers bounds the markers in one segment.
 const MaxSegmentMarkers = 2000
 
-// Restorable gives the ranges of sync points that every node of the time can be restored to, by the objects' names.
+// restorableByNames gives the ranges of sync points that every node of the time can be restored to, by the objects' names.
 // A node counts from its first object to its last. Beyond the last of the node that is furthest behind, nothing does,
 // unless that node is no longer among the members.
-func (v *View) Restorable(members []fleet.NodeName) []Run {
+func (v *View) restorableByNames(members []fleet.NodeName) []Run {
 	var edges []Point
 	own := make([][]Run, len(v.Catalogs))
 	for i, c := range v.Catalogs {

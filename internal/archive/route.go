@@ -90,7 +90,8 @@ type Itinerary struct {
 	Marker        fleet.Marker
 	Contents      history.Contents // at the sync point
 
-	opened bool // see Opened
+	opened     bool     // see Opened
+	beforeDump [][]byte // see StartAtLastDump
 }
 
 // Follow reads a route's metadata. The markers from the base to the end of the last segment must be one chain.
@@ -106,6 +107,9 @@ func (a *Archive) Follow(ctx context.Context, route Route) (*Itinerary, error) {
 	err = a.travel(ctx, it)
 	if err == nil && len(it.Legs) > 0 {
 		it.Contents, err = a.ContentsAt(ctx, it.Legs[len(it.Legs)-1].Segment, it.Marker.U)
+	}
+	if err == nil {
+		err = it.StartAtLastDump()
 	}
 	return it, err
 }

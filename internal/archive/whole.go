@@ -5,14 +5,19 @@ import (
 	"context"
 	"slices"
 	"sort"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
 )
 
-// Whole takes out of Restorable's runs the sync points that cover more nodes than the archive has them for. The objects' names do not
-// show when a node joined or was retired, so one that left before it had archived its last sync points looks like one that left earlier.
-// Only the markers tell. This reads those at the ends of each stretch in which no node's objects begin or end.
+// Restorable gives the ranges of sync points that can be restored for every node that they cover.
 //
-// If a marker cannot be read, as when its segment has just expired, the names' word stands. "tidemark archive check" is what finds damage.
-func (v *View) Whole(ctx context.Context, runs []Run) []Run {
+// The objects' names do not show when a node joined or was retired: one whose archiver has stopped looks like one that has left. The
+// configuration does not tell either, since it may still have a retired node. Each marker counts its nodes, so this reads the markers
+// at the ends of each stretch in which no node's objects begin or end.
+//
+// If a marker cannot be read, as without its key or when its segment has just expired, the error comes with an estimate. That goes by the
+// names, and takes the configured nodes for the members.
+func (v *View) Restorable(ctx context.Context, configured []fleet.NodeName) ([]Run, error) {
 	c := census{View: v}
 	var cuts []uint64 // the first number of each stretch
 	for _, catalog := range v.Catalogs {
@@ -21,7 +26,7 @@ func (v *View) Whole(ctx context.Context, runs []Run) []Run {
 	}
 	slices.Sort(cuts)
 	whole := []Run{}
-	for _, run := range runs {
+	for _, run := range v.restorableByNames(nil) {
 		from := run.From.Number
 		joined := false
 		for _, cut := range append(slices.Clone(cuts), run.To.Number+1) {
@@ -41,9 +46,9 @@ func (v *View) Whole(ctx context.Context, runs []Run) []Run {
 		}
 	}
 	if c.failure != nil {
-		return runs
+		return v.restorableByNames(configured), c.failure
 	}
-	return whole
+	return whole, nil
 }
 
 // census counts the nodes that can be restored to a sync point.

@@ -105,7 +105,14 @@ type SchemaChange struct {
 	Schemas []string
 	// Renames says that a name in those may now mean another object.
 	Renames bool
+	// ByHand says that it ran with tidemark.internal on, and IsDump that it carries the primary's whole schema. Only a restore uses either.
+	ByHand, IsDump bool
+	// Remedies are schema changes that an operator had run by hand on the standby, before it replayed this one.
+	Remedies [][]byte
 }
+
+// OnlyForRestores reports whether the standby stores the change without running it.
+func (s SchemaChange) OnlyForRestores() bool { return s.ByHand || s.IsDump }
 
 // Generation is an id that ends without its rows being logged. Next is the id under which its table goes on, or 0.
 type Generation struct {
@@ -154,6 +161,10 @@ func ParseSchemaChange(text []byte) (SchemaChange, error) {
 		Renames   bool         `json:"renames,string"`
 
 		UnloggedDrops []UnloggedDrop `json:"unlogged_drops"`
+
+		ByHand   bool              `json:"by_hand,string"`
+		Dump     json.RawMessage   `json:"schema_dump"`
+		Remedies []json.RawMessage `json:"remedies"`
 	}
 	if err := json.Unmarshal(text, &raw); raw.Format > release.FileFormat {
 		return SchemaChange{}, problem.Newer("a schema change").WithDetail("It has format %d, and this release has %d.", raw.Format, release.FileFormat)
@@ -162,6 +173,10 @@ func ParseSchemaChange(text []byte) (SchemaChange, error) {
 	}
 	s := SchemaChange{SQL: raw.SQL, Dropped: raw.Dropped, Emptied: raw.Emptied, Discarded: raw.Discarded, Truncates: raw.Truncates}
 	s.Schemas, s.Renames = raw.Schemas, raw.Renames
+	s.ByHand, s.IsDump = raw.ByHand, raw.Dump != nil
+	for _, remedy := range raw.Remedies {
+		s.Remedies = append(s.Remedies, remedy)
+	}
 	for _, next := range raw.Then {
 		s.Then = append(s.Then, next.SQL)
 	}

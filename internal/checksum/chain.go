@@ -6,8 +6,10 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash"
+	"maps"
 	"slices"
 
+	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 )
 
@@ -17,6 +19,8 @@ import (
 var (
 	commitPrefix = []byte("tidemark commit 1\x00")
 	linkPrefix   = []byte("tidemark link 1\x00")
+	idsPrefix    = []byte("tidemark ids 1\x00")
+	partPrefix   = []byte("tidemark chain part 1\x00")
 )
 
 // CommitHash takes the records of one commit. The zero value has none.
@@ -88,4 +92,44 @@ func (c *Commits) Link(through fleet.Timestamp, chains ...*ChainEnd) {
 		}
 	}
 	c.ended = slices.Delete(c.ended, 0, n)
+}
+
+// TableIDs hashes which table has which id. Commits name tables by id, and checksums by name, so a marker must tie the two together.
+func TableIDs(definitions map[change.TableID]change.Definition) fleet.Digest {
+	text := slices.Clone(idsPrefix)
+	for _, id := range slices.Sorted(maps.Keys(definitions)) {
+		if d := definitions[id]; d.IsTable() {
+			text = append(binary.BigEndian.AppendUint64(text, uint64(id)), d.Schema+"\x00"+d.Name+"\x00"...)
+		}
+	}
+	return sha256.Sum256(text)
+}
+
+// ChainPart is what a node adds to a marker's commits: its last link, with its TableIDs. Those are zero before format 4.
+func ChainPart(link, ids fleet.Digest) fleet.Digest {
+	if ids == (fleet.Digest{}) {
+		return link
+	}
+	return sha256.Sum256(slices.Concat(partPrefix, link[:], ids[:]))
+}
+
+// NodeChain is one node's chain of commits at a sync point.
+type NodeChain struct {
+	Node      fleet.NodeName
+	Link, IDs fleet.Digest
+}
+
+// FitChains reports whether the nodes' chains give a marker's commits, and whether that marker covers their tables' ids. Nobody can pass
+// off one kind of marker for the other, since no run of commits leads to the hash of a link with ids.
+func FitChains(chains []NodeChain, commits fleet.Digest) (fit, coversIDs bool) {
+	var with, without []Part
+	for _, c := range chains {
+		with = append(with, Part{Name: string(c.Node), Digest: ChainPart(c.Link, c.IDs)})
+		without = append(without, Part{Name: string(c.Node), Digest: c.Link})
+	}
+	if RollUp(Chain, without) == commits {
+		return true, false
+	}
+	fit = RollUp(Chain, with) == commits
+	return fit, fit
 }

@@ -19,7 +19,7 @@ const (
 	Schema Level = "schema"
 	Node   Level = "node"
 	Fleet  Level = "fleet"
-	Chain  Level = "chain" // its parts are the last links of the nodes' chains of commits
+	Chain  Level = "chain" // its parts are the nodes' ChainParts
 )
 
 // Part is a named digest.

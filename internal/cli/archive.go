@@ -74,7 +74,10 @@ func archiveListCommand(o *options) *cobra.Command {
 			for _, node := range cfg.Clusters[0].Nodes {
 				members = append(members, node.Name)
 			}
-			l := archiveListing{Restorable: view.Whole(cmd.Context(), view.Restorable(members)), Horizon: view.Horizon(), Nodes: []archivedNode{}}
+			l := archiveListing{Horizon: view.Horizon(), Nodes: []archivedNode{}}
+			if l.Restorable, err = view.Restorable(cmd.Context(), members); err != nil {
+				fmt.Fprintf(cmd.ErrOrStderr(), "warning: the ranges are estimated from the objects' names, because a sync point could not be read: %v\n", err)
+			}
 			if l.Holds, err = a.Holds(cmd.Context()); err != nil {
 				return err
 			}

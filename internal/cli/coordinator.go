@@ -45,9 +45,9 @@ func (d *deployment) showCoordinator(ctx context.Context, group *errgroup.Group,
 	pages := http.NewServeMux()
 	observe := metrics.MountCoordinator(pages, d.sources(), self, service)
 	c.OnPropose = service.NoteProposal
-	c.OnPublish = func(m fleet.Marker) {
+	c.OnPublish = func(previous, m fleet.Marker) {
 		newest.Store(wire.NewMarker(m))
-		observe(m)
+		observe(previous, m)
 	}
 	group.Go(func() error { return service.Run(ctx, d.store) })
 	done := make(chan struct{})

@@ -7,12 +7,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark-db/tidemark/internal/archive"
+	"github.com/tidemark-db/tidemark/internal/archive/restore"
 	"github.com/tidemark-db/tidemark/internal/audit/proof"
 	"github.com/tidemark-db/tidemark/internal/database"
-	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/role/rejoin"
+	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -37,7 +38,8 @@ func exitCode(code problem.Code) int {
 		return 2
 	case problem.Unreachable, archive.Unavailable, archive.NotYet:
 		return 3
-	case problem.Refused, problem.Superseded, database.StaleEtcd, aborted, handoff.NeedsConsent, rejoin.Unreported, initcopy.LocalData:
+	case problem.Refused, problem.Superseded, database.StaleEtcd, aborted, handoff.NeedsConsent, rejoin.Unreported, schema.LocalData,
+		restore.SchemaDiffers:
 		return 4
 	case problem.Forbidden:
 		return 5

@@ -159,8 +159,8 @@ var consentFlags = []struct {
 	{handoff.FlagIndexes, fleet.Failover, "go ahead although the C library or ICU has changed under the standby's indexes, or rows lie in the wrong partitions"},
 	// See journal/bugs/D17g-a-failover-waits-for-another-database.md and journal/one-table-of-checks.md.
 	{handoff.FlagClosedNodes, fleet.Failover, "go ahead although a missing replica, fsync being off, or a prepared transaction of another database would keep a node closed"},
-	// It also accepts outdated indexes. See journal/bugs/N43-an-upgrade-under-the-standbys-indexes.md.
-	{handoff.FlagDifferences, fleet.Switchover, "go ahead although verify has found that schemas or roles differ"},
+	// In a switchover it also accepts outdated indexes. See journal/bugs/N43-an-upgrade-under-the-standbys-indexes.md and journal/fingerprint.md.
+	{handoff.FlagDifferences, "", "go ahead although a copy or verify has found that schemas or roles differ"},
 }
 
 func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cobra.Command {
@@ -307,12 +307,12 @@ func (o *options) driveHandoff(ctx context.Context, d *deployment, drains handof
 	case err != nil && h.Step() == fleet.Swapped:
 		return problem.New(unfinished, "could not see the %s to its end: it is %s, and waits for %s", h.Kind, h.Step(), waiting.what).
 			WithDetail("%s%s", d.lackingReplicas(ctx, h.To, v.Opened.Missing(v.Role.Nodes)),
-				obstacles(v.Opened, "Nodes that are away do their part when they return, and are fenced until then.")).
+				d.obstacles(ctx, v.Opened, "Nodes that are away do their part when they return, and are fenced until then.")).
 			WithHint(`It goes on without this command. "tidemark %s --to %s" follows it again. A node that cannot open leaves two ways out. %s`,
 				h.Kind, h.To, handoff.WaysOut(v.Role))
 	case err != nil:
 		return problem.New(unfinished, "could not see the %s to its end: it is %s, and waits for %s", h.Kind, h.Step(), waiting.what).
-			WithDetail("%s", obstacles(v.Opened, "Nodes that are away do their part when they return, and are fenced until then.")).
+			WithDetail("%s", d.obstacles(ctx, v.Opened, "Nodes that are away do their part when they return, and are fenced until then.")).
 			WithHint(`It goes on without this command. "tidemark %s --to %s" follows it again.`, h.Kind, h.To)
 	case h.Step() == fleet.Aborted && asked == fleet.Failover:
 		return problem.New(problem.Superseded, "could not fail over: an aborted switchover ended epoch %d first", h.Epoch).WithHint("Run it again.")
@@ -420,20 +420,6 @@ func (n *waitNotice) show(what string) {
 		n.said = true
 		fmt.Fprintf(n.w, "           waiting for %s\n", what)
 	}
-}
-
-// obstacles lays out why nodes are stuck.
-func obstacles(reports store.Reports, otherwise string) string {
-	var failures []error
-	for _, node := range slices.Sorted(maps.Keys(reports)) {
-		if o := reports[node].Obstacle; o != nil {
-			failures = append(failures, fmt.Errorf("%s: %s. %s %s", node, o.Fact, o.Detail, o.Hint))
-		}
-	}
-	if len(failures) == 0 {
-		return otherwise
-	}
-	return errors.Join(failures...).Error()
 }
 
 func (d *deployment) lackingReplicas(ctx context.Context, cluster fleet.ClusterName, nodes []fleet.NodeName) string {

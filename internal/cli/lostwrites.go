@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
@@ -21,7 +23,7 @@ the old primary. Once that is back, "tidemark rejoin --lost-writes" lists the sa
 
 History keeps the net change to each row in each batch, so a line with "folded" stands for all the transactions of one node
 between two sync points. If the failover took the place of one that was stuck, the transactions that were committed in between
-follow.`,
+follow, with all those of a node that was added meanwhile.`,
 		Example: "  tidemark lost-writes undone.jsonl",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -65,13 +67,22 @@ follow.`,
 				return err
 			}
 			unlisted = append(unlisted, gone...)
+			dropped, short, err := o.saveDroppedOfPrimary(ctx, d, role)
+			if err != nil {
+				return err
+			}
+			unlisted = append(unlisted, short...)
 			lines, err := o.saveLostWrites(args[0], func(w io.Writer) (int, error) {
 				lines, err := rejoin.WriteAbandoned(ctx, w, nodes, since, role.Base.U)
 				if err != nil {
 					return lines, err
 				}
 				more, err := rejoin.WriteReport(ctx, w, nodes, since, role.Reign-1)
-				return lines + more, err
+				if err != nil {
+					return lines, err
+				}
+				ofDropped, err := rejoin.WriteReport(ctx, w, dropped, role.Reign, role.Reign)
+				return lines + more + ofDropped, err
 			})
 			if err != nil {
 				return err
@@ -90,4 +101,22 @@ follow.`,
 			})
 		},
 	}
+}
+
+// saveDroppedOfPrimary stores the reports of the primary's own nodes that a failover has retired since the last sync point, such as one
+// that was added while the failover before was stuck. short names those whose report is missing or incomplete.
+func (o *options) saveDroppedOfPrimary(ctx context.Context, d *deployment, role fleet.Role) (saved []config.Node, short []fleet.NodeName, err error) {
+	dropped, err := droppedNodes(ctx, d, role, role.Primary, role.FirstWithoutPoint(), role.Reign)
+	for _, name := range dropped {
+		node, incomplete, err := saveDropped(ctx, d, role, role.Primary, name, role.Reign, false)
+		if err == nil {
+			saved = append(saved, node)
+		} else {
+			fmt.Fprintf(o.commentary(), "Could not list the commits of %s, which the failover has retired: %v\n", name, err)
+		}
+		if incomplete || err != nil {
+			short = append(short, name)
+		}
+	}
+	return saved, short, err
 }

@@ -210,7 +210,12 @@ the sync point of the last handoff, and opens without whatever its node has comm
 		}
 		var leaders []config.Server
 		for _, node := range role.Nodes {
-			if server, err := d.config.Server(now.Leader(role.Primary, node)); err == nil && disks[node] == "" {
+			name := now.Leader(role.Primary, node)
+			// etcd names no leader before a node's first admission.
+			if servers := d.config.Cluster(role.Primary).Node(node).Servers; name == "" && len(servers) == 1 {
+				name = servers[0].Name
+			}
+			if server, err := d.config.Server(name); err == nil && disks[node] == "" {
 				leaders = append(leaders, server)
 			}
 		}

@@ -95,10 +95,11 @@ func parseTime(text string) (time.Time, error) {
 
 // targetFlags say where a restore goes, and what it may use.
 type targetFlags struct {
-	into           string
-	jobs           int
-	memoryMiB      int64
-	withoutSecrets bool
+	into              string
+	jobs              int
+	memoryMiB         int64
+	withoutSecrets    bool
+	acceptDifferences bool
 }
 
 func (t *targetFlags) addFlags(cmd *cobra.Command) {
@@ -106,6 +107,7 @@ func (t *targetFlags) addFlags(cmd *cobra.Command) {
 	cmd.Flags().IntVarP(&t.jobs, "jobs", "j", 4, "connections to each node")
 	cmd.Flags().Int64Var(&t.memoryMiB, "memory", 2048, "`MiB` for rows that changed since the base snapshot; with less, the archive is read more often")
 	cmd.Flags().BoolVar(&t.withoutSecrets, "without-secrets", false, "leave the secrets out, even if tls.dir has the keys")
+	cmd.Flags().BoolVar(&t.acceptDifferences, "accept-schema-differences", false, "go on although the dump does not rebuild some object as it was")
 	_ = cmd.MarkFlagRequired("into")
 }
 
@@ -114,7 +116,7 @@ func (t *targetFlags) options(o *options) (r restore.Options, cfg *config.Config
 	if t.jobs < 1 || t.memoryMiB < 1 {
 		return r, nil, problem.New(problem.BadConfig, "cannot restore with no jobs or no memory").WithHint("Give --jobs and --memory at least 1.")
 	}
-	r = restore.Options{Jobs: t.jobs, Memory: t.memoryMiB << 20}
+	r = restore.Options{Jobs: t.jobs, Memory: t.memoryMiB << 20, AcceptDifferences: t.acceptDifferences}
 	if r.Target, err = restore.LoadTarget(t.into); err != nil {
 		return r, nil, err
 	}
@@ -251,6 +253,12 @@ func printRestored(w io.Writer, r restore.Result) {
 	fmt.Fprintf(w, "Restored %s (%s): %s\nHashed %s rows (%s) of %d tables on %d nodes; it took %v\n",
 		what, when, verdict, humanize.Comma(r.Rows), humanize.IBytes(uint64(r.Bytes)), r.Tables,
 		r.Nodes-r.NodesDoneBefore, time.Duration(r.ElapsedMS)*time.Millisecond)
+	for _, object := range r.SchemaDifferences {
+		fmt.Fprintf(w, "The %s is not as it was, and may give other answers. Create it again.\n", object)
+	}
+	if r.SchemaNotCompared != "" {
+		fmt.Fprintln(w, r.SchemaNotCompared)
+	}
 	if len(r.Fenced) > 0 {
 		fmt.Fprintf(w, "The target of %s refuses writes, since it may be a server of the deployment. Only if no other cluster can be "+
 			"the primary, turn tidemark.require_enrolment off there with ALTER SYSTEM, and reload.\n", handoff.NameNodes(r.Fenced))

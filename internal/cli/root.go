@@ -74,7 +74,7 @@ func newRoot(o *options) *cobra.Command {
 		Short:         "Provable sync points and fenced handoff between two sharded PostgreSQL clusters",
 		Long:          "Provable sync points and fenced handoff between two sharded PostgreSQL clusters.\n\n" + exitCodesHelp,
 		Example:       "  tidemark -c tidemark.yaml status",
-		Version:       release.Version(),
+		Version:       release.Version,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) (err error) {

@@ -16,7 +16,7 @@ type Config struct {
 	// Format is written by "tidemark upgrade". The programs of format 1 refuse the key, and so stop before they open anything.
 	Format int `yaml:"format,omitempty"`
 
-	// UnencryptedArchive has agents write the archive in plain text. "tidemark upgrade" sets it, so that those who read an older
+	// UnencryptedArchive has agents write the archive in plain text. An upgrade from format 1 has set it, so that those who read an older
 	// deployment's archive need no key; it gains nothing else. It is off because the bucket then shows every row. See
 	// journal/encrypting-the-archive.md.
 	UnencryptedArchive bool `yaml:"unencrypted_archive,omitempty"`

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"unicode/utf8"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -19,7 +20,7 @@ func CheckDocument(text []byte) error {
 		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
-			return err
+			return withCause(text, err)
 		}
 		if !first && document.Content[0].Tag != "!!null" {
 			return fmt.Errorf(`line %d: "---" begins a second document, which would not be read; take that line out`, document.Line)
@@ -28,6 +29,28 @@ func CheckDocument(text []byte) error {
 			return err
 		}
 	}
+}
+
+// unseenCauses are what an editor does not show, and the decoder does not name.
+var unseenCauses = []struct {
+	in    func(line []byte) bool
+	cause string
+}{
+	{func(line []byte) bool { return !utf8.Valid(line) }, "is not UTF-8; save the file as UTF-8"},
+	{regexp.MustCompile(`^[ -]*\t`).Match, "is indented with a tab; use spaces"},
+	{regexp.MustCompile(`^[^#]*\x{a0}`).Match, "has a no-break space, as a web page gives; type a plain one"},
+}
+
+// withCause adds to a decoder's error the first line that has one of unseenCauses.
+func withCause(text []byte, err error) error {
+	for i, line := range bytes.Split(text, []byte("\n")) {
+		for _, unseen := range unseenCauses {
+			if unseen.in(line) {
+				return fmt.Errorf("line %d %s (%w)", i+1, unseen.cause, err)
+			}
+		}
+	}
+	return err
 }
 
 var (

@@ -34,7 +34,7 @@ func Load(path string) (*Config, error) {
 		}
 		hint := "Compare it with tidemark.example.yaml."
 		if strings.Contains(err.Error(), "time.Duration") {
-			hint = "A time needs its unit, as in 7s, 500ms or 0s. " + hint
+			hint = "A time needs one of the units ms, s, m and h, as in 500ms or 0s. Write days in hours: 35 days are 840h. " + hint
 		}
 		return nil, problem.New(problem.BadConfig, "cannot use the configuration in %s", path).WithDetail("%v", err).WithHint("%s", hint)
 	}
@@ -58,10 +58,12 @@ func (c *Config) Reload() (*Config, error) {
 	return fresh, err
 }
 
+const defaultShards = "shard_*"
+
 // Parse is Load for text that is already in memory. Unknown keys are errors.
 func Parse(text []byte) (*Config, error) {
 	c := &Config{
-		Shards:    "shard_*",
+		Shards:    defaultShards,
 		StateDir:  "/var/lib/tidemark",
 		Interval:  20 * time.Millisecond,
 		Lease:     6 * time.Second,
@@ -81,7 +83,7 @@ func Parse(text []byte) (*Config, error) {
 	if err := decoder.Decode(c); errors.Is(err, io.EOF) {
 		return nil, errors.New("the file is empty")
 	} else if err != nil {
-		return nil, err
+		return nil, withCause(text, err)
 	}
 	c.derive()
 	return c, c.check()
@@ -148,8 +150,8 @@ func (k *checker) address(owner, address string) {
 
 func (c *Config) check() error {
 	k := checker{seen: map[string]bool{}}
-	k.require(c.Format == 0 || c.Format == release.FormerFormat || c.Format == release.Format,
-		"format must be 0, %d or %d, not %d", release.FormerFormat, release.Format, c.Format)
+	k.require(c.Format == 0 || c.Format >= release.FileFormat && c.Format <= release.Format,
+		"format must be 0, or from %d to %d, not %d", release.FileFormat, release.Format, c.Format)
 	k.name("deployment", c.Deployment)
 	k.require(c.Interval >= time.Millisecond && c.Interval <= 10*time.Second && c.Interval%time.Millisecond == 0,
 		"interval must be whole milliseconds from 1ms to 10s, not %v", c.Interval)
@@ -168,6 +170,7 @@ func (c *Config) check() error {
 	k.require(c.Hooks.Timeout > 0, "hooks.timeout must be above 0")
 	c.checkWaivers(&k)
 	c.checkFailover(&k)
+	c.checkSites(&k)
 	k.require(len(c.Etcd) > 0, "etcd lists no members")
 	for _, member := range c.Etcd {
 		k.process("etcd member", member.Name)

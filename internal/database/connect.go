@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -29,6 +31,9 @@ type Querier interface {
 // overrides every default that an operator could have changed to our harm.
 func Settings(server config.Server, purpose string) (*pgx.ConnConfig, error) {
 	settings, err := pgx.ParseConfig(server.Conninfo)
+	if err == nil {
+		err = refuseCapitals(settings.RuntimeParams)
+	}
 	if err != nil {
 		return nil, problem.New(problem.BadConfig, "cannot parse the conninfo of server %q: %w", server.Name, err).
 			WithHint("Use libpq's form, such as \"host=db1 dbname=payments user=tidemark\".")
@@ -78,6 +83,18 @@ func Settings(server config.Server, purpose string) (*pgx.ConnConfig, error) {
 		return refuseImpostor(ctx, conn)
 	}
 	return settings, nil
+}
+
+var connectionKey = regexp.MustCompile(`(?i)^(host|port|user|dbname|database|password|passfile|service|ssl\w+)$`)
+
+// refuseCapitals finds a key such as "Host". The driver takes it for a setting of the server, and connects to the default host instead.
+func refuseCapitals(unknown map[string]string) error {
+	for key := range unknown {
+		if connectionKey.MatchString(key) && key != strings.ToLower(key) {
+			return fmt.Errorf("write its key %q as %q", key, strings.ToLower(key))
+		}
+	}
+	return nil
 }
 
 // liftTransactionTimeout overrides a setting that came with PostgreSQL 17. An older server would turn away a connection that named it.

@@ -1,6 +1,7 @@
 package database_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -16,5 +17,15 @@ func TestOurConnectionsSortPastTheLimitOnTemporaryFiles(t *testing.T) {
 	pgtest.Must(t, err)
 	defer database.Close(conn)
 	_, err = conn.Exec(t.Context(), `SELECT count(*) FROM (SELECT md5(i::text) FROM generate_series(1, 50000) i ORDER BY 1) sorted`)
+	pgtest.Must(t, err)
+}
+
+func TestAKeyWithACapitalIsNotDropped(t *testing.T) {
+	for _, conninfo := range []string{"Host=db.example user=tidemark", "postgresql://db.example/payments?SSLMode=verify-full"} {
+		if _, err := database.Settings(config.Server{Conninfo: conninfo}, "apply"); err == nil || !strings.Contains(err.Error(), "write its key") {
+			t.Errorf("%s gives %v", conninfo, err)
+		}
+	}
+	_, err := database.Settings(config.Server{Conninfo: "host=db.example TimeZone=UTC"}, "apply")
 	pgtest.Must(t, err)
 }

@@ -27,8 +27,8 @@ const operatorsGrants = `
 	SELECT format('GRANT %s %s TO %s %s', privilege_type, target, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END,
 	              CASE WHEN is_grantable THEN 'WITH GRANT OPTION' END), id
 	FROM (SELECT oid, tableoid, oid, 0, 'ON SCHEMA tidemark', nspowner, nspacl FROM pg_namespace
-	      UNION ALL SELECT pronamespace, tableoid, oid, 0, 'ON ROUTINE ' || oid::regprocedure, proowner, proacl FROM pg_proc
-	      UNION ALL SELECT relnamespace, tableoid, oid, 0, 'ON TABLE ' || oid::regclass, relowner, relacl FROM pg_class
+	      UNION ALL SELECT pronamespace, tableoid, oid, 0, 'ON ROUTINE ' || oid::regprocedure::text, proowner, proacl FROM pg_proc
+	      UNION ALL SELECT relnamespace, tableoid, oid, 0, 'ON TABLE ' || oid::regclass::text, relowner, relacl FROM pg_class
 	      UNION ALL SELECT relnamespace, c.tableoid, oid, attnum, format('(%I) ON TABLE %s', attname, oid::regclass), relowner, attacl
 	                FROM pg_class c JOIN pg_attribute ON attrelid = oid AND NOT attisdropped
 	) o (schema, class, id, part, target, owner, acl), aclexplode(acl) given

@@ -14,7 +14,7 @@ import (
 // A server's fence is the row in tidemark.node. Four settings keep it closed where that row cannot:
 //
 //   - tidemark.require_enrolment, which is on by default, refuses writes on a server that has lost the row. Whoever installs the
-//     library turns it off with ALTER SYSTEM, so that installing stops no writes. That is the waiver, and it is lost with its disk.
+//     library turns it off with ALTER SYSTEM, so that installing stops no writes. That is the waiver, and it ends at a reboot.
 //   - tidemark.require_replica refuses writes that no synchronous replica would confirm.
 //   - The database's session_preload_libraries refuses writes on a server that has started without the library.
 //   - wal_consistency_checking keeps a server from starting without the library, if background workers could then write.
@@ -79,7 +79,8 @@ func Waived(ctx context.Context, q Querier) (waived bool, err error) {
 	return waived, err
 }
 
-// Waive lets a server take writes without an enrolment, and returns once the fence goes by that.
+// Waive lets a server take writes without an enrolment, and returns once the fence goes by that. Unlike a waiver by hand, one that
+// is given on a connection of ours outlasts a reboot.
 func Waive(ctx context.Context, conn *pgx.Conn) error {
 	if err := alterSystem(ctx, conn, "tidemark.require_enrolment", false); err != nil {
 		return err
@@ -108,7 +109,10 @@ func Waive(ctx context.Context, conn *pgx.Conn) error {
 // refusing them: it may be one of a deposed primary's.
 func MakeOrdinary(ctx context.Context, conn *pgx.Conn) error {
 	var unasked bool
-	err := conn.QueryRow(ctx, `SELECT source = 'default' FROM pg_settings WHERE name = 'tidemark.require_enrolment'`).Scan(&unasked)
+	// A waiver that was given by hand would end at the next reboot.
+	err := conn.QueryRow(ctx, `
+		SELECT source = 'default' OR coalesce(sourcefile LIKE '%/postgresql.auto.conf', false) AND NOT tidemark.enrolment_required()
+		FROM pg_settings WHERE name = 'tidemark.require_enrolment'`).Scan(&unasked)
 	if err != nil || !unasked {
 		return err
 	}

@@ -11,14 +11,13 @@ import (
 	"github.com/tidemark-db/tidemark/internal/release"
 )
 
-// The extension's version in this release, in the one before, and in format 1.
+// The extension's version in this release, and in the one before.
 const (
-	ExtensionVersion       = "3.0"
-	FormerExtensionVersion = "2.0"
-	FirstExtensionVersion  = "1.0"
+	ExtensionVersion       = "4.0"
+	FormerExtensionVersion = "3.0"
 )
 
-var catalogFormats = map[string]int{ExtensionVersion: release.Format, FormerExtensionVersion: release.FormerFormat, FirstExtensionVersion: 1}
+var catalogFormats = map[string]int{ExtensionVersion: release.Format, FormerExtensionVersion: release.FormerFormat, "2.0": 2, "1.0": 1}
 
 // Formats says how a server stores things.
 type Formats struct {
@@ -66,11 +65,12 @@ func (f Formats) CheckSince(server config.Server, format int) error {
 	if err := f.CheckKnown(server); err != nil {
 		return err
 	}
-	switch older := problem.Older(nameServer(server)); {
-	case f.Library != 0 && f.Library < max(format, catalogFormats[f.Catalog]):
-		return older.WithDetail("It still has that release's library loaded. Install the new extension, and restart PostgreSQL.")
-	case f.Catalog != "" && catalogFormats[f.Catalog] < format:
-		return older.WithDetail("Its extension has version %s, and this release has %s.", f.Catalog, ExtensionVersion)
+	switch catalog := catalogFormats[f.Catalog]; {
+	case f.Library != 0 && f.Library < max(format, catalog):
+		return problem.Older(nameServer(server), cmp.Or(catalog, release.Format)).
+			WithDetail("It still has that release's library loaded. Install the new extension, and restart PostgreSQL.")
+	case f.Catalog != "" && catalog < format:
+		return problem.Older(nameServer(server), catalog).WithDetail("Its extension has version %s, and this release has %s.", f.Catalog, ExtensionVersion)
 	}
 	return nil
 }

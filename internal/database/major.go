@@ -11,10 +11,10 @@ import (
 const MajorSQL = `current_setting('server_version_num')::int / 10000`
 
 // RequireMajor refuses a server that is about to follow a twin of another major version. The standby repeats a schema change by its text,
-// and the same text can leave other rights or constraints in another version. A twin of format 2 does not tell its version, and gives 0.
+// and the same text can leave other rights or constraints in another version.
 func RequireMajor(ctx context.Context, q Querier, server fleet.ServerName, twin int32) error {
 	var own int32
-	if err := q.QueryRow(ctx, `SELECT `+MajorSQL).Scan(&own); err != nil || twin == 0 || own == twin {
+	if err := q.QueryRow(ctx, `SELECT `+MajorSQL).Scan(&own); err != nil || own == twin {
 		return err
 	}
 	return problem.New(problem.Refused, "cannot fill server %q: it runs PostgreSQL %d, and its twin runs %d", server, own, twin).

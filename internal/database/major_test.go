@@ -11,7 +11,7 @@ import (
 
 func TestATwinOfAnotherMajorVersionIsRefused(t *testing.T) {
 	conn, own := pgtest.Start(t).Connect(pgserver.Superuser), int32(pgtest.Major(t))
-	for twin, refused := range map[int32]bool{own: false, 0: false, own + 1: true, own - 1: true} {
+	for twin, refused := range map[int32]bool{own: false, 0: true, own + 1: true, own - 1: true} {
 		if err := database.RequireMajor(t.Context(), conn, "s", twin); problem.Has(err, problem.Refused) != refused {
 			t.Errorf("with a twin on %d it gave %v", twin, err)
 		}

@@ -17,10 +17,11 @@ type Shortfall struct {
 
 // safeguards is what a server says of them.
 type safeguards struct {
-	NarrowLogins bool              `json:"narrow_logins"`
-	Replica      bool              `json:"replica"`
-	Database     string            `json:"database"`
-	Settings     map[string]string `json:"settings"`
+	NarrowLogins   bool              `json:"narrow_logins"`
+	PagesUnchecked bool              `json:"pages_unchecked"`
+	Replica        bool              `json:"replica"`
+	Database       string            `json:"database"`
+	Settings       map[string]string `json:"settings"`
 	// Lines are in the order in which the server reads them. What its command line sets comes last, with no file.
 	Lines []fileSetting `json:"lines"`
 }
@@ -35,6 +36,7 @@ WITH fence (name) AS (VALUES ('shared_preload_libraries'), ('tidemark.database')
 SELECT json_build_object(
     'narrow_logins', (SELECT count(*) = 2 FROM pg_roles WHERE rolname IN ('tidemark_peer', 'tidemark_lease') AND rolcanlogin AND NOT rolsuper
                          AND has_database_privilege(oid, current_database(), 'CONNECT')),
+    'pages_unchecked', NOT ` + pagesCheckedSQL + `,
     'replica', pg_is_in_recovery(),
     'database', current_database(),
     'settings', (SELECT json_object_agg(name, setting) FROM pg_settings
@@ -46,12 +48,19 @@ SELECT json_build_object(
         SELECT name, setting, '', NULL FROM pg_settings JOIN fence USING (name) WHERE source = 'command line') lines))`
 
 // Shortfalls lists the safeguards that a server lacks, whether or not the configuration waives them. It needs a superuser.
-func Shortfalls(ctx context.Context, q Querier, node config.Node) ([]Shortfall, error) {
+func Shortfalls(ctx context.Context, q Querier, server config.Server, node config.Node) ([]Shortfall, error) {
 	var s safeguards
 	if err := q.QueryRow(ctx, safeguardsSQL).Scan(&s); err != nil {
 		return nil, err
 	}
-	return s.shortfalls(len(node.Servers) > 1), nil
+	found := s.shortfalls(len(node.Servers) > 1)
+	unverified, err := trustsAnybody(server.Conninfo)
+	if unverified {
+		found = append(found, Shortfall{Waiver: config.VerifiedServers,
+			Fact: "the conninfo does not verify the server's certificate, so whoever answers at its address gets a superuser's login and the rows",
+			Fix:  "Turn on ssl in PostgreSQL, and add sslmode=verify-full and sslrootcert to the conninfo."})
+	}
+	return found, err
 }
 
 func (s safeguards) shortfalls(hasReplicas bool) (found []Shortfall) {
@@ -96,6 +105,9 @@ func (s safeguards) shortfalls(hasReplicas bool) (found []Shortfall) {
 	} else if lost := s.lostWithout(s.isInDataDirectory); lost != "" {
 		found = append(found, Shortfall{Waiver: config.OutsideSettings, Fix: move,
 			Fact: lost + " is set only in the data directory, so with an empty disk this server would take writes"})
+	}
+	if s.PagesUnchecked {
+		found = append(found, uncheckedPages)
 	}
 	return found
 }

@@ -62,6 +62,26 @@ func SlotGap(ctx context.Context, q Querier, above fleet.Timestamp) (gap bool, e
 	return gap, err
 }
 
+// NoteSlotAtEnrolment records where the slot of a new primary stands. A repeat changes nothing.
+func NoteSlotAtEnrolment(ctx context.Context, q Querier) error {
+	if updated, err := Updated(ctx, q); err != nil || !updated {
+		return err
+	}
+	_, err := q.Exec(ctx, `
+		UPDATE tidemark.slot_gap SET enrolled_at = confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = $1 AND enrolled_at IS NULL`, SlotName)
+	return err
+}
+
+// SlotLeftEnrolment reports whether a primary's slot is known to have been made anew or moved since the server was enrolled.
+func SlotLeftEnrolment(ctx context.Context, q Querier) (left bool, err error) {
+	// The row is read as JSON, since the former release's catalog lacks the column.
+	err = q.QueryRow(ctx, `
+		SELECT made > 1 OR through IS NULL
+		    OR EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1 AND confirmed_flush_lsn > (to_jsonb(g) ->> 'enrolled_at')::pg_lsn)
+		FROM tidemark.slot_gap g`, SlotName).Scan(&left)
+	return left, err
+}
+
 // DropSlot drops the slot, if there is one.
 func DropSlot(ctx context.Context, q Querier) error {
 	if err := FreeSlot(ctx, q); err != nil {

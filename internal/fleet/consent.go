@@ -17,6 +17,6 @@ type Consent struct {
 	AcceptShortGaps bool `json:"accept_short_gaps,omitempty"`
 	// AcceptClosedNodes is to nodes that stay closed until an operator has ended a prepared transaction, or started a replica.
 	AcceptClosedNodes bool `json:"accept_closed_nodes,omitempty"`
-	// AcceptDifferences is to schemas or roles that differ, and to outdated indexes. It counts only for a switchover.
+	// AcceptDifferences is to schemas or roles that differ, and in a switchover also to outdated indexes.
 	AcceptDifferences bool `json:"accept_schema_differences,omitempty"`
 }

@@ -53,7 +53,7 @@ func (r Role) Unsampled() int {
 // ReversalsAfter gives Reversals for the reign that follows this one by a course, from a head of the ledger.
 func (r Role) ReversalsAfter(head Marker, course Course) int {
 	switch {
-	case !r.Upgraded() || head.Epoch >= r.Reign:
+	case head.Epoch >= r.Reign:
 		return 0
 	case course == Again:
 		return r.Unsampled()

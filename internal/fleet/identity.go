@@ -40,6 +40,9 @@ type RoleVersion struct {
 // afterRemoval puts the emptied record after every other of its epoch.
 const afterRemoval = math.MaxInt32
 
+// lastUncountedFormat is the last that added nothing to Changes. Each later one adds one more, and servers have stored the sums.
+const lastUncountedFormat = 2
+
 // Removed reports whether "tidemark remove" has emptied the record of its members. The primary may have no fence from then on.
 func (r Role) Removed() bool { return r.Epoch != 0 && len(r.Nodes) == 0 }
 
@@ -48,8 +51,8 @@ func (r Role) Version() RoleVersion {
 	v := RoleVersion{Identity: r.Identity.ID, Since: r.Identity.Since, Epoch: r.Epoch, Reign: r.Reign, Changes: len(r.Nodes) + 2*len(r.Retired) + r.PauseChanges}
 	if r.Removed() {
 		v.Changes = afterRemoval
-	} else if r.Upgraded() {
-		v.Changes++
+	} else {
+		v.Changes += max(r.Format-lastUncountedFormat, 0)
 	}
 	return v
 }

@@ -107,7 +107,7 @@ type Role struct {
 	LostWatermark Timestamp `json:"lost_watermark,omitempty"`
 	// RebuiltAt is when the last rebuild wrote the records. The etcd that took them was running by then.
 	RebuiltAt Timestamp `json:"rebuilt_at,omitempty"`
-	// Format is the deployment's, from format 3 on. A record of an earlier one has 0.
+	// Format is the deployment's: release.Format, or release.FormerFormat until "tidemark upgrade" has run.
 	Format int `json:"format,omitempty"`
 
 	// Revision is etcd's revision of this value. It is not stored.
@@ -140,11 +140,8 @@ func (r Role) Covering() []NodeName {
 	return slices.DeleteFunc(slices.Clone(r.Nodes), func(n NodeName) bool { return slices.Contains(r.Aim.Without, n) })
 }
 
-// NoteJoining gives the record with the clocks of nodes that it adds, if its format has a place for those.
+// NoteJoining gives the record with the clocks of nodes that it adds.
 func (r Role) NoteJoining(nodes []NodeName, clocks []Timestamp) Role {
-	if !r.Upgraded() {
-		return r
-	}
 	at := map[NodeName]Timestamp{}
 	maps.Copy(at, r.AddedAt)
 	for i, node := range nodes {

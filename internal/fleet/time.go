@@ -63,7 +63,8 @@ type Mark struct {
 // Position says how to read a node's log from just after U.
 //
 // Every commit above U lies at or after Resume. So does Anchor, the mark that closed U. A reader that does not meet the
-// anchor is reading some other history. Anchor is zero at the start of a reign and of a copy.
+// anchor is reading some other history. Anchor is zero at the start of a reign and of a copy. Nothing then says which
+// log Resume belongs to, so the primary skips no commit on its account.
 type Position struct {
 	U      Timestamp
 	Resume LSN

@@ -5,6 +5,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark-db/tidemark/internal/checksum"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
@@ -19,6 +20,8 @@ type Batch struct {
 	// Link ends the chain of the node's commits through U. HasCommits says that tidemark.commits has all that the batch did.
 	Link       fleet.Digest
 	HasCommits bool
+	// IDs is checksum.TableIDs from format 4 on. It is stored only as part of ChainPart, and is not read back.
+	IDs fleet.Digest
 	// A copy starts the node's chain anew, and a salvage that passes that time cannot know it. So a batch that is sealed again has
 	// LinkInDoubt, unless its link has been found in the marker. If such a link does not fit, that is no sign of forgery.
 	LinkInDoubt bool
@@ -28,10 +31,32 @@ type Batch struct {
 
 // Queue adds the statement that stores the batch.
 func (b Batch) Queue(statements *pgx.Batch) {
-	statements.Queue(`
-		INSERT INTO tidemark.batches (u, resume_lsn, mark, mark_lsn, digest, is_full, summary, link, has_commits, link_in_doubt)
-		VALUES ($1, pg_lsn($2::bigint), $3, pg_lsn($4::bigint), $5, $6, $7, $8, $9, $10)`,
-		int64(b.U), int64(b.Resume), int64(b.Anchor.Resolved), int64(b.Anchor.LSN), b.Digest[:], b.Full, b.Summary, b.Link[:], b.HasCommits, b.LinkInDoubt)
+	columns := `u, resume_lsn, mark, mark_lsn, digest, is_full, summary, link, has_commits, link_in_doubt`
+	values := `$1, pg_lsn($2::bigint), $3, pg_lsn($4::bigint), $5, $6, $7, $8, $9, $10`
+	args := []any{int64(b.U), int64(b.Resume), int64(b.Anchor.Resolved), int64(b.Anchor.LSN), b.Digest[:], b.Full, b.Summary, b.Link[:], b.HasCommits, b.LinkInDoubt}
+	if part := b.ChainPart(); part != b.Link {
+		columns, values, args = columns+`, chain_part`, values+`, $11`, append(args, part[:])
+	}
+	statements.Queue(`INSERT INTO tidemark.batches (`+columns+`) VALUES (`+values+`)`, args...)
+}
+
+// ChainPart is the node's part of the commits of a marker at this batch.
+func (b Batch) ChainPart() fleet.Digest { return checksum.ChainPart(b.Link, b.IDs) }
+
+// ChainParts gives those of the newest batches that differ from their links, by U.
+func ChainParts(ctx context.Context, q database.Querier, limit int) (map[fleet.Timestamp]fleet.Digest, error) {
+	parts := map[fleet.Timestamp]fleet.Digest{}
+	if updated, err := database.Updated(ctx, q); err != nil || !updated {
+		return parts, err
+	}
+	var u fleet.Timestamp
+	var part []byte
+	rows, _ := q.Query(ctx, `SELECT * FROM (SELECT u, chain_part FROM tidemark.batches ORDER BY u DESC LIMIT $1) b WHERE chain_part IS NOT NULL`, limit)
+	_, err := pgx.ForEachRow(rows, []any{&u, &part}, func() error {
+		parts[u] = fleet.DigestFrom(part)
+		return nil
+	})
+	return parts, err
 }
 
 // readBatches gives the batches that a tail of SQL selects.

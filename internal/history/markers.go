@@ -49,14 +49,8 @@ func NewestGap(ctx context.Context, q database.Querier) (from, below uint64, err
 
 // Markers reads up to limit of the node's markers, from number from on. It needs only database.PeerLogin.
 func Markers(ctx context.Context, q database.Querier, from uint64, limit int) ([]fleet.Marker, error) {
-	departs := "false"
-	if updated, err := database.Updated(ctx, q); err != nil {
-		return nil, err
-	} else if updated {
-		departs = "departs IS TRUE"
-	}
 	rows, _ := q.Query(ctx, `
-		SELECT number, epoch, u, d, time, nodes, checksum, previous, coalesce(back_to, 0), skipped, commits, coalesce(lost_until, 0), `+departs+`
+		SELECT number, epoch, u, d, time, nodes, checksum, previous, coalesce(back_to, 0), skipped, commits, coalesce(lost_until, 0), departs IS TRUE
 		FROM tidemark.peer_markers($1, $2)`, int64(from), limit)
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (m fleet.Marker, err error) {
 		var checksum, previous, commits []byte

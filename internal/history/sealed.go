@@ -114,6 +114,8 @@ func StandsFor(replayed, committed []byte) bool {
 		return false
 	}
 	delete(got, "sealed")
+	delete(got, "remedies")
+	delete(got, "passed_over")
 	delete(got, "format")
 	delete(want, "format")
 	if got["replaces"] == nil {

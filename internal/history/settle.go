@@ -102,3 +102,13 @@ func finishHeld(ctx context.Context, conn *pgx.Conn, u fleet.Timestamp) error {
 	}
 	return nil
 }
+
+// Hold runs a transaction that holds the term.
+func (t Term) Hold(ctx context.Context, conn *pgx.Conn, work func(pgx.Tx) error) error {
+	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+		if err := tx.SendBatch(ctx, t.Statements()).Close(); err != nil {
+			return err
+		}
+		return work(tx)
+	})
+}

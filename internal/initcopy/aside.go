@@ -121,7 +121,7 @@ func chooseAside(ctx context.Context, q database.Querier, frequent []int64, earl
 		locked AS (
 			SELECT relid::regclass FROM chosen UNION SELECT a.relid FROM chosen, pg_partition_ancestors(chosen.relid) a)
 		SELECT ARRAY(SELECT id FROM chosen),
-		       ARRAY(SELECT 'ONLY ' || relid FROM locked ORDER BY (SELECT count(*) FROM pg_partition_ancestors(locked.relid)), relid)`,
+		       ARRAY(SELECT 'ONLY ' || relid::text FROM locked ORDER BY (SELECT count(*) FROM pg_partition_ancestors(locked.relid)), relid)`,
 		ids, files, frequent, int64(suspectBytes)).Scan(&tables, &names)
 	return tables, `LOCK TABLE ` + strings.Join(names, ", ") + ` IN ACCESS SHARE MODE`, err
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/redact"
 	"github.com/tidemark-db/tidemark/lab/pgserver"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
@@ -77,6 +78,8 @@ func TestACopyTakesRowsThatConflictOnlyUnderTheOwnersSettings(t *testing.T) {
 			w.primary.Exec(`SET tidemark.internal = on; SET TimeZone = 'Asia/Tokyo'; SET search_path = public;` + index)
 			if err := w.run(1 << 30); !problem.Has(err, initcopy.RowRefused) {
 				t.Fatalf("the first attempt should have named the conflict, and gave %v", err)
+			} else if shown := redact.Text(err.Error()); strings.Contains(shown, "2027-01") || !strings.Contains(shown, "public.days") || !strings.Contains(err.Error(), "2027-01") {
+				t.Errorf("only an operator may see the key, who gets %q, while a viewer gets %q", err, shown)
 			}
 			w.finish()
 			const held = `(SELECT count(*) FROM public.days), (SELECT count(*) FROM pg_index WHERE indrelid = 'public.days'::regclass AND indisvalid)`

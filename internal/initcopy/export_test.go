@@ -15,8 +15,5 @@ func OpenPlan(ctx context.Context, client wire.SeedClient) (*wire.CopyPlan, erro
 	return (&copier{client: client}).open(ctx, "")
 }
 
-// SplitScript is for a server with no semicolon in its names.
-func SplitScript(script string) ([]*wire.CopyStep, error) { return splitSteps(script, oddNames{}) }
-
 // Shields reports whether the next snapshot will keep migrations waiting.
 func (s *Service) Shields() bool { return s.spoiled.Load() >= spoilsBeforeShield }

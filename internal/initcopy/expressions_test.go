@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tidemark-db/tidemark/internal/initcopy"
+	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/lab/pgserver"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
@@ -36,10 +36,10 @@ func TestADumpIsCanonicallyEqualToItsOwnRestore(t *testing.T) {
 	psql.Stdin = strings.NewReader(dump(w.primary))
 	pgtest.Must(t, psql.Run())
 
-	original, err := initcopy.SplitScript(dump(w.primary))
+	original, err := schema.SplitScript(dump(w.primary))
 	pgtest.Must(t, err)
 	for name, server := range map[string]*pgtest.Server{"pg_restore": restored, "the copy": w.standby} {
-		steps, err := initcopy.SplitScript(dump(server))
+		steps, err := schema.SplitScript(dump(server))
 		pgtest.Must(t, err)
 		if len(steps) != len(original) {
 			t.Fatalf("%s gave %d steps, and not %d", name, len(steps), len(original))
@@ -49,7 +49,7 @@ func TestADumpIsCanonicallyEqualToItsOwnRestore(t *testing.T) {
 			if step.Sql != original[i].Sql {
 				reprinted++
 			}
-			if got, want := initcopy.Canonical(step.Sql), initcopy.Canonical(original[i].Sql); got != want {
+			if got, want := schema.Canonical(step.Sql), schema.Canonical(original[i].Sql); got != want {
 				t.Errorf("%s gave\n%s\nand not\n%s", name, got, want)
 			}
 		}
@@ -57,28 +57,6 @@ func TestADumpIsCanonicallyEqualToItsOwnRestore(t *testing.T) {
 			t.Errorf("only %d statements changed their form, so this test shows little", reprinted)
 		}
 	}
-}
-
-func TestCanonicalKeepsWhatMatters(t *testing.T) {
-	t.Parallel()
-	for a, b := range map[string]string{
-		`CHECK (((a OR b) AND c))`:                          `CHECK ((a OR b AND c))`,
-		`CHECK (((a AND b) OR c))`:                          `CHECK ((a AND (b OR c)))`,
-		`CHECK ((x = ANY ((ARRAY['a'::varchar])::text[])))`: `CHECK ((x = ANY (ARRAY[('b'::varchar)::text])))`,
-		`SELECT 'x'::text AS label`:                         `SELECT 'x'::text AS name`,
-		`DEFAULT 'a  b'`:                                    `DEFAULT 'a b'`,
-		`ROW(1, NULL::integer IS NULL)`:                     `ROW(1, NULL)`,
-		`AS $$ a  b $$`:                                     `AS $$ a b $$`,
-	} {
-		if initcopy.Canonical(a) == initcopy.Canonical(b) {
-			t.Errorf("%s passes for %s", a, b)
-		}
-	}
-}
-
-func FuzzCanonical(f *testing.F) {
-	f.Add(`CHECK (((a AND b) AND (x = ANY ((ARRAY['a'::character varying])::text[])))) AS text`)
-	f.Fuzz(func(_ *testing.T, sql string) { initcopy.Canonical(sql) })
 }
 
 func TestACopyTakesAFunctionInSQLThatFailsOnEmptyTables(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/internal/wire"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
@@ -69,7 +70,7 @@ func TestACopyThatStartsAgainDropsOnlyItsOwnTables(t *testing.T) {
 		// A copy that only goes on drops nothing, so it has nothing to ask.
 		stop()
 		w.onStandby(makePrecious)
-		w.finish()
+		w.finishNaming("table public.precious")
 		w.onStandby(`DROP TABLE public.precious`)
 	}
 	w.mustBeEqual()
@@ -107,9 +108,9 @@ func TestARefillDropsOnlyTablesThatTidemarkMade(t *testing.T) {
 	w := startTwins(t, tablesOfEachKind)
 	west := w.server("west", w.standby)
 	// It has no definitions, so its tables stay without identities, as those of a refill that is interrupted do.
-	schema, err := initcopy.Describe(ctx, w.server("east", w.primary))
+	dump, err := schema.Describe(ctx, w.server("east", w.primary))
 	pgtest.Must(t, err)
-	worker, err := initcopy.ConnectWorker(ctx, west, "restore")
+	worker, err := schema.ConnectWorker(ctx, west, "restore")
 	pgtest.Must(t, err)
 	defer database.Close(worker)
 
@@ -117,16 +118,16 @@ func TestARefillDropsOnlyTablesThatTidemarkMade(t *testing.T) {
 	conn, term := w.takeTerm()
 	env := initcopy.Env{Server: west, Conn: conn, Term: term, Log: slog.New(slog.DiscardHandler)}
 	for range 2 {
-		pgtest.Must(t, initcopy.MayRefill(ctx, conn, west))
+		pgtest.Must(t, schema.MayRefill(ctx, conn, west))
 		w.onStandby(makePrecious)
-		w.mustSpare("public.precious", "after an unfinished attempt", initcopy.MayRefill(ctx, conn, west))
+		w.mustSpare("public.precious", "after an unfinished attempt", schema.MayRefill(ctx, conn, west))
 
 		pgtest.Must(t, initcopy.Reset(ctx, conn, term))
 		w.onStandby(makePrecious)
-		w.mustSpare("public.precious", "with the books given up", initcopy.MayRefill(ctx, conn, west))
+		w.mustSpare("public.precious", "with the books given up", schema.MayRefill(ctx, conn, west))
 		w.onStandby(makePrecious)
-		w.mustSpare("public.precious", "in a refill that goes on", initcopy.Install(ctx, env, []*pgx.Conn{worker}, schema))
-		pgtest.Must(t, initcopy.Install(ctx, env, []*pgx.Conn{worker}, schema))
+		w.mustSpare("public.precious", "in a refill that goes on", initcopy.Install(ctx, env, []*pgx.Conn{worker}, dump))
+		pgtest.Must(t, initcopy.Install(ctx, env, []*pgx.Conn{worker}, dump))
 	}
 }
 
@@ -137,8 +138,8 @@ func TestATableThatPgRepackIsFillingStopsNoCopyOrRefill(t *testing.T) {
 	w := startTwins(t, tablesOfEachKind, `CREATE EXTENSION pg_repack`)
 	w.finish()
 	w.onStandby(`CREATE TABLE repack.table_16400 (n int); CREATE TABLE repack.table_precious AS SELECT 1 n`)
-	w.mustSpare("repack.table_precious", "beside a table of pg_repack's", initcopy.MayRefill(t.Context(), w.admin, w.server("west", w.standby)))
-	pgtest.Must(t, initcopy.MayRefill(t.Context(), w.admin, w.server("west", w.standby)))
+	w.mustSpare("repack.table_precious", "beside a table of pg_repack's", schema.MayRefill(t.Context(), w.admin, w.server("west", w.standby)))
+	pgtest.Must(t, schema.MayRefill(t.Context(), w.admin, w.server("west", w.standby)))
 	pgtest.Must(t, initcopy.Request(t.Context(), w.admin, 1))
 	w.finish()
 }
@@ -167,13 +168,13 @@ func TestADropThatOnlyLocksLocalTablesDoesNotSearchForLocalData(t *testing.T) {
 		ALTER TABLE public.t ADD FOREIGN KEY (n) REFERENCES "Local".codes`)
 	conn, term := w.takeTerm()
 	env := initcopy.Env{Server: w.server("west", w.standby), Conn: conn, Term: term}
-	pgtest.Must(t, initcopy.Drop(t.Context(), env, w.connect(env.Server), `DROP SCHEMA public CASCADE`))
+	pgtest.Must(t, env.Loader().Drop(t.Context(), w.connect(env.Server), `DROP SCHEMA public CASCADE`))
 	if w.ask(fmt.Sprintf(`SELECT query LIKE '%%WITH RECURSIVE dropped%%' FROM pg_stat_activity WHERE pid = %d`, conn.PgConn().PID())) != "false" {
 		t.Error("the drop searched for local data")
 	}
 
 	w.onStandby(`CREATE SCHEMA kinds; CREATE DOMAIN kinds.amount AS int; ALTER TABLE "Local".codes ADD precious kinds.amount DEFAULT 7`)
-	if err := initcopy.Drop(t.Context(), env, w.connect(env.Server), `DROP SCHEMA kinds CASCADE`); !problem.Has(err, initcopy.LocalData) {
+	if err := env.Loader().Drop(t.Context(), w.connect(env.Server), `DROP SCHEMA kinds CASCADE`); !problem.Has(err, schema.LocalData) {
 		t.Errorf("a drop that takes a local column gave %v", err)
 	}
 }
@@ -197,11 +198,11 @@ func TestASalvageGoesOnBesideATableThatTidemarkDidNotMake(t *testing.T) {
 	ctx := t.Context()
 	w := startTwins(t, tablesOfEachKind)
 	west := w.server("west", w.standby)
-	schema, err := initcopy.Describe(ctx, w.server("east", w.primary))
+	dump, err := schema.Describe(ctx, w.server("east", w.primary))
 	pgtest.Must(t, err)
 	conn, term := w.takeTerm()
 	w.onStandby(`INSERT INTO tidemark.restore (point, marker, node, shard, plan, stage) VALUES (1, '', 'n0', '', '{}', 'schema')`)
-	pgtest.Must(t, initcopy.Install(ctx, initcopy.Env{Server: west, Conn: conn, Term: term, Log: slog.New(slog.DiscardHandler)}, []*pgx.Conn{w.connect(west)}, schema))
+	pgtest.Must(t, initcopy.Install(ctx, initcopy.Env{Server: west, Conn: conn, Term: term, Log: slog.New(slog.DiscardHandler)}, []*pgx.Conn{w.connect(west)}, dump))
 	w.onStandby(makePrecious)
 	if awaits, err := initcopy.AwaitsCopy(ctx, conn, west); err != nil || !awaits {
 		t.Fatalf("the salvage would not go on: %v", err)
@@ -221,15 +222,15 @@ func TestADropTakesNoFieldOfAValueThatIsNotTidemarks(t *testing.T) {
 		sql  string
 		want problem.Code
 	}{
-		{`CREATE TABLE "Local".shape (v kinds.amount); CREATE TABLE "Local".kept AS SELECT ROW(7)::"Local".shape`, initcopy.LocalData},
-		{`CREATE TABLE "Local".shape (n int, v kinds.amount) PARTITION BY LIST (n); CREATE TABLE "Local".kept AS SELECT ARRAY[(1, 7)::"Local".shape]`, initcopy.LocalData},
-		{`CREATE TYPE other.shape AS (v kinds.amount); CREATE TABLE "Local".kept AS SELECT ROW(7)::other.shape`, initcopy.LocalData},
+		{`CREATE TABLE "Local".shape (v kinds.amount); CREATE TABLE "Local".kept AS SELECT ROW(7)::"Local".shape`, schema.LocalData},
+		{`CREATE TABLE "Local".shape (n int, v kinds.amount) PARTITION BY LIST (n); CREATE TABLE "Local".kept AS SELECT ARRAY[(1, 7)::"Local".shape]`, schema.LocalData},
+		{`CREATE TYPE other.shape AS (v kinds.amount); CREATE TABLE "Local".kept AS SELECT ROW(7)::other.shape`, schema.LocalData},
 		{`CREATE TYPE other.shape AS (v kinds.amount); CREATE TABLE other.kept AS SELECT ROW(7)::other.shape`, problem.Refused},
 		{`CREATE TABLE "Local".shape (v kinds.amount); CREATE VIEW "Local".report AS TABLE "Local".shape`, ""},
 	} {
 		w.onStandby(`DROP SCHEMA IF EXISTS kinds, other, "Local" CASCADE; CREATE SCHEMA kinds; CREATE SCHEMA other; CREATE SCHEMA "Local";
 			CREATE DOMAIN kinds.amount AS int;` + c.sql)
-		if err := initcopy.Drop(t.Context(), env, worker, `DROP SCHEMA kinds CASCADE`); c.want == "" && err != nil || c.want != "" && !problem.Has(err, c.want) {
+		if err := env.Loader().Drop(t.Context(), worker, `DROP SCHEMA kinds CASCADE`); c.want == "" && err != nil || c.want != "" && !problem.Has(err, c.want) {
 			t.Errorf("after %s the drop gave %v", c.sql, err)
 		}
 	}
@@ -243,7 +244,7 @@ func TestACopyOrARefillDropsNoTableOfTheStandbysOwnExtension(t *testing.T) {
 	for range 2 {
 		w.stopAmidSchema()
 	}
-	pgtest.Must(t, initcopy.MayRefill(t.Context(), w.admin, w.server("west", w.standby)))
+	pgtest.Must(t, schema.MayRefill(t.Context(), w.admin, w.server("west", w.standby)))
 	w.finish()
 
 	w.onStandby(makePrecious + `; CREATE EXTENSION citext SCHEMA public; ALTER EXTENSION citext ADD TABLE public.precious`)
@@ -256,8 +257,8 @@ func TestACopyOrARefillDropsNoTableOfTheStandbysOwnExtension(t *testing.T) {
 			t.Fatalf("%s gave %v", what, err)
 		}
 	}
-	mustRefuse("a refill", initcopy.MayRefill(t.Context(), conn, env.Server))
-	mustRefuse("a drop", initcopy.Drop(t.Context(), env, w.connect(env.Server), `DROP EXTENSION citext CASCADE`))
+	mustRefuse("a refill", schema.MayRefill(t.Context(), conn, env.Server))
+	mustRefuse("a drop", env.Loader().Drop(t.Context(), w.connect(env.Server), `DROP EXTENSION citext CASCADE`))
 	mustRefuse("a copy", w.run(1<<30))
 	if got := w.ask(`SELECT count(*) FROM public.precious`); got != "1" {
 		t.Fatalf("the table has %s rows", got)

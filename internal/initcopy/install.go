@@ -3,41 +3,16 @@ package initcopy
 import (
 	"context"
 	"errors"
-	"regexp"
 
 	"github.com/jackc/pgx/v5"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// This file lends the copy's way of moving a schema to the archive.
-
-// Describe dumps a server's schema and roles under a new snapshot. It leaves the definitions to the caller.
-func Describe(ctx context.Context, server config.Server) (*wire.CopySchema, error) {
-	const purpose = "archive dump" // tidemark.end_blockers knows it by this name, and lets no schema change wait for it
-	conn, err := database.Connect(ctx, server, purpose)
-	if err != nil {
-		return nil, err
-	}
-	defer database.Close(conn)
-	schema := &wire.CopySchema{}
-	return schema, pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(tx pgx.Tx) (err error) {
-		var export string
-		updated, err := database.Updated(ctx, tx)
-		if err != nil {
-			return err
-		}
-		if err := tx.QueryRow(ctx, `SELECT pg_export_snapshot(), to_regnamespace('public') IS NOT NULL, (`+readRoles+`)`, updated).
-			Scan(&export, &schema.HasPublic, &schema.Roles); err != nil {
-			return err
-		}
-		schema.Steps, err = DumpSchema(ctx, server, tx, export, purpose)
-		return err
-	})
-}
+// This file lets a restore load a schema in the stages of a copy, so that it can go on after an interruption.
 
 // CopiedSchema gives the schema that the node was copied with, if it still has all its history since. Else it is nil.
 func CopiedSchema(ctx context.Context, q database.Querier) (*wire.CopySchema, error) {
@@ -50,60 +25,63 @@ func CopiedSchema(ctx context.Context, q database.Querier) (*wire.CopySchema, er
 	} else if err != nil {
 		return nil, err
 	}
-	schema := &wire.CopySchema{}
-	return schema, proto.Unmarshal(stored, schema)
-}
-
-// mayHaveSecrets spares most steps the way to the server, which has the last word.
-var mayHaveSecrets = regexp.MustCompile(`(?i)\b(OPTIONS|SET)\b`)
-
-// OpenForms gives the text of each step without the values of foreign objects' options and of custom settings.
-func OpenForms(ctx context.Context, q database.Querier, steps []*wire.CopyStep) ([]string, error) {
-	open := make([]string, len(steps))
-	statements := &pgx.Batch{}
-	for i, step := range steps {
-		if open[i] = step.Sql; step.Kind != KindTraits && mayHaveSecrets.MatchString(step.Sql) {
-			statements.Queue(`SELECT tidemark.without_secrets($1, true)`, step.Sql).QueryRow(func(row pgx.Row) error { return row.Scan(&open[i]) })
-		}
-	}
-	return open, q.SendBatch(ctx, statements).Close()
+	dump := &wire.CopySchema{}
+	return dump, proto.Unmarshal(stored, dump)
 }
 
 // Install replaces the replicated schemas with empty tables that have their identities, and can take rows. After an error it
 // goes on where it stopped, until the caller deletes the row of tidemark.copy. It does not use the twin. The workers come from
 // ConnectWorker.
-func Install(ctx context.Context, env Env, workers []*pgx.Conn, schema *wire.CopySchema) error {
+func Install(ctx context.Context, env Env, workers []*pgx.Conn, dump *wire.CopySchema) error {
 	c := &copier{Env: env, workers: workers}
 	state, err := readState(ctx, c.Conn)
 	if err != nil || state.stage == stageRows {
 		return err
 	}
 	if state.stage != stageSchema {
-		if err := c.dropSchemas(ctx, schema.HasPublic); err != nil {
+		if err := c.loader().DropSchemas(ctx, dump.HasPublic); err != nil {
 			return err
 		}
-		if err := holding(ctx, c.Conn, c.Term, func(tx pgx.Tx) error {
+		if err := c.Term.Hold(ctx, c.Conn, func(tx pgx.Tx) error {
 			statements := &pgx.Batch{}
 			queueStart(statements, stageSchema)
 			if err := tx.SendBatch(ctx, statements).Close(); err != nil {
 				return err
 			}
-			if err := c.copyRoles(ctx, tx, schema.Roles); err != nil {
+			if err := c.loader().CopyRoles(ctx, tx, dump.Roles); err != nil {
 				return err
 			}
-			return storeSteps(ctx, tx, schema.Steps)
+			return schema.StoreDump(ctx, tx, dump)
 		}); err != nil {
 			return err
 		}
 	}
-	if err := c.runSteps(ctx, "schema", true); err != nil {
+	if err := c.loader().RunSteps(ctx, "schema", true); err != nil {
 		return err
 	}
-	return c.bind(ctx, &wire.CopyPlan{Schema: schema})
+	return c.bind(ctx, &wire.CopyPlan{Schema: dump})
 }
 
 // Complete creates what Install has left out: indexes, constraints, views, grants and so on. It too can be repeated.
 func Complete(ctx context.Context, env Env, workers []*pgx.Conn) error {
 	c := &copier{Env: env, workers: workers}
-	return c.runSteps(ctx, "indexes", false)
+	return c.loader().RunSteps(ctx, "indexes", false)
+}
+
+// bind gives the tables their identities, and ends the stage.
+func (c *copier) bind(ctx context.Context, plan *wire.CopyPlan) error {
+	if err := c.loader().Bind(ctx, plan.Schema.Definitions); err != nil {
+		return err
+	}
+	// An extension's script may have filled its own tables.
+	if err := c.emptyUnfinished(ctx); err != nil {
+		return err
+	}
+	return c.Term.Hold(ctx, c.Conn, func(tx pgx.Tx) error {
+		if err := schema.CopySettingsAgain(ctx, tx, plan.Schema.Roles); err != nil {
+			return err
+		}
+		_, err := tx.Exec(ctx, `UPDATE tidemark.copy SET stage = $1`, stageRows)
+		return err
+	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
@@ -45,7 +46,7 @@ func TestACopyDestroysNoValueOfAnExcludedSchema(t *testing.T) {
 
 	// A materialized view holds rows of an earlier time, which cannot be computed again.
 	local(`CREATE MATERIALIZED VIEW "Local".year_end AS SELECT count(*) FROM public.payments`)
-	if err := initcopy.RequireNoLocalData(t.Context(), w.admin); !problem.Has(err, initcopy.LocalData) || !strings.Contains(err.Error(), "year_end") {
+	if err := schema.RequireNoLocalData(t.Context(), w.admin); !problem.Has(err, schema.LocalData) || !strings.Contains(err.Error(), "year_end") {
 		t.Fatalf("beside a materialized view the check gave %v", err)
 	}
 
@@ -56,7 +57,7 @@ func TestACopyDestroysNoValueOfAnExcludedSchema(t *testing.T) {
 	impatient, _ := w.takeTerm()
 	_, err = impatient.Exec(t.Context(), `SET lock_timeout = '30s'`)
 	pgtest.Must(t, err)
-	if err := initcopy.RequireNoLocalData(t.Context(), impatient); !problem.Has(err, initcopy.LocalData) {
+	if err := schema.RequireNoLocalData(t.Context(), impatient); !problem.Has(err, schema.LocalData) {
 		t.Fatalf("beside a prepared batch the check gave %v", err)
 	}
 	_, err = w.admin.Exec(t.Context(), `ROLLBACK PREPARED 'locks'`)

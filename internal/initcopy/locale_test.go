@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
@@ -38,7 +38,7 @@ func TestASchemaIsPrintedAlikeWhateverTheServersSettings(t *testing.T) {
 		_, err := conn.Exec(t.Context(), "BEGIN ISOLATION LEVEL REPEATABLE READ")
 		pgtest.Must(t, err)
 		pgtest.Must(t, conn.QueryRow(t.Context(), "SELECT pg_export_snapshot()").Scan(&export))
-		steps, err := initcopy.DumpSchema(t.Context(), server, conn, export, "test")
+		steps, err := schema.Dump(t.Context(), server, conn, export, "test")
 		pgtest.Must(t, err)
 		return fmt.Sprint(steps)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/internal/wire"
 	"github.com/tidemark-db/tidemark/lab/pgserver"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
@@ -196,7 +197,7 @@ func TestAFailedCopyLetsGoOfItsSnapshot(t *testing.T) {
 	w := startTwins(t, `CREATE SCHEMA "Local"; CREATE DOMAIN "Local".missing AS int; CREATE TABLE t AS SELECT 1 n`)
 	// Neither init nor a statement would be allowed to leave such a table.
 	w.primary.Exec(`BEGIN; SET LOCAL tidemark.internal = on; CREATE TABLE needy (n "Local".missing); COMMIT`)
-	if err := w.run(1 << 30); !problem.Has(err, initcopy.DumpFailed) || !strings.Contains(err.Error(), "needy") {
+	if err := w.run(1 << 30); !problem.Has(err, schema.DumpFailed) || !strings.Contains(err.Error(), "needy") {
 		t.Fatalf("the copy gave %v", err)
 	}
 	w.awaitNoSnapshot()
@@ -249,9 +250,9 @@ func TestADumpsOpenFormHasNoSecretAndStillRuns(t *testing.T) {
 		CREATE FOREIGN TABLE f (i int OPTIONS (b 'hush')) SERVER far OPTIONS (c 'hush');
 		CREATE FUNCTION signed() RETURNS int LANGUAGE sql SET app.key = 'hush' SET work_mem = '7MB' RETURN 1`)
 	east := w.server("east", w.primary)
-	schema, err := initcopy.Describe(t.Context(), east)
+	dump, err := schema.Describe(t.Context(), east)
 	pgtest.Must(t, err)
-	open, err := initcopy.OpenForms(t.Context(), w.connect(east), schema.Steps)
+	open, err := schema.OpenForms(t.Context(), w.connect(east), dump.Steps)
 	pgtest.Must(t, err)
 	for _, sql := range open {
 		if strings.Contains(sql, "hush") {

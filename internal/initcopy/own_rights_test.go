@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tidemark-db/tidemark/internal/initcopy"
+	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
@@ -18,9 +18,9 @@ func TestADumpNeedsNoneOfOurObjectsThatOnlyItsServerHad(t *testing.T) {
 		CREATE TABLE tidemark.set_aside_7 (n int); ALTER EXTENSION tidemark ADD TABLE tidemark.set_aside_7;
 		ALTER TABLE tidemark.restore ADD former int; GRANT UPDATE (former, stage) ON tidemark.restore TO dba;
 		GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA tidemark TO dba; GRANT SELECT ON ALL TABLES IN SCHEMA tidemark TO dba`)
-	schema, err := initcopy.Describe(t.Context(), w.server("east", w.primary))
+	dump, err := schema.Describe(t.Context(), w.server("east", w.primary))
 	pgtest.Must(t, err)
-	for _, step := range schema.Steps {
+	for _, step := range dump.Steps {
 		if strings.Contains(step.Sql, "set_aside_7") {
 			t.Errorf("the twins' dumps would differ in %s", step.Sql)
 		}

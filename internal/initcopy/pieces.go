@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -50,7 +51,7 @@ func (c *copier) changeSnapshot(ctx context.Context, plan *wire.CopyPlan) error 
 	if err := c.emptyUnfinished(ctx); err != nil {
 		return err
 	}
-	return holding(ctx, c.Conn, c.Term, func(tx pgx.Tx) error {
+	return c.Term.Hold(ctx, c.Conn, func(tx pgx.Tx) error {
 		var tables []int64
 		if err := tx.QueryRow(ctx, `
 			WITH stale AS (
@@ -71,13 +72,13 @@ func (c *copier) emptyUnfinished(ctx context.Context) error {
 	}
 	// DELETE for the rare table that TRUNCATE refuses: an extension's, with a foreign key to it already.
 	rows, _ := c.Conn.Query(ctx, `
-		SELECT id, CASE WHEN EXISTS (SELECT FROM pg_constraint WHERE confrelid = relid) THEN 'DELETE FROM' ELSE 'TRUNCATE' END || ' ONLY ' || relid
+		SELECT id, CASE WHEN EXISTS (SELECT FROM pg_constraint WHERE confrelid = relid) THEN 'DELETE FROM' ELSE 'TRUNCATE' END || ' ONLY ' || relid::text
 		FROM tidemark.tables WHERE id IN (SELECT table_id FROM tidemark.copy_pieces WHERE sum IS NULL) AND pg_relation_size(relid) > 0`)
 	tables, err := pgx.CollectRows(rows, pgx.RowToStructByPos[table])
 	if err != nil {
 		return err
 	}
-	return inParallel(ctx, c.workers[:1], tables, func(ctx context.Context, conn *pgx.Conn, t table) error {
+	return database.InParallel(ctx, c.workers[:1], tables, func(ctx context.Context, conn *pgx.Conn, t table) error {
 		statements := c.Term.Statements()
 		statements.Queue(t.Truncate)
 		statements.Queue(`UPDATE tidemark.copy_pieces SET sum = NULL WHERE table_id = $1`, t.ID)
@@ -97,7 +98,7 @@ func (c *copier) copyPieces(ctx context.Context, handle string) (err error) {
 	var table, first, pages int64
 	var stored, ofExtension bool
 	rows, _ := c.Conn.Query(ctx, `
-		SELECT table_id, first_page, pages, sum IS NOT NULL, table_id IN (`+ExtensionTables+`) FROM tidemark.copy_pieces
+		SELECT table_id, first_page, pages, sum IS NOT NULL, table_id IN (`+schema.ExtensionTables+`) FROM tidemark.copy_pieces
 		ORDER BY count(*) OVER (PARTITION BY table_id), 1, 2`)
 	if _, err := pgx.ForEachRow(rows, []any{&table, &first, &pages, &stored, &ofExtension}, func() error {
 		total += pages
@@ -126,7 +127,7 @@ func (c *copier) copySome(ctx context.Context, handle string, missing []*wire.Co
 	var loads [][]*wire.CopyPiece
 	var room int64
 	for _, piece := range missing {
-		if len(loads) == 0 || piece.Pages > room || len(loads[len(loads)-1]) == perTransaction {
+		if len(loads) == 0 || piece.Pages > room || len(loads[len(loads)-1]) == schema.PerTransaction {
 			loads, room = append(loads, nil), loadPages
 		}
 		loads[len(loads)-1], room = append(loads[len(loads)-1], piece), room-piece.Pages
@@ -142,7 +143,7 @@ func (c *copier) copySome(ctx context.Context, handle string, missing []*wire.Co
 	for i := range numbers {
 		numbers[i] = i
 	}
-	err := inParallel(ctx, c.workers, numbers, func(ctx context.Context, conn *pgx.Conn, i int) error {
+	err := database.InParallel(ctx, c.workers, numbers, func(ctx context.Context, conn *pgx.Conn, i int) error {
 		if first := lost.Load(); first != nil && i > first.load {
 			return nil
 		}
@@ -169,7 +170,7 @@ func (c *copier) copyLoad(ctx context.Context, conn *pgx.Conn, handle string, lo
 	}
 	in := newUnpacker(stream.Recv)
 	var pages int64
-	if err := holding(ctx, conn, c.Term, func(tx pgx.Tx) error {
+	if err := c.Term.Hold(ctx, conn, func(tx pgx.Tx) error {
 		for _, piece := range load {
 			if err := c.storePiece(ctx, tx, piece, in); err != nil {
 				return err

@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -23,8 +24,6 @@ const RowRefused problem.Code = "row_refused"
 const (
 	featureNotSupported  = "0A000"
 	serializationFailure = "40001"
-	uniqueViolation      = "23505"
-	exclusionViolation   = "23P01"
 )
 
 // Classes of SQLSTATEs.
@@ -101,75 +100,42 @@ func (s *Service) recheck(ctx context.Context) error {
 	return nil
 }
 
-// IsConflict reports whether an error says that two rows conflict in an index.
-func IsConflict(err error) bool {
-	code := database.ServerError(err).Code
-	return code == uniqueViolation || code == exclusionViolation
-}
-
-// RowsMayConflict reports whether a schema has a unique index or an exclusion constraint that calls an application's function.
-func RowsMayConflict(schema *wire.CopySchema) bool {
-	return slices.ContainsFunc(schema.Steps, func(s *wire.CopyStep) bool {
-		enforces := s.Kind == "INDEX" && strings.HasPrefix(s.Sql, "CREATE UNIQUE ") || s.Kind == "CONSTRAINT" && strings.Contains(s.Sql, " EXCLUDE USING ")
-		return enforces && qualifiedCall.MatchString(s.Sql)
-	})
-}
-
-// refusedStep says which step the server has refused.
-type refusedStep struct {
-	step  step
-	cause error
-}
-
-func (r *refusedStep) Error() string { return r.cause.Error() }
-func (r *refusedStep) Unwrap() error { return r.cause }
-
 // prepareRetry follows the failure of a step that comes after the rows, and gives the error to report.
 //
 // The cause may be mended on the primary, and only a new snapshot can show that. So the next attempt takes one, and starts from
 // nothing if the schema has changed. If the step builds an index, a row may be at fault, so that table is copied again too.
 func (c *copier) prepareRetry(ctx context.Context, cause error) error {
-	refused, ok := errors.AsType[*refusedStep](cause)
+	refused, ok := errors.AsType[*schema.RefusedStep](cause)
 	e := database.ServerError(cause)
 	if !ok || hasClass(e.Code, transactionRollback, operatorIntervention) {
 		return cause
 	}
 	statements := c.Term.Statements()
 	statements.Queue(`UPDATE tidemark.copy_snapshots SET handle = ''`)
-	table := refused.step.indexedTable()
+	table := refused.IndexedTable()
 	if table != "" && !hasClass(e.Code, insufficientResources, systemError) {
 		statements.Queue(`UPDATE tidemark.copy_pieces SET sum = NULL WHERE table_id IN (SELECT id FROM tidemark.tables WHERE relid = to_regclass($1))`, table)
 	}
 	// Rows can differ for the primary and conflict here, if its entries were made under other settings or by another function. Apply
 	// does not enforce an index that calls an application's function, so the next attempt creates it while the table is empty.
-	early := IsConflict(cause) && table != "" && qualifiedCall.MatchString(refused.step.SQL)
+	early := schema.IsConflict(cause) && table != "" && refused.CallsFunction()
 	if early {
-		statements.Queue(`UPDATE tidemark.copy_steps SET before_rows = true WHERE number = $1`, refused.step.Number)
+		statements.Queue(`UPDATE tidemark.copy_steps SET before_rows = true WHERE number = $1`, refused.Number())
 	}
 	if err := c.Conn.SendBatch(ctx, statements).Close(); err != nil {
 		return err
 	}
 	_, _ = c.client.Release(ctx, &wire.SeedRelease{Twin: c.TwinID, Failed: true}) // it only puts off the next snapshot
-	if !IsConflict(cause) {
+	if !schema.IsConflict(cause) {
 		return cause
 	}
-	conflict := problem.New(RowRefused, "could not copy %s.%s: two rows conflict in %q under its owner's settings. %s",
-		e.SchemaName, e.TableName, e.ConstraintName, e.Detail)
+	// The detail quotes the rows. It follows the server's own error, so that package redact keeps it from viewers.
+	conflict := problem.New(RowRefused, "could not copy %s.%s: two rows conflict in %q under its owner's settings: %v. %s",
+		e.SchemaName, e.TableName, e.ConstraintName, e, e.Detail)
 	if early {
 		return conflict.WithHint("The table is copied again, and the index then takes both. Mend one of them on the primary before a migration rebuilds that index.")
 	}
 	return conflict.WithHint("On the primary, update or delete one of them. The copy goes on by itself.")
-}
-
-// indexedTable names the table whose rows a step indexes, or is empty.
-func (s step) indexedTable() string {
-	if s.Kind != "INDEX" && s.Kind != "CONSTRAINT" {
-		return ""
-	}
-	if strings.HasPrefix(s.SQL, "LOCK ") { // see keepIndexOrder
-		_, s.SQL, _ = strings.Cut(s.SQL, ";\n")
-	}
-	return s.table()
 }
 
 func hasClass(code string, classes ...string) bool {

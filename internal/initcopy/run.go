@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 	"lukechampine.com/blake3"
@@ -22,6 +21,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/pace"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -39,6 +39,9 @@ type Env struct {
 	MayReplace func(context.Context) error
 	// Progress, if set, is called often, by one goroutine at a time. It must not block.
 	Progress func(Progress)
+	// Judge and LeaveOut are schema.Loader's.
+	Judge    func(context.Context, schema.Proof) error
+	LeaveOut func(kind, name string, cause error) bool
 	Log      *slog.Logger
 }
 
@@ -89,7 +92,7 @@ func Run(ctx context.Context, env Env) error {
 		for i, conn := range c.workers {
 			// A cancelled query closes its connection.
 			database.Close(conn)
-			if conn, err = ConnectWorker(ctx, env.Server, "copy"); err != nil {
+			if conn, err = schema.ConnectWorker(ctx, env.Server, "copy"); err != nil {
 				return err
 			}
 			c.workers[i] = conn
@@ -99,7 +102,7 @@ func Run(ctx context.Context, env Env) error {
 	if err != nil {
 		return err
 	}
-	if err := c.runSteps(ctx, "indexes", false); err != nil {
+	if err := c.loader().RunSteps(ctx, "indexes", false); err != nil {
 		return c.prepareRetry(ctx, err)
 	}
 	if err := c.openBooks(ctx); err != nil {
@@ -112,7 +115,7 @@ func Run(ctx context.Context, env Env) error {
 
 func (c *copier) connectWorkers(ctx context.Context) error {
 	for range max(1, c.Config.Agent.CopyWorkers) {
-		conn, err := ConnectWorker(ctx, c.Server, "copy")
+		conn, err := schema.ConnectWorker(ctx, c.Server, "copy")
 		if err != nil {
 			return err
 		}
@@ -205,7 +208,7 @@ func (c *copier) copyUnder(ctx context.Context, state state, plan *wire.CopyPlan
 		state.stage, state.handle = stageSchema, plan.Handle
 	}
 	if state.stage == stageSchema {
-		if err := c.runSteps(ctx, "schema", true); err != nil {
+		if err := c.loader().RunSteps(ctx, "schema", true); err != nil {
 			return err
 		}
 		if err := c.bindFirst(ctx); err != nil {
@@ -218,13 +221,13 @@ func (c *copier) copyUnder(ctx context.Context, state state, plan *wire.CopyPlan
 		}
 	}
 	// Any that are left are indexes which prepareRetry has moved before the rows.
-	if err := c.runSteps(ctx, "schema", true); err != nil {
+	if err := c.loader().RunSteps(ctx, "schema", true); err != nil {
 		return err
 	}
 	return c.copyPieces(ctx, plan.Handle)
 }
 
-// bindFirst gives the tables the ids that the copy's first snapshot saw. See fingerprint.
+// bindFirst gives the tables the ids that the copy's first snapshot saw. See planDigest.
 func (c *copier) bindFirst(ctx context.Context) error {
 	var stored []byte
 	if err := c.Conn.QueryRow(ctx, `SELECT schema FROM tidemark.copy`).Scan(&stored); err != nil {
@@ -266,50 +269,37 @@ func (s state) obstacle(plan *wire.CopyPlan, reign uint64) string {
 		return "it was made in an earlier reign"
 	case plan.Slot > s.slot:
 		return "the primary's slot was lost"
-	case !bytes.Equal(s.fingerprint, fingerprint(plan)):
+	case !bytes.Equal(s.fingerprint, planDigest(plan)):
 		return "the primary's schema has changed"
 	}
 	return ""
 }
 
-// fingerprint goes by the primary's OIDs and not by ids, so that a copy can go on after the TRUNCATE of a large table. It keeps the ids
+// planDigest goes by the primary's OIDs and not by ids, so that a copy can go on after the TRUNCATE of a large table. It keeps the ids
 // of its first snapshot. A later one has no rows for an id that has ended, and the stream brings the TRUNCATE and all that followed.
-func fingerprint(plan *wire.CopyPlan) []byte {
-	schema := proto.CloneOf(plan.Schema)
-	for i, text := range schema.Definitions {
+func planDigest(plan *wire.CopyPlan) []byte {
+	dump := proto.CloneOf(plan.Schema)
+	for i, text := range dump.Definitions {
 		d, _ := change.ParseDefinition(text) // begin reports one that is malformed
-		schema.Definitions[i] = bytes.Replace(text, fmt.Appendf(nil, `"%d"`, d.ID), fmt.Append(nil, plan.Oids[int64(d.ID)]), 1)
+		dump.Definitions[i] = bytes.Replace(text, fmt.Appendf(nil, `"%d"`, d.ID), fmt.Append(nil, plan.Oids[int64(d.ID)]), 1)
 	}
-	slices.SortFunc(schema.Definitions, bytes.Compare)
-	b, _ := proto.MarshalOptions{Deterministic: true}.Marshal(schema)
+	slices.SortFunc(dump.Definitions, bytes.Compare)
+	b, _ := proto.MarshalOptions{Deterministic: true}.Marshal(dump)
 	digest := blake3.Sum256(b)
 	return digest[:]
 }
 
-// inParallel does every job, each on one of the workers' connections, and stops at the first error.
-func inParallel[Job any](ctx context.Context, workers []*pgx.Conn, jobs []Job, do func(context.Context, *pgx.Conn, Job) error) error {
-	idle := make(chan *pgx.Conn, len(workers))
-	for _, conn := range workers {
-		idle <- conn
+// Loader gives the loader that works on env's server with these workers, and reports its progress as a copy does.
+func (env Env) Loader(workers ...*pgx.Conn) *schema.Loader {
+	return (&copier{Env: env, workers: workers}).loader()
+}
+
+func (c *copier) loader() *schema.Loader {
+	return &schema.Loader{
+		Server: c.Server, Conn: c.Conn, Term: c.Term, Workers: c.workers, Log: c.Log, Judge: c.Judge, LeaveOut: c.LeaveOut,
+		Started: func(stage string, steps int) { c.startStage(stage, 0, int64(steps)) },
+		Ran:     func(steps int) { c.report(func(p *Progress) { p.Done += int64(steps) }) },
 	}
-	group, groupCtx := errgroup.WithContext(ctx)
-	for _, job := range jobs {
-		select {
-		case conn := <-idle:
-			group.Go(func() error {
-				err := do(groupCtx, conn, job)
-				if err == nil {
-					idle <- conn
-				}
-				return err
-			})
-		case <-groupCtx.Done():
-		}
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return ctx.Err()
 }
 
 func (c *copier) startStage(stage string, done, total int64) {

@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/schema"
 )
 
 // This file keeps the state of a salvage, by which a session refills a node that has lost its disk.
@@ -64,14 +65,14 @@ func QueueRewound(statements *pgx.Batch, u fleet.Timestamp) {
 
 // KeepSchema makes a salvage that has just been restored count as a copy that was rewound.
 func KeepSchema(ctx context.Context, q database.Querier, server config.Server, definitions map[change.TableID]change.Definition) error {
-	schema, err := Describe(ctx, server)
+	dump, err := schema.Describe(ctx, server)
 	if err != nil {
 		return err
 	}
 	for _, id := range slices.Sorted(maps.Keys(definitions)) {
-		schema.Definitions = append(schema.Definitions, definitions[id].JSON)
+		dump.Definitions = append(dump.Definitions, definitions[id].JSON)
 	}
-	stored, err := proto.Marshal(schema)
+	stored, err := proto.Marshal(dump)
 	if err == nil {
 		_, err = q.Exec(ctx, `UPDATE tidemark.copy SET schema = $1, fingerprint = ''`, stored)
 	}
@@ -107,7 +108,7 @@ func IsDueForSalvage(ctx context.Context, q database.Querier) (due bool, err err
 
 // EndSalvage reports whether the node's tables are those of a salvage. It then asks for a new copy, unless that has succeeded and they have their secrets.
 func EndSalvage(ctx context.Context, conn *pgx.Conn, term history.Term, succeeded bool) (salvaged, requested bool, err error) {
-	err = holding(ctx, conn, term, func(tx pgx.Tx) error {
+	err = term.Hold(ctx, conn, func(tx pgx.Tx) error {
 		return tx.QueryRow(ctx, `
 			WITH ended AS (
 				UPDATE tidemark.copy c SET salvaged_in = CASE WHEN $1 AND c.reign = n.reign THEN NULL ELSE n.reign END,

@@ -107,6 +107,9 @@ func (s *Service) Open(request *wire.SeedOpen, stream grpc.ServerStreamingServer
 		if err := s.recheck(ctx); err != nil {
 			return err
 		}
+		if err := s.noteUnbasedTwin(ctx); err != nil {
+			return err
+		}
 		folder := filepath.Join(s.config.StateDir, string(s.server.Name))
 		snap, err := takeSnapshot(ctx, s.server, folder, s.spoiled.Load() >= spoilsBeforeShield, s.firstSpoiled.Load(), &s.spoilers)
 		if row, ok := errors.AsType[*refusedRow](err); ok {

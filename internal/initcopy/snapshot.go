@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -175,20 +176,16 @@ func finishAbandonedDetaches(ctx context.Context, conn *pgx.Conn) error {
 }
 
 // describe exports the snapshot. Under it, it reads the tables that are to be set aside, and then the schema.
-func (s *snapshot) describe(ctx context.Context, server config.Server, folder string) error {
-	if _, err := s.holder.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL lock_timeout = `+lockPatience); err != nil {
+func (s *snapshot) describe(ctx context.Context, server config.Server, folder string) (err error) {
+	if _, err := s.holder.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL lock_timeout = `+schema.LockPatience); err != nil {
 		return err
 	}
 	var detaching []string
-	schema := s.plan.Schema
-	updated, err := database.Updated(ctx, s.holder)
-	if err != nil {
-		return err
-	}
+	dump := s.plan.Schema
 	if err := s.holder.QueryRow(ctx, `
 		SELECT pg_export_snapshot(), pg_current_snapshot()::text, to_regnamespace('public') IS NOT NULL,
-		       ARRAY(SELECT inhrelid::regclass::text FROM pg_inherits WHERE inhdetachpending LIMIT 5), (`+readRoles+`)`, updated).
-		Scan(&s.export, &s.plan.Snapshot, &schema.HasPublic, &detaching, &schema.Roles); err != nil {
+		       ARRAY(SELECT inhrelid::regclass::text FROM pg_inherits WHERE inhdetachpending LIMIT 5), (`+schema.ReadRoles+`)`).
+		Scan(&s.export, &s.plan.Snapshot, &dump.HasPublic, &detaching, &dump.Roles); err != nil {
 		return err
 	}
 	// The detach is in the log already, but pg_dump would show the partition as attached.
@@ -217,7 +214,7 @@ func (s *snapshot) describe(ctx context.Context, server config.Server, folder st
 	if _, err := pgx.ForEachRow(rows, []any{&text, &file, &oid}, func() error {
 		d, err := change.ParseDefinition(slices.Clone(text))
 		s.plan.Oids[int64(d.ID)] = oid
-		s.tables[d.ID], schema.Definitions = storedTable{d, file}, append(schema.Definitions, d.JSON)
+		s.tables[d.ID], dump.Definitions = storedTable{d, file}, append(dump.Definitions, d.JSON)
 		return err
 	}); err != nil {
 		return err
@@ -226,7 +223,10 @@ func (s *snapshot) describe(ctx context.Context, server config.Server, folder st
 	if err != nil {
 		return err
 	}
-	schema.Steps, err = DumpSchema(ctx, server, s.holder, s.export, "copy dump")
+	if dump.Fingerprint, err = schema.TakeFingerprint(ctx, s.holder); err != nil {
+		return err
+	}
+	dump.Steps, err = schema.Dump(ctx, server, s.holder, s.export, "copy dump")
 	return err
 }
 

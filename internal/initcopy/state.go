@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -52,16 +53,6 @@ func readState(ctx context.Context, q database.Querier) (s state, err error) {
 	return s, err
 }
 
-// holding runs a transaction that holds the term.
-func holding(ctx context.Context, conn *pgx.Conn, term history.Term, work func(pgx.Tx) error) error {
-	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
-		if err := tx.SendBatch(ctx, term.Statements()).Close(); err != nil {
-			return err
-		}
-		return work(tx)
-	})
-}
-
 // Reset forgets the copy and the node's books, and allows the next Run to replace the replicated schemas. conn is the
 // connection that took the term.
 //
@@ -69,7 +60,7 @@ func holding(ctx context.Context, conn *pgx.Conn, term history.Term, work func(p
 // last copy of the rest.
 func Reset(ctx context.Context, conn *pgx.Conn, term history.Term) error {
 	// Asked here too, so that a node which cannot be copied keeps its books.
-	if err := RequireNoLocalData(ctx, conn); err != nil {
+	if err := schema.RequireNoLocalData(ctx, conn); err != nil {
 		return err
 	}
 	// A prepared batch would keep its locks for ever. With no batch below, Settle rolls it back and undoes nothing.
@@ -77,7 +68,7 @@ func Reset(ctx context.Context, conn *pgx.Conn, term history.Term) error {
 		return err
 	}
 	statements := term.Statements()
-	statements.Queue(retirePublications)
+	statements.Queue(schema.RetirePublications)
 	// An older snapshot finds these empty too, so a read at D fails rather than miss its history.
 	statements.Queue(`TRUNCATE tidemark.batches, tidemark.history, tidemark.commits, tidemark.turns, tidemark.dropped_columns`)
 	statements.Queue(`DELETE FROM tidemark.sums`)
@@ -167,10 +158,10 @@ func readDefinitions(ctx context.Context, q database.Querier) (map[change.TableI
 
 // openBooks ends the copy. The pieces' sums add up to the tables'.
 func (c *copier) openBooks(ctx context.Context) error {
-	return holding(ctx, c.Conn, c.Term, func(tx pgx.Tx) error {
+	return c.Term.Hold(ctx, c.Conn, func(tx pgx.Tx) error {
 		statements := &pgx.Batch{}
 		queueStoreLeftovers(statements, c.Log)
-		statements.Queue(pruneMadeTables)
+		schema.QueuePruneMadeTables(statements)
 		if err := tx.SendBatch(ctx, statements).Close(); err != nil {
 			return err
 		}

@@ -127,7 +127,17 @@ func (w *twins) run(calls int64) error {
 
 func (w *twins) finish() {
 	w.t.Helper()
+	w.finishNaming()
+}
+
+// finishNaming takes the objects in which the copy should find that it differs from the primary.
+func (w *twins) finishNaming(differing ...string) {
+	w.t.Helper()
 	pgtest.Must(w.t, w.run(1<<30))
+	got := w.ask(`SELECT coalesce(string_agg(m ->> 'object', ', '), '') FROM tidemark.scans, jsonb_array_elements(mismatches) m`)
+	if want := strings.Join(differing, ", "); got != want {
+		w.t.Errorf("the copy names %q as different, and not %q", got, want)
+	}
 }
 
 // interrupt lets the copy open its snapshot and store so many pieces.

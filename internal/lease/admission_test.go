@@ -32,8 +32,13 @@ type oneNode struct {
 func startOneNode(t *testing.T, replicas int) oneNode { return startTuned(t, replicas, nil) }
 
 func startTuned(t *testing.T, replicas int, tune func(*config.Config)) oneNode {
+	return startWith(t, rig.Options{Replicas: replicas, Tune: tune})
+}
+
+func startWith(t *testing.T, o rig.Options) oneNode {
 	t.Parallel()
-	lab := labtest.Start(t, rig.Options{Nodes: 1, Shards: 1, Replicas: replicas, Tune: tune})
+	o.Nodes, o.Shards = 1, 1
+	lab := labtest.Start(t, o)
 	cfg, err := config.Load(lab.ConfigPath())
 	pgtest.Must(t, err)
 	network, err := transport.New(cfg, "")

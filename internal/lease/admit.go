@@ -30,6 +30,8 @@ type Env struct {
 	Log       *slog.Logger
 	// Attempted, unless it is nil, hears of each attempt to renew the lease: its error, or nil.
 	Attempted func(error)
+	// Obstructed, unless it is nil, hears of each error that is reported to etcd as an obstacle to a handoff.
+	Obstructed func(error)
 	// OnHead, if set, is told of the ledger's head, which comes with each renewal at no further cost.
 	OnHead func(fleet.Marker)
 	// Memory is the process's one, for those who renew leases.

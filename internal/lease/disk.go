@@ -20,7 +20,7 @@ func Lacks(ctx context.Context, q database.Querier, o Observation, incumbent sto
 		return fmt.Sprintf("its disk is %v older than the one that the node last showed", incumbent.Ceiling.Sub(o.Vouched)), nil
 	}
 	if len(o.CutShort) > 0 {
-		return cutShort, nil
+		return cutShort(o), nil
 	}
 	if lack, err := lacksRecorded(ctx, q, incumbent.Heard); lack != "" || err != nil {
 		return lack, err
@@ -36,7 +36,14 @@ func Lacks(ctx context.Context, q database.Querier, o Observation, incumbent sto
 	return fmt.Sprintf("its disk has nothing of what server %q wrote under the node's last lease", incumbent.Leased.Server), nil
 }
 
-const cutShort = "its log ends before a commit that its machine remembers having acknowledged"
+const takenBack = "its machine was taken back with its memory, to before something that it had told another machine"
+
+func cutShort(o Observation) string {
+	if slices.Contains(o.CutShort, o.Incarnation) {
+		return takenBack
+	}
+	return "its log ends before a commit that its machine remembers having acknowledged"
+}
 
 // requireWholeLog refuses a primary's disk that its own machine knows to be short. That needs no record in etcd, so it also holds
 // before the node's first lease, and after a rebuild from nothing.
@@ -44,7 +51,7 @@ func requireWholeLog(o Observation, role fleet.Role) error {
 	if len(o.CutShort) == 0 || o.Side != fleet.Primary || o.Reign != role.Reign {
 		return nil
 	}
-	refusal := oldDisk(o.Leader.Server).WithDetail("It is refused because %s.", cutShort)
+	refusal := oldDisk(o.Leader.Server).WithDetail("It is refused because %s.", cutShort(o))
 	if o.Epoch == 0 { // the standby has nothing of this node, so a failover is no way forward
 		return refusal.WithHint(`Bring back the node's own disk, or promote its synchronous replica. To go on without those commits, ` +
 			`run there: SET tidemark.internal = on; UPDATE tidemark.lives SET cut_short = false`)

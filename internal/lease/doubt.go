@@ -48,8 +48,13 @@ func doubtOfPartners(said []partner.Recollection, heard store.Heard) (d doubt) {
 // doubtWithoutRecord is for an etcd that knows of no renewal. If the node has had a lease all the same, etcd has been rebuilt, and any
 // candidate may have been the partner.
 func doubtWithoutRecord(ctx context.Context, env Env, q database.Querier, role fleet.Role, o Observation, said []partner.Recollection) (doubt, error) {
-	hadPartner := len(said) > 0 && o.Side == fleet.Primary && o.Epoch >= role.Reign
-	if !hadPartner || o.Leased {
+	if o.Side != fleet.Primary || o.Leased {
+		return doubt{}, nil
+	}
+	if o.Epoch == 0 {
+		return doubtBeforeFirstLease(ctx, env, q)
+	}
+	if hadPartner := len(said) > 0 && o.Epoch >= role.Reign; !hadPartner {
 		return doubt{}, nil
 	}
 	var last string
@@ -60,6 +65,21 @@ func doubtWithoutRecord(ctx context.Context, env Env, q database.Querier, role f
 		return doubt{}, err
 	}
 	return doubtOfCandidates(said, store.Heard{Partners: []string{last}, Editions: map[string]int64{last: edition}}, o.Vouched), nil
+}
+
+// doubtBeforeFirstLease is for a server that has been enrolled while it ran. Its waiver lets it go on committing, although it has no
+// partner until its first lease. If it has no replica either, only its own machine's memory knows of those commits.
+func doubtBeforeFirstLease(ctx context.Context, env Env, q database.Querier) (doubt, error) {
+	if len(env.Config.Cluster(env.Server.Cluster).Node(env.Server.Node).Servers) > 1 {
+		return doubt{}, nil
+	}
+	var forgotten bool
+	if waived, err := database.Waived(ctx, q); err != nil || !waived {
+		return doubt{}, err
+	} else if err := q.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tidemark.lease_disk_in_doubt())`).Scan(&forgotten); err != nil || !forgotten {
+		return doubt{}, err
+	}
+	return doubt{why: "it took writes before it had a partner"}, nil
 }
 
 // vouchedLead is more than a disk's ceiling lies beyond the moment at which it was written.

@@ -47,6 +47,8 @@ func endOfLife(ctx context.Context, q database.Querier, life string) (end lifeEn
 	return end, err
 }
 
+func (e lifeEnd) goesOn() bool { return e.at == nil && e.whole }
+
 // lack says how the disk falls short of a position of the life that somebody has heard of, or gives "" if it does not.
 func (e lifeEnd) lack(through fleet.LSN, by string) string {
 	switch {
@@ -72,6 +74,9 @@ func lacksRecorded(ctx context.Context, q database.Querier, heard store.Heard) (
 	if err != nil {
 		return "", err
 	}
+	if end.goesOn() {
+		return lacksOwnNotes(ctx, q, heard.Note)
+	}
 	return end.lack(heard.Through, "etcd"), nil
 }
 
@@ -96,6 +101,11 @@ func lacksHeard(ctx context.Context, q database.Querier, heard store.Heard, all 
 		return "", err
 	}
 	for _, said := range all {
+		if lastLeased.goesOn() {
+			if lack, err := lacksOwnNotes(ctx, q, said.Serials...); lack != "" || err != nil {
+				return lack, err
+			}
+		}
 		for _, note := range said.Notes {
 			var signed bool
 			if err := q.QueryRow(ctx, `SELECT tidemark.lease_signed($1, $2, $3, $4)`, note.Reign, note.Life, note.Through, note.Signature).Scan(&signed); err != nil {

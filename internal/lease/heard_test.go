@@ -50,7 +50,8 @@ func (n oneNode) writeUnseen(step func()) {
 		// A cut link would only hold a renewal or a frame back, and deliver it later.
 		pgtest.Must(n.t, n.Kill(ctx, "etcd:all", "agent:west"))
 		step()
-		return n.write(primary) == nil
+		// A write that logs nothing could stand for a position that the disk had before the step.
+		return trial.Exec(ctx, n.conninfo(primary), "NOTIFY probe; SELECT pg_logical_emit_message(true, 'probe', '')") == nil
 	})
 }
 
@@ -123,6 +124,21 @@ func TestADiskIsNotTakenForWholeOnTheWordOfAPartnerThatHasForgotten(t *testing.T
 	n.expectRefusal(primary, "nobody has notes")
 	pgtest.Eventually(t, "it is unfenced", func() bool { return n.Tidemark(ctx, "unfence", "--yes").Run() == nil })
 	n.awaitWritable(primary)
+}
+
+func TestADiskThatTookWritesBeforeItHadAPartnerWaitsForConsentAfterALossOfPower(t *testing.T) {
+	n := startWith(t, rig.Options{OnlyEnrolled: true})
+	ctx := t.Context()
+	pgtest.Must(t, n.write(primary))
+	pgtest.Must(t, n.SnapshotDisk(ctx, "server:"+primary))
+	pgtest.Must(t, n.write(primary))
+	pgtest.Must(t, n.CutPower(ctx, primary))
+	pgtest.Must(t, n.RollBackDisk(ctx, "server:"+primary))
+	pgtest.Must(t, n.Mend(ctx))
+	n.expectRefusal(primary, "before it had a partner")
+	pgtest.Eventually(t, "it is unfenced", func() bool { return n.Tidemark(ctx, "unfence", "--yes").Run() == nil })
+	n.awaitWritable(primary)
+	n.awaitPoint(primary)
 }
 
 func TestALossThatAnOperatorHasAcceptedIsNotHeldAgainstALaterLife(t *testing.T) {

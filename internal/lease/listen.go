@@ -19,8 +19,7 @@ type Hearing struct {
 // is asked. The record is zero if the token has become void.
 //
 // Without a partner the server still gets its lease, and each reply waits for a renewal.
-func (k *keeper) listen(ctx context.Context, token int64, o Observation) (store.Heard, error) {
-	var found partner.Found
+func (k *keeper) listen(ctx context.Context, token int64, o Observation) (_ store.Heard, found partner.Found, _ error) {
 	if k.env.Transport != nil {
 		// Once the lease has ended, nobody could have answered.
 		if o.Hearing.Unheard && o.LeaseLeft > 0 {
@@ -35,7 +34,7 @@ func (k *keeper) listen(ctx context.Context, token int64, o Observation) (store.
 	// The clock of a cluster's only node need not wait for an agent to compare it.
 	if len(k.role.Nodes) == 1 && (o.LeaseLeft <= 0 || o.Epoch != k.role.Epoch) {
 		if _, err := k.conn.Exec(ctx, `SELECT tidemark.lease_alone()`); err != nil {
-			return store.Heard{}, err
+			return store.Heard{}, found, err
 		}
 	}
 	err := k.conn.QueryRow(ctx, `
@@ -43,10 +42,10 @@ func (k *keeper) listen(ctx context.Context, token int64, o Observation) (store.
 		token, found.Name, found.Secret, found.Clock, found.Patience.Milliseconds(), found.Line.Addr().Unmap().String(), int32(found.Line.Port()), found.LineKey, int64(found.Edition)).
 		Scan((*int64)(&heard.Serial), &heard.Through, &heard.Partners)
 	if err != nil || heard.Serial == 0 {
-		return store.Heard{}, err
+		return store.Heard{}, found, err
 	}
 	heard.Editions = k.finder.Editions(heard.Partners)
-	return heard, nil
+	return heard, found, nil
 }
 
 // reportPartner logs a change of partner, and the lack of one.

@@ -53,10 +53,38 @@ func TestAStandbyWithAnOldDiskIsNotReadUntilItHasCaughtUp(t *testing.T) {
 	n.awaitRows("west-n0-a", 1)
 }
 
+func TestAReplicaOfThePrimaryIsNotReadOnceItIsLeftBehind(t *testing.T) {
+	n := startOneNode(t, 1)
+	n.exec("east-n0-a", "CREATE TABLE public.t (id int PRIMARY KEY)")
+	n.awaitRows("east-n0-b", 0)
+	refuses := func() bool {
+		err := trial.Exec(t.Context(), n.conninfo("east-n0-b"), "TABLE public.t")
+		return err != nil && strings.Contains(err.Error(), "may lack commits of its node's leader")
+	}
+	// It still receives the log, so its leader goes on. It does not learn of the switchover.
+	n.exec("east-n0-b", "SELECT pg_wal_replay_pause()")
+	pgtest.Eventually(t, "the replica refuses reads", refuses)
+	pgtest.Eventually(t, "the switchover succeeds", func() bool {
+		_, err := n.Output(t.Context(), "switchover", "--to", "west", "--yes")
+		return err == nil
+	})
+	n.exec("west-n0-a", "INSERT INTO public.t VALUES (1)")
+	if !refuses() {
+		t.Error("a replica that has missed the switchover was read")
+	}
+	n.exec("east-n0-b", "SELECT pg_wal_replay_resume()")
+	n.awaitRows("east-n0-b", 1)
+	n.awaitRows("west-n0-b", 1)
+}
+
 func TestAReplicaThatFallsBehindAndADeposedLeaderAreNotRead(t *testing.T) {
 	n := startOneNode(t, 1)
 	n.exec("east-n0-a", "CREATE TABLE public.t (id int PRIMARY KEY)")
 	n.awaitRows("west-n0-b", 0)
+	n.exec("west-n0-a", "SET tidemark.internal = on; UPDATE tidemark.pins SET follows_ledger = false")
+	pgtest.Eventually(t, "the agent has made the node follow the ledger again", func() bool { return n.is("west-n0-a", "follows_ledger FROM tidemark.pins") })
+	n.exec("east-n0-a", "CREATE TABLE public.later ()")
+	pgtest.Eventually(t, "the replica has replayed that", func() bool { return n.is("west-n0-b", "to_regclass('public.later') IS NOT NULL") })
 	n.exec("west-n0-b", "SELECT pg_wal_replay_pause()")
 	n.exec("east-n0-a", "INSERT INTO public.t VALUES (1)")
 	pgtest.Eventually(t, "the replica refuses reads", func() bool { return n.refusesReads("west-n0-b") })

@@ -141,14 +141,11 @@ func (o Overseer) oversee(ctx context.Context, role fleet.Role, record store.Sus
 		if err != nil {
 			return err
 		}
-		through := standing.Secured.Through
-		if role.Upgraded() {
-			twice, err := o.Store.SecuredTwice(ctx)
-			if err != nil {
-				return err
-			}
-			through = min(through, twice.Through) // that of an earlier reign is old, and stands still
+		twice, err := o.Store.SecuredTwice(ctx)
+		if err != nil {
+			return err
 		}
+		through := min(standing.Secured.Through, twice.Through) // that of an earlier reign is old, and stands still
 		now, err := o.Clock.Await(ctx)
 		if err != nil {
 			return err

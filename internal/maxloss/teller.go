@@ -8,7 +8,6 @@ package maxloss
 import (
 	"context"
 	"log/slog"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -68,9 +67,6 @@ func (t Teller) tell(ctx context.Context, conn *pgx.Conn) error {
 	var waits atomic.Int64
 	go t.hurryStandby(ctx, &waits)
 	var secured, twice fleet.Timestamp
-	if !t.Role.Upgraded() {
-		twice = math.MaxInt64
-	}
 	var suspendedUntil time.Time
 	var hasTip, hasRecord, hasTwice, hasSuspension bool
 	for asked, repeat := true, time.Tick(repeatEvery); asked; {

@@ -1,8 +1,10 @@
 package partner
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"time"
 
@@ -19,6 +21,12 @@ const callTimeout = 15 * time.Second
 type question struct {
 	Number int64
 	Note   Note
+}
+
+// numberedQuestion adds what follows it from format 4 on.
+type numberedQuestion struct {
+	question
+	numbers numbering
 }
 
 // exchange calls tidemark.peer_hear. Every commit waits for that, so it uses the protocol's function call, which the server
@@ -39,7 +47,7 @@ func newExchange(ctx context.Context, conn *pgx.Conn, secret int64) (*exchange, 
 
 // answer tells the server that a question has been heard, or none with 0, and waits for the next. It gives nil while the
 // server's lease names another partner.
-func (e *exchange) answer(number int64) (next *question, err error) {
+func (e *exchange) answer(number int64) (next *numberedQuestion, err error) {
 	const binaryFormat = 1
 	call := &pgproto3.FunctionCall{Function: e.function, ArgFormatCodes: []uint16{binaryFormat}, ResultFormatCode: binaryFormat}
 	for _, argument := range []int64{e.secret, number, clock()} {
@@ -64,12 +72,27 @@ func (e *exchange) answer(number int64) (next *question, err error) {
 			if m.Result == nil {
 				continue
 			}
-			next = new(question)
-			if size, err := binary.Decode(m.Result, binary.BigEndian, next); err != nil || size != len(m.Result) {
+			next = new(numberedQuestion)
+			size, err := binary.Decode(m.Result, binary.BigEndian, &next.question)
+			if rest := len(m.Result) - size; err != nil || rest != 0 && rest != numberingSize {
 				return nil, fmt.Errorf("the server sent a note of %d bytes", len(m.Result))
 			}
+			next.numbers = bytes.Clone(m.Result[size:])
 		case *pgproto3.ReadyForQuery:
 			return next, nil
 		}
 	}
+}
+
+// show has the server recognise a serial as its own. One that does not has fenced itself.
+func (e *exchange) show(s Serial) error {
+	if err := e.conn.Conn().SetDeadline(time.Now().Add(callTimeout)); err != nil {
+		return err
+	}
+	const binaryFormat = 1
+	result := e.conn.ExecParams(context.Background(), `SELECT WHERE tidemark.peer_recognise($1)`, [][]byte{s[:]}, nil, []int16{binaryFormat}, nil).Read()
+	if result.Err == nil && len(result.Rows) == 0 {
+		return errors.New("the server has been taken back to before its last note")
+	}
+	return result.Err
 }

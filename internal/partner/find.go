@@ -35,6 +35,7 @@ type Found struct {
 	// Clock is the partner's own, in microseconds.
 	Clock    int64
 	Edition  Edition
+	Serial   []byte // of its newest note, or nil
 	Patience time.Duration
 	// Line is where commits send their datagrams, if there is a LineKey. A far partner has none.
 	Line    netip.AddrPort
@@ -139,7 +140,7 @@ func (f *Finder) first(ctx context.Context, candidates []Candidate, ask func(con
 					f.Demote(overtaken.Name)
 				}
 			}
-			found := Found{Name: candidates[a.place].Name, Secret: a.attendance.Secret, Clock: a.attendance.Clock, Edition: Edition(a.attendance.Edition), Patience: nearPatience}
+			found := Found{Name: candidates[a.place].Name, Secret: a.attendance.Secret, Clock: a.attendance.Clock, Edition: Edition(a.attendance.Edition), Serial: a.attendance.Serial, Patience: nearPatience}
 			if candidates[a.place].Far {
 				found.Patience = farPatience
 			} else {

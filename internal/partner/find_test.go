@@ -53,7 +53,9 @@ func TestTheFirstCandidateSharesNeitherTheServersMachineNorItsZone(t *testing.T)
 	for _, c := range []struct {
 		servers, coordinators, want []string // hosts
 	}{
-		{[]string{"db"}, []string{"db", "other"}, []string{"other", "db", "west-c0"}},
+		{[]string{"db"}, []string{"db", "other"}, []string{"other", "west-c0"}},
+		{[]string{"db"}, []string{"DB"}, []string{"DB", "west-c0"}},
+		{[]string{"127.0.0.1"}, []string{"localhost", "other"}, []string{"other", "west-c0"}},
 		{[]string{"db1", "db2"}, []string{"zone1", "zone2", "zone3"}, []string{"zone2", "zone3", "zone1", "west-c0"}},
 	} {
 		cfg := fleetOf("a")
@@ -74,6 +76,20 @@ func TestTheFirstCandidateSharesNeitherTheServersMachineNorItsZone(t *testing.T)
 		if !slices.Equal(names, c.want) {
 			t.Errorf("the first server of %v has %v, want %v", c.servers, names, c.want)
 		}
+	}
+}
+
+func TestNodesOnTheServersOwnHostArePassedOver(t *testing.T) {
+	members := []fleet.NodeName{"a", "b", "c", "d"}
+	cfg := fleetOf(members...)
+	east := &cfg.Clusters[1]
+	east.Coordinators[0].Address = "one:7410"
+	for i, host := range []string{"one", "one", "one", "two"} {
+		east.Nodes[i].Servers[0].Address = fmt.Sprint(host, ":", 7400+i)
+	}
+	got := Candidates(cfg, fleet.Role{Nodes: members}, east.Nodes[0].Servers[0])
+	if want := []Candidate{{Name: "east-d", Address: "two:7403"}, {Name: "west-c0", Far: true}}; !slices.Equal(got, want) {
+		t.Errorf("the candidates are %v, want %v", got, want)
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 // Keepers lists the processes that may keep a node's second spool, the first choice first. They are all in its own region, since that
 // spool is for the day when the other is lost.
 func Keepers(cfg *config.Config, role fleet.Role, cluster fleet.ClusterName, node fleet.NodeName) []Candidate {
-	return slices.DeleteFunc(Candidates(cfg, role, config.Server{Cluster: cluster, Node: node}), func(c Candidate) bool { return c.Far })
+	return nearby(cfg, role, config.Server{Cluster: cluster, Node: node}, anywhere)
 }
 
 // IsFromKeeper reports whether a call was made by one of those.

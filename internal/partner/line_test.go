@@ -87,6 +87,12 @@ func TestCommitsAreHeardByDatagramsOrElseByTheConnectionAndOnlyDuringTheLease(t 
 	a.notes.writing.Unlock()
 	pgtest.Must(t, <-held)
 
+	// More notes are lost than the next one repeats, so the server must recognise the partner's last.
+	for range 2 * repeatedNonces {
+		server.Exec(`SELECT tidemark.number_renewal()`)
+	}
+	pgtest.Eventually(t, "datagrams are enough again", commitsByDatagram)
+
 	// commit_delay has one flush serve them all.
 	group := []*pgx.Conn{app}
 	for range 15 {
@@ -136,16 +142,17 @@ func FuzzOnlyASignedNoteOfThePresentLifeIsKept(f *testing.F) {
 	f.Add(int64(2), int64(9), uint8(0), uint8(0))
 	f.Add(int64(2), int64(3), uint8(0), uint8(0))
 	f.Add(int64(7), int64(9), uint8(0), uint8(0))
-	for at := range uint8(signedSize + halfMAC) {
+	for at := range uint8(fieldsSize + numberingSize + halfMAC) {
 		f.Add(int64(2), int64(9), at, uint8(1))
 	}
 	f.Fuzz(func(t *testing.T, life, through int64, at, damage uint8) {
 		var board switchboard
 		want := Note{Reign: 1, Life: 2, Through: 5}
 		l := board.connect(newNotebook(""))
-		l.notes.take(want)
+		l.notes.take(want, numbered(2, 1, 0), Serial{})
 		question, _ := binary.Append(nil, binary.BigEndian, []int64{lineFormat, 0, 0, math.MaxInt64, 1, life, through, 0})
 		copy(question[atLine:], l.key[:lineIDSize])
+		question = append(question, numbered(2, 2, 0)...)
 		mac := hmac.New(sha256.New, l.key)
 		mac.Write(question)
 		question = append(question, mac.Sum(nil)[:halfMAC]...)

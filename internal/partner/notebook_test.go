@@ -18,7 +18,7 @@ func TestANoteOutlivesItsProcessAndIsNeverMisread(t *testing.T) {
 	defer notes.close()
 	for through := range int64(5) {
 		want := Note{1, 2, through, -6}
-		notes.take(want)
+		notes.take(want, nil, Serial{})
 		pgtest.Must(t, notes.sync())
 		if got, err := newNotebook(path).read(); got.Note != want || int64(got.Edition) != notes.synced.Load() {
 			t.Fatalf("another process would read %v, %v", got, err)
@@ -26,7 +26,7 @@ func TestANoteOutlivesItsProcessAndIsNeverMisread(t *testing.T) {
 	}
 	// A failure is reported, and the next try begins afresh.
 	notes.file.Close()
-	notes.take(Note{1, 2, 9, -6})
+	notes.take(Note{1, 2, 9, -6}, nil, Serial{})
 	if notes.sync() == nil {
 		t.Fatal("a note that could not be written counts as synced")
 	}
@@ -44,25 +44,4 @@ func TestANoteOutlivesItsProcessAndIsNeverMisread(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestTheLastNoteOfAKilledProcessOfFormat2IsKept(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "east-n0")
-	at := func(n int64) page { return page{Note{1, 2, n, -6}, Edition(100 + n)} }
-	pgtest.Must(t, os.WriteFile(path, at(1).appendTo(nil), 0o600))
-	pgtest.Must(t, os.WriteFile(path+".last", at(3).appendTo(at(4).appendTo(nil)), 0o600))
-	expect := func(want page) {
-		t.Helper()
-		if got, err := newNotebook(path).read(); got != want || err != nil {
-			t.Fatalf("it read %v, %v, want %v", got, err, want)
-		}
-	}
-	expect(at(4))
-
-	notes := newNotebook(path)
-	defer notes.close()
-	pgtest.Must(t, notes.sync())
-	notes.take(at(5).Note)
-	pgtest.Must(t, notes.sync())
-	expect(at(5))
 }

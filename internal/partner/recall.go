@@ -20,6 +20,8 @@ type Recollection struct {
 	Notes []Note
 	// Editions are those of its files of notes, of which it has one for each of the node's servers that it has attended.
 	Editions []Edition
+	// Serials are those of its newest note from each server, as far as they have one.
+	Serials [][]byte
 	// KeptSince is when it got its present disk. It has forgotten whatever it heard before.
 	KeptSince fleet.Timestamp
 }
@@ -34,7 +36,8 @@ func (r Recollection) Remembers(synced Edition) bool {
 func Recall(ctx context.Context, cfg *config.Config, t *transport.Transport, role fleet.Role, server config.Server, names []string) []Recollection {
 	names = slices.Clone(names)
 	for _, s := range cfg.Cluster(server.Cluster).Node(server.Node).Servers {
-		for _, c := range Candidates(cfg, role, s) {
+		// A process on the server's own host may have been its partner before the region had another, or under format 3.
+		for _, c := range slices.Concat(Candidates(cfg, role, s), nearby(cfg, role, s, anywhere)) {
 			if !c.Far && !slices.Contains(names, c.Name) {
 				names = append(names, c.Name)
 			}
@@ -51,6 +54,21 @@ func Recall(ctx context.Context, cfg *config.Config, t *transport.Transport, rol
 // they say now stays true until one of those servers has its lease renewed.
 func Dismiss(ctx context.Context, cfg *config.Config, t *transport.Transport, role fleet.Role, successor config.Server, said []Recollection) []Recollection {
 	return ask(ctx, cfg, t, role, successor, slices.Clone(said), true)
+}
+
+// Serials gives the serial of the newest note that each of these processes has from a server. It passes over one that has none, or has
+// not answered when ctx ends.
+func Serials(ctx context.Context, cfg *config.Config, t *transport.Transport, server config.Server, names []string) [][]byte {
+	request := []*wire.RecallRequest{{Cluster: string(server.Cluster), Node: string(server.Node), Server: string(server.Name)}}
+	serials := make([][][]byte, len(names))
+	var all sync.WaitGroup
+	for i, name := range names {
+		if c, listed := named(cfg, name); listed {
+			all.Go(func() { serials[i] = c.recall(ctx, t, 0, request).Serials })
+		}
+	}
+	all.Wait()
+	return slices.Concat(serials...)
 }
 
 // ask fills in each entry that is not known to be silent. A process that has been taken out of the configuration remembers nothing.
@@ -81,6 +99,9 @@ func (c Candidate) recall(ctx context.Context, t *transport.Transport, reign fle
 		reply, err = wire.NewPartnerClient(conn).Recall(ctx, request)
 		if err != nil {
 			return Recollection{By: c.Name, Silent: true}
+		}
+		if reply.Serial != nil {
+			said.Serials = append(said.Serials, reply.Serial)
 		}
 		if reply.Edition != 0 {
 			said.Editions = append(said.Editions, Edition(reply.Edition))

@@ -126,7 +126,7 @@ func (s *Service) Attend(ctx context.Context, request *wire.AttendRequest) (*wir
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	case <-a.settled:
-		return &wire.Attendance{Secret: a.secret, Clock: clock(), Edition: a.notes.synced.Load(), LineKey: a.key}, a.err
+		return &wire.Attendance{Secret: a.secret, Clock: clock(), Edition: a.notes.synced.Load(), LineKey: a.key, Serial: a.notes.newest().Serial.bytes()}, a.err
 	}
 }
 
@@ -197,16 +197,31 @@ func (a *attendance) run(ctx context.Context, server config.Server, log *slog.Lo
 	a.err = err
 	close(a.settled)
 	for heard := int64(0); err == nil && ctx.Err() == nil; {
-		var next *question
+		var next *numberedQuestion
 		// A note of a commit that will get no answer could have a sound successor refused.
 		if next, err = e.answer(heard); next != nil && ctx.Err() == nil {
-			a.notes.take(next.Note)
-			heard, err = next.Number, a.notes.sync()
+			var kept bool
+			if kept, err = a.keep(ctx, e, next); kept {
+				heard = next.Number
+			}
 		} else if time.Since(*a.askedAt.Load()) > unnamedFor {
 			break
 		}
 	}
 	return err
+}
+
+// keep syncs the note of a question. If it cannot tell that the note is of the same run as the last, it shows that one to the server. The
+// question stays open if datagrams have brought a later note meanwhile.
+func (a *attendance) keep(ctx context.Context, e *exchange, q *numberedQuestion) (kept bool, err error) {
+	if kept = a.notes.take(q.Note, q.numbers, Serial{}); !kept {
+		last := a.notes.newest().Serial
+		if err := e.show(last); err != nil || ctx.Err() != nil {
+			return false, err
+		}
+		kept = a.notes.take(q.Note, q.numbers, last)
+	}
+	return kept, a.notes.sync()
 }
 
 // Recall implements wire.PartnerServer.
@@ -233,7 +248,7 @@ func (s *Service) Recall(ctx context.Context, request *wire.RecallRequest) (*wir
 			return nil, err
 		}
 		if string(server.Name) == request.Server {
-			reply.Edition = int64(kept.Edition)
+			reply.Edition, reply.Serial = int64(kept.Edition), kept.Serial.bytes()
 		}
 		if n := kept.Note; n != (Note{}) {
 			reply.Notes = append(reply.Notes, &wire.PartnerNote{Reign: n.Reign, Life: n.Life, Through: n.Through, Signature: n.Signature})

@@ -9,6 +9,7 @@ package partner
 import (
 	"net"
 	"slices"
+	"strings"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -43,43 +44,56 @@ type Candidate struct {
 // Candidates lists a server's possible partners, the first choice first. Agents come before coordinators, because a fleet has as many
 // of them as it needs. The other region's coordinators come last: they keep the writes going, slowly, when nothing else is left.
 //
+// A process on the server's own host would be frozen, or lose its disk, together with it. So it is a candidate only if the
+// configuration has no other host in the region.
+func Candidates(cfg *config.Config, role fleet.Role, server config.Server) []Candidate {
+	near := nearby(cfg, role, server, func(address string) bool { return hostOf(address) != hostOf(server.Address) })
+	if len(near) == 0 {
+		near = nearby(cfg, role, server, anywhere)
+	}
+	for _, cluster := range cfg.Clusters {
+		for _, c := range cluster.Coordinators {
+			if cluster.Name != server.Cluster {
+				near = append(near, Candidate{Name: c.Name, Address: c.Address, Far: true})
+			}
+		}
+	}
+	return near
+}
+
+// nearby lists the neighbours' agents and the coordinators of the server's region, of those whose address fits.
+//
 // Where nodes have replicas, their first servers often share a zone. A replica is promoted when its leader's zone is lost, and must
 // then ask the partner. So that is the neighbour's server, or the coordinator, at the next place in its list.
-func Candidates(cfg *config.Config, role fleet.Role, server config.Server) (all []Candidate) {
+func nearby(cfg *config.Config, role fleet.Role, server config.Server, fits func(address string) bool) (all []Candidate) {
 	own := cfg.Cluster(server.Cluster)
 	servers := own.Node(server.Node).Servers
 	place := (1 + slices.IndexFunc(servers, func(s config.Server) bool { return s.Name == server.Name })) % max(len(servers), 1)
-	for _, node := range Neighbours(own, role.Nodes, server.Node) {
+	members := slices.DeleteFunc(slices.Clone(role.Nodes), func(name fleet.NodeName) bool {
+		others := own.Node(name).Servers
+		return name != server.Node && len(others) > 0 && !fits(others[place%len(others)].Address)
+	})
+	for _, node := range Neighbours(own, members, server.Node) {
 		beside := node.Servers[place%len(node.Servers)]
 		all = append(all, Candidate{Name: string(beside.Name), Address: beside.Address})
 	}
 	for i := range own.Coordinators {
-		c := own.Coordinators[(place+i)%len(own.Coordinators)]
-		all = append(all, Candidate{Name: c.Name, Address: c.Address})
-	}
-	all = ownMachineLast(all, server)
-	for _, cluster := range cfg.Clusters {
-		for _, c := range cluster.Coordinators {
-			if cluster.Name != own.Name {
-				all = append(all, Candidate{Name: c.Name, Address: c.Address, Far: true})
-			}
+		if c := own.Coordinators[(place+i)%len(own.Coordinators)]; fits(c.Address) {
+			all = append(all, Candidate{Name: c.Name, Address: c.Address})
 		}
 	}
 	return all
 }
 
-// ownMachineLast moves back those whose address names the server's own host. They would be frozen, or lose their disk, together with it.
-func ownMachineLast(candidates []Candidate, server config.Server) []Candidate {
-	own, _, _ := net.SplitHostPort(server.Address)
-	var elsewhere, beside []Candidate
-	for _, c := range candidates {
-		if host, _, _ := net.SplitHostPort(c.Address); host == own {
-			beside = append(beside, c)
-		} else {
-			elsewhere = append(elsewhere, c)
-		}
+func anywhere(string) bool { return true }
+
+// hostOf gives one name for all the ways to write a loopback address.
+func hostOf(address string) string {
+	host, _, _ := net.SplitHostPort(address)
+	if net.ParseIP(host).IsLoopback() {
+		return "localhost"
 	}
-	return append(elsewhere, beside...)
+	return strings.ToLower(host)
 }
 
 // named finds a process by its name, unless it has been taken out of the configuration.

@@ -1,5 +1,7 @@
 package problem
 
+import "github.com/tidemark-db/tidemark/internal/release"
+
 // WrongFormat is the code for something that another release has stored. Whoever meets it leaves it as it is.
 const WrongFormat Code = "wrong_format"
 
@@ -9,8 +11,11 @@ func Newer(what string) *Error {
 		WithHint("It was left as it is. Run the release that wrote it, or a later one. See docs/runbooks/upgrade.md.")
 }
 
-// Older refuses what "tidemark upgrade" has yet to bring up to date.
-func Older(what string) *Error {
-	return New(WrongFormat, "cannot use %s: it has the format of an earlier release", what).
-		WithHint(`It was left as it is. Run "tidemark upgrade". See docs/runbooks/upgrade.md.`)
+// Older refuses what has an earlier format, and says how it reaches this release's.
+func Older(what string, format int) *Error {
+	refusal := New(WrongFormat, "cannot use %s: it has the format of an earlier release", what)
+	if format < release.FormerFormat {
+		return refusal.WithHint("It was left as it is. Upgrade it with release %s first, and then with this one. Nothing is copied. See docs/runbooks/upgrade.md.", release.Former)
+	}
+	return refusal.WithHint(`It was left as it is. Run "tidemark upgrade". See docs/runbooks/upgrade.md.`)
 }

@@ -26,7 +26,7 @@ const existing = `FROM ` + history.StoredTables + ` t JOIN pg_class c ON c.oid =
 // others too if they are all free.
 func (r *Reader) begin(ctx context.Context) error {
 	var names []string
-	if err := r.QueryRow(ctx, `SELECT ARRAY(SELECT 'ONLY ' || relid `+existing+` ORDER BY t.id)`, r.options.Tables).Scan(&names); err != nil {
+	if err := r.QueryRow(ctx, `SELECT ARRAY(SELECT 'ONLY ' || relid::text `+existing+` ORDER BY t.id)`, r.options.Tables).Scan(&names); err != nil {
 		return err
 	}
 	_, err := r.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SAVEPOINT unlocked`)

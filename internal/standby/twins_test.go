@@ -30,7 +30,7 @@ type twins struct {
 const twinsConfig = `
 deployment: twins
 shards: public
-waive: [narrow_roles, archive, outside_settings]
+waive: [narrow_roles, archive, outside_settings, page_checksums]
 state_dir: %[1]s/state
 tls: {dir: %[1]s/tls}
 etcd:

@@ -106,28 +106,3 @@ func (s *Store) takeSeat(ctx context.Context, cluster fleet.ClusterName, name st
 	}
 	return reply.Header.Revision, lease.ID, nil
 }
-
-// DrawLeadership asks etcd to lead from a site, if it has a member there. A marker then commits in one round trip to
-// the nearest other site. Failure costs only time.
-func (s *Store) DrawLeadership(ctx context.Context, site fleet.ClusterName) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	here := s.members[0]
-	if here.Site != string(site) {
-		return nil
-	}
-	local, err := here.client.Status(ctx, here.Client)
-	if err != nil || local.Leader == local.Header.MemberId {
-		return err
-	}
-	for _, m := range s.members[1:] {
-		probe, cancel := context.WithTimeout(ctx, time.Second)
-		status, err := m.client.Status(probe, m.Client)
-		cancel()
-		if err == nil && status.Header.MemberId == local.Leader && m.Site != here.Site {
-			_, err = m.client.MoveLeader(ctx, local.Header.MemberId)
-			return err
-		}
-	}
-	return nil
-}

@@ -82,7 +82,7 @@ func (s *Store) votersIfNoLease(ctx context.Context, m member, role fleet.Role, 
 }
 
 // EmptiedDiskIs comes before the name of an emptied disk that opens only by an operator's consent, at the end of an Obstacle's detail.
-// The name has no field of its own, because the programs of format 2 could then read no report of that epoch.
+// The name has no field of its own, because the programs of format 3 write it and look for it there.
 const EmptiedDiskIs = " The empty disk is known as "
 
 func (o *Obstacle) emptiedDisk() (disk string) {

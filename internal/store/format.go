@@ -22,13 +22,6 @@ type storedRole struct {
 	fleet.Role
 }
 
-func (s storedRole) role() fleet.Role {
-	if s.Format > release.FormerFormat {
-		s.Role.Format = s.Format
-	}
-	return s.Role
-}
-
 func encode(value any) string {
 	if role, ok := value.(fleet.Role); ok {
 		value = storedRole{max(role.Format, release.FormerFormat), "needs a later release", role}
@@ -63,9 +56,11 @@ func decodeRole(key, text []byte, role *fleet.Role) error {
 		return err
 	}
 	if stored.Format < release.FormerFormat {
-		return problem.Older("the deployment in etcd")
+		found := max(stored.Format, 1) // format 1 did not name itself
+		return problem.Older("the deployment in etcd", found).WithDetail("It has format %d, and this release has %d.", found, release.Format)
 	}
-	*role = stored.role()
+	*role = stored.Role
+	role.Format = stored.Format
 	return nil
 }
 

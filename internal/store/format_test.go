@@ -11,13 +11,13 @@ import (
 )
 
 func TestARecordOfAnotherFormatIsRefused(t *testing.T) {
-	role := fleet.Role{Epoch: 7, Reign: 5, Phase: fleet.Open, Nodes: []fleet.NodeName{"n0"}}
+	role := fleet.Role{Epoch: 7, Reign: 5, Phase: fleet.Open, Nodes: []fleet.NodeName{"n0"}, Format: 3}
 	stored := encode(role)
 	if read, err := ParseRole([]byte(stored)); err != nil || !reflect.DeepEqual(read, role) {
 		t.Fatalf("%s was read as %+v (%v)", stored, read, err)
 	}
 	upgraded := role
-	upgraded.Format = 3
+	upgraded.Format = 4
 	if read, err := ParseRole([]byte(encode(upgraded))); err != nil || !read.Upgraded() || role.Upgraded() {
 		t.Errorf("an upgraded record was read as %+v (%v)", read, err)
 	}
@@ -27,9 +27,10 @@ func TestARecordOfAnotherFormatIsRefused(t *testing.T) {
 		t.Errorf("a program of format 1 could read %s", stored)
 	}
 	for text, into := range map[string]any{
-		encode(formerRole(role)):                                       new(fleet.Role),
-		strings.Replace(stored, `"format":2`, `"format":4`, 1):         new(fleet.Role),
-		`{"format":4,"epoch":{"a":1}}`:                                 new(fleet.Role),
+		`{"epoch":7,"reign":5}`:                                        new(fleet.Role),
+		strings.Replace(stored, `"format":3`, `"format":2`, 1):         new(fleet.Role),
+		strings.Replace(stored, `"format":3`, `"format":5`, 1):         new(fleet.Role),
+		`{"format":5,"epoch":{"a":1}}`:                                 new(fleet.Role),
 		strings.Replace(stored, `"epoch":7`, `"epoch":7,"new":1`, 1):   new(fleet.Role),
 		`{"epoch":1,"timeline":[{"step":"done","countersigned":"x"}]}`: new(fleet.Handoff),
 		`{"number":1,"new":1}`:                                         new(fleet.Marker),
@@ -38,7 +39,7 @@ func TestARecordOfAnotherFormatIsRefused(t *testing.T) {
 			t.Errorf("%s gave %v", text, err)
 		}
 	}
-	for _, text := range []string{``, `{"epoch":`, `{} {}`, `{"format":2,"epoch":"x"}`} {
+	for _, text := range []string{``, `{"epoch":`, `{} {}`, `{"format":3,"epoch":"x"}`} {
 		if _, err := ParseRole([]byte(text)); !problem.Has(err, problem.Corrupt) {
 			t.Errorf("%q gave %v", text, err)
 		}

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"math"
+	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -20,6 +21,8 @@ type Heard struct {
 	Partners []string  `json:"partners,omitempty"`
 	// Editions has the edition of its notes that each had synced, as far as the renewer knew.
 	Editions map[string]int64 `json:"editions,omitempty"`
+	// Note is the serial by which the server can tell that it has made this record, from format 4 on. See partner.Serial.
+	Note []byte `json:"note,omitempty"`
 }
 
 // TokenSerial numbers the renewals of one life. It is written so that the order of the texts is that of the numbers.
@@ -41,9 +44,14 @@ func (s *Store) heardKey(reign fleet.Epoch, cluster fleet.ClusterName, node flee
 // putHeard stores the record, unless a later one of the same life is there. Renewals overtake each other, and a hedged copy of one
 // may land late. Neither may take back a position for which a client has had its reply, or drop the name of a partner.
 func putHeard(key string, h Heard) clientv3.Op {
-	text := func(h Heard) string { return string(put(key, h).ValueBytes()) }
-	return clientv3.OpTxn([]clientv3.Cmp{
-		clientv3.Compare(clientv3.Value(key), ">", text(h)),
-		clientv3.Compare(clientv3.Value(key), "<", text(Heard{Life: h.Life, Serial: math.MaxInt64})),
-	}, nil, []clientv3.Op{put(key, h)})
+	return clientv3.OpTxn(heardAfter(key, h.Life, h.Serial), nil, []clientv3.Op{put(key, h)})
+}
+
+// heardAfter holds if the record is of this life, and has a higher serial.
+func heardAfter(key, life string, serial TokenSerial) []clientv3.Cmp {
+	above := func(serial TokenSerial) string {
+		start, _, _ := strings.Cut(string(put(key, Heard{Life: life, Serial: serial}).ValueBytes()), `,"through"`)
+		return start + "~"
+	}
+	return []clientv3.Cmp{clientv3.Compare(clientv3.Value(key), ">", above(serial)), clientv3.Compare(clientv3.Value(key), "<", above(math.MaxInt64))}
 }

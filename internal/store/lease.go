@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"strconv"
@@ -55,6 +56,9 @@ type Renewal struct {
 	Holder  Holder
 	Ceiling fleet.Timestamp
 	Heard   Heard
+	// Replaces counts if Heard has a note. The renewal is then refused if etcd's record is of the same life and has a higher serial than
+	// this. It may be from before the server's machine was taken back, and must not be lost before the server has seen it.
+	Replaces TokenSerial
 	// Sealed says that the server refuses writes in this epoch. No other gets a lease once the node has said so.
 	Sealed bool
 }
@@ -70,6 +74,8 @@ type Verdict struct {
 	// Leased is the life that was last allowed the lease, and Last that renewal. They are read only if this one is refused.
 	Leased Leader
 	Last   LastRenewal
+	// Unrecognised is the record for which the renewal was refused: see Renewal.Replaces.
+	Unrecognised *Heard
 	// Voters is how many members have a vote, if that etcd was founded by force. It is 0 for any other.
 	Voters int
 }
@@ -91,6 +97,10 @@ func (s *Store) Renew(ctx context.Context, r Renewal) (v Verdict, err error) {
 	}
 	if !r.Holder.Is(r.Leader) {
 		writes = append(writes, put(holderKey, Holder{Server: r.Leader.Server, Timeline: r.Leader.Timeline}))
+	}
+	guarded := r.Heard.Note != nil
+	if key := s.heardKey(r.Role.Reign, cluster, r.Node); guarded {
+		writes = []clientv3.Op{clientv3.OpTxn(heardAfter(key, r.Heard.Life, r.Replaces), []clientv3.Op{clientv3.OpGet(key)}, writes)}
 	}
 	reads := []clientv3.Op{clientv3.OpGet(s.leaderKey(cluster, r.Node)), clientv3.OpGet(holderKey), clientv3.OpGet(s.headKey())}
 	// The role record names every node, so it is sent back only if it may have changed.
@@ -125,6 +135,16 @@ func (s *Store) Renew(ctx context.Context, r Renewal) (v Verdict, err error) {
 		return v, err
 	} else if v.Last.Revision, err = decodeReply(reply, 2, &v.Last.Ceiling); err != nil {
 		return v, err
+	}
+	if guard := reply.Responses[0].GetResponseTxn(); v.Allowed && guarded && guard.Succeeded {
+		var recorded Heard
+		if _, err = decodeReply((*clientv3.TxnResponse)(guard), 0, &recorded); err != nil {
+			return v, err
+		}
+		// It is this very renewal if a hedged copy has landed first.
+		if !bytes.Equal(recorded.Note, r.Heard.Note) {
+			v.Allowed, v.Unrecognised = false, &recorded
+		}
 	}
 	if v.Leader.Term, err = decodeReply(reply, first, &v.Leader); err != nil {
 		return v, err

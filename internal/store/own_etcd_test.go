@@ -57,6 +57,9 @@ func TestADeploymentNeedsNoKeyOutsideItsPrefix(t *testing.T) {
 	pgtest.Must(t, err)
 	defer s.Close()
 
+	if guarded, err := s.Guarded(t.Context()); guarded || err != nil {
+		t.Fatalf("an etcd of the operator's own is taken for guarded: %v, %v", guarded, err)
+	}
 	for epoch := fleet.Epoch(1); epoch <= 2; epoch++ {
 		role := fleet.Role{Epoch: epoch, Reign: epoch, Primary: "east", Identity: fleet.NewIdentity(epoch, time.Now())}
 		role, err = s.Install(t.Context(), 0, store.Contents{Role: role})

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"encoding/json"
 	"maps"
 	"strings"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/redact"
 )
 
 // Milestone is a node's part in a handoff.
@@ -57,6 +59,16 @@ type Report struct {
 	Obstacle   *Obstacle `json:"obstacle,omitempty"`
 
 	Revision int64 `json:"-"`
+}
+
+// MarshalJSON leaves PostgreSQL's messages out, since viewers and every agent can read etcd.
+func (r Report) MarshalJSON() ([]byte, error) {
+	type fields Report
+	if r.Obstacle != nil {
+		r.Obstacle = new(*r.Obstacle) // the caller keeps its own
+	}
+	redact.All(&r)
+	return json.Marshal(fields(r))
 }
 
 // Obstacle is a problem.Error in etcd.

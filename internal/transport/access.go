@@ -123,6 +123,16 @@ func RequireRenewerOf(ctx context.Context, cluster fleet.ClusterName, node fleet
 	return problem.New(problem.Forbidden, "cannot let %v act for node %q of %q", caller, node, cluster).WithHint("Check the addresses in the configuration.")
 }
 
+// MayReadRows reports whether the caller of a handler of NewServer is trusted with this process's rows. A viewer is not, and nor is another node's agent.
+func (t *Transport) MayReadRows(ctx context.Context) bool {
+	chain := callerChain(ctx)
+	if chain == nil {
+		return true // plain text, or the process itself
+	}
+	caller, err := identity.Of(chain[0])
+	return err == nil && caller.Role != identity.Viewer && (caller.Role != identity.Agent || caller.Node == t.who.Node)
+}
+
 // IsFrom reports whether a call to a handler of NewServer was made by the agent of this server. In plain text it may have been.
 func IsFrom(ctx context.Context, server fleet.ServerName) bool {
 	chain := callerChain(ctx)

@@ -164,11 +164,14 @@ const file_internal_wire_arrears_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x11\n" +
 	"\x04to_u\x18\x04 \x01(\x03R\x03toU\x12\x12\n" +
 	"\x04size\x18\x05 \x01(\x03R\x04size\x12\x12\n" +
-	"\x04data\x18\x06 \x01(\fR\x04data2\xda\x01\n" +
+	"\x04data\x18\x06 \x01(\fR\x04data2\xe8\x02\n" +
 	"\aArrears\x12A\n" +
 	"\x05Fetch\x12\x1b.tidemark.v1.ArrearsRequest\x1a\x19.tidemark.v1.SegmentPiece0\x01\x12G\n" +
 	"\vKeepOutline\x12\x19.tidemark.v1.SegmentPiece\x1a\x1b.tidemark.v1.ArrearsRequest(\x01\x12C\n" +
-	"\aOutline\x12\x1b.tidemark.v1.ArrearsRequest\x1a\x19.tidemark.v1.SegmentPiece0\x01B/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
+	"\aOutline\x12\x1b.tidemark.v1.ArrearsRequest\x1a\x19.tidemark.v1.SegmentPiece0\x01\x12D\n" +
+	"\bWantDump\x12\x1b.tidemark.v1.ArrearsRequest\x1a\x1b.tidemark.v1.ArrearsRequest\x12F\n" +
+	"\n" +
+	"Restorable\x12\x1b.tidemark.v1.ArrearsRequest\x1a\x1b.tidemark.v1.ArrearsRequestB/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_arrears_proto_rawDescOnce sync.Once
@@ -191,11 +194,15 @@ var file_internal_wire_arrears_proto_depIdxs = []int32{
 	0, // 0: tidemark.v1.Arrears.Fetch:input_type -> tidemark.v1.ArrearsRequest
 	1, // 1: tidemark.v1.Arrears.KeepOutline:input_type -> tidemark.v1.SegmentPiece
 	0, // 2: tidemark.v1.Arrears.Outline:input_type -> tidemark.v1.ArrearsRequest
-	1, // 3: tidemark.v1.Arrears.Fetch:output_type -> tidemark.v1.SegmentPiece
-	0, // 4: tidemark.v1.Arrears.KeepOutline:output_type -> tidemark.v1.ArrearsRequest
-	1, // 5: tidemark.v1.Arrears.Outline:output_type -> tidemark.v1.SegmentPiece
-	3, // [3:6] is the sub-list for method output_type
-	0, // [0:3] is the sub-list for method input_type
+	0, // 3: tidemark.v1.Arrears.WantDump:input_type -> tidemark.v1.ArrearsRequest
+	0, // 4: tidemark.v1.Arrears.Restorable:input_type -> tidemark.v1.ArrearsRequest
+	1, // 5: tidemark.v1.Arrears.Fetch:output_type -> tidemark.v1.SegmentPiece
+	0, // 6: tidemark.v1.Arrears.KeepOutline:output_type -> tidemark.v1.ArrearsRequest
+	1, // 7: tidemark.v1.Arrears.Outline:output_type -> tidemark.v1.SegmentPiece
+	0, // 8: tidemark.v1.Arrears.WantDump:output_type -> tidemark.v1.ArrearsRequest
+	0, // 9: tidemark.v1.Arrears.Restorable:output_type -> tidemark.v1.ArrearsRequest
+	5, // [5:10] is the sub-list for method output_type
+	0, // [0:5] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name

@@ -22,6 +22,8 @@ const (
 	Arrears_Fetch_FullMethodName       = "/tidemark.v1.Arrears/Fetch"
 	Arrears_KeepOutline_FullMethodName = "/tidemark.v1.Arrears/KeepOutline"
 	Arrears_Outline_FullMethodName     = "/tidemark.v1.Arrears/Outline"
+	Arrears_WantDump_FullMethodName    = "/tidemark.v1.Arrears/WantDump"
+	Arrears_Restorable_FullMethodName  = "/tidemark.v1.Arrears/Restorable"
 )
 
 // ArrearsClient is the client API for Arrears service.
@@ -35,6 +37,10 @@ type ArrearsClient interface {
 	// KeepOutline has a primary's agent keep the outline of its twin, in place of any before. Outline gives it back. Only data is set.
 	KeepOutline(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[SegmentPiece, ArrearsRequest], error)
 	Outline(ctx context.Context, in *ArrearsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SegmentPiece], error)
+	// WantDump has the agent of a primary's leader log a dump of its schema soon. Nothing is set.
+	WantDump(ctx context.Context, in *ArrearsRequest, opts ...grpc.CallOption) (*ArrearsRequest, error)
+	// Restorable answers with the U through which the archive can restore the node, as "after", or with 0.
+	Restorable(ctx context.Context, in *ArrearsRequest, opts ...grpc.CallOption) (*ArrearsRequest, error)
 }
 
 type arrearsClient struct {
@@ -96,6 +102,26 @@ func (c *arrearsClient) Outline(ctx context.Context, in *ArrearsRequest, opts ..
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Arrears_OutlineClient = grpc.ServerStreamingClient[SegmentPiece]
 
+func (c *arrearsClient) WantDump(ctx context.Context, in *ArrearsRequest, opts ...grpc.CallOption) (*ArrearsRequest, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ArrearsRequest)
+	err := c.cc.Invoke(ctx, Arrears_WantDump_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *arrearsClient) Restorable(ctx context.Context, in *ArrearsRequest, opts ...grpc.CallOption) (*ArrearsRequest, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ArrearsRequest)
+	err := c.cc.Invoke(ctx, Arrears_Restorable_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ArrearsServer is the server API for Arrears service.
 // All implementations must embed UnimplementedArrearsServer
 // for forward compatibility.
@@ -107,6 +133,10 @@ type ArrearsServer interface {
 	// KeepOutline has a primary's agent keep the outline of its twin, in place of any before. Outline gives it back. Only data is set.
 	KeepOutline(grpc.ClientStreamingServer[SegmentPiece, ArrearsRequest]) error
 	Outline(*ArrearsRequest, grpc.ServerStreamingServer[SegmentPiece]) error
+	// WantDump has the agent of a primary's leader log a dump of its schema soon. Nothing is set.
+	WantDump(context.Context, *ArrearsRequest) (*ArrearsRequest, error)
+	// Restorable answers with the U through which the archive can restore the node, as "after", or with 0.
+	Restorable(context.Context, *ArrearsRequest) (*ArrearsRequest, error)
 	mustEmbedUnimplementedArrearsServer()
 }
 
@@ -125,6 +155,12 @@ func (UnimplementedArrearsServer) KeepOutline(grpc.ClientStreamingServer[Segment
 }
 func (UnimplementedArrearsServer) Outline(*ArrearsRequest, grpc.ServerStreamingServer[SegmentPiece]) error {
 	return status.Error(codes.Unimplemented, "method Outline not implemented")
+}
+func (UnimplementedArrearsServer) WantDump(context.Context, *ArrearsRequest) (*ArrearsRequest, error) {
+	return nil, status.Error(codes.Unimplemented, "method WantDump not implemented")
+}
+func (UnimplementedArrearsServer) Restorable(context.Context, *ArrearsRequest) (*ArrearsRequest, error) {
+	return nil, status.Error(codes.Unimplemented, "method Restorable not implemented")
 }
 func (UnimplementedArrearsServer) mustEmbedUnimplementedArrearsServer() {}
 func (UnimplementedArrearsServer) testEmbeddedByValue()                 {}
@@ -176,13 +212,58 @@ func _Arrears_Outline_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Arrears_OutlineServer = grpc.ServerStreamingServer[SegmentPiece]
 
+func _Arrears_WantDump_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ArrearsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ArrearsServer).WantDump(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Arrears_WantDump_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ArrearsServer).WantDump(ctx, req.(*ArrearsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Arrears_Restorable_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ArrearsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ArrearsServer).Restorable(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Arrears_Restorable_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ArrearsServer).Restorable(ctx, req.(*ArrearsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Arrears_ServiceDesc is the grpc.ServiceDesc for Arrears service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Arrears_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "tidemark.v1.Arrears",
 	HandlerType: (*ArrearsServer)(nil),
-	Methods:     []grpc.MethodDesc{},
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "WantDump",
+			Handler:    _Arrears_WantDump_Handler,
+		},
+		{
+			MethodName: "Restorable",
+			Handler:    _Arrears_Restorable_Handler,
+		},
+	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "Fetch",

@@ -420,7 +420,7 @@ type ScanReply struct {
 	U     int64                  `protobuf:"varint,1,opt,name=u,proto3" json:"u,omitempty"`
 	// Where the log was read from.
 	Slot uint64 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
-	// Of each table, in the order of the request.
+	// Of each table, in the order of the request. That of a table with a damaged page is all zeroes.
 	Digests [][]byte          `protobuf:"bytes,3,rep,name=digests,proto3" json:"digests,omitempty"`
 	Sketch  []uint64          `protobuf:"fixed64,4,rep,packed,name=sketch,proto3" json:"sketch,omitempty"`
 	Images  map[uint64][]byte `protobuf:"bytes,5,rep,name=images,proto3" json:"images,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -523,12 +523,10 @@ type InventoryRequest struct {
 	Twin  *Twin                  `protobuf:"bytes,1,opt,name=twin,proto3" json:"twin,omitempty"`
 	// The caller's own roles, which are left out.
 	OwnRoles []string `protobuf:"bytes,2,rep,name=own_roles,json=ownRoles,proto3" json:"own_roles,omitempty"`
-	// Asks only for the versions of the collations that partition keys sort by, which takes no dump. An older peer gives everything.
+	// Asks only for the versions of the collations that partition keys sort by, which takes no dump.
 	KeyCollationsOnly bool `protobuf:"varint,3,opt,name=key_collations_only,json=keyCollationsOnly,proto3" json:"key_collations_only,omitempty"`
-	// Asks only for hand_changes, which takes no dump.
-	HandChangesOnly bool `protobuf:"varint,4,opt,name=hand_changes_only,json=handChangesOnly,proto3" json:"hand_changes_only,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *InventoryRequest) Reset() {
@@ -582,13 +580,6 @@ func (x *InventoryRequest) GetKeyCollationsOnly() bool {
 	return false
 }
 
-func (x *InventoryRequest) GetHandChangesOnly() bool {
-	if x != nil {
-		return x.HandChangesOnly
-	}
-	return false
-}
-
 type InventoryReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The own roles of both twins.
@@ -597,8 +588,8 @@ type InventoryReply struct {
 	From    int64              `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	Through int64              `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
 	Objects []*InventoryObject `protobuf:"bytes,4,rep,name=objects,proto3" json:"objects,omitempty"`
-	// How many transactions have changed the schema by hand, and are in no base snapshot of this server.
-	HandChanges   int64 `protobuf:"varint,5,opt,name=hand_changes,json=handChanges,proto3" json:"hand_changes,omitempty"`
+	// The replies' parts of it add up to the whole. A peer from before format 4 sends none.
+	Fingerprint   *Fingerprint `protobuf:"bytes,50,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -661,11 +652,11 @@ func (x *InventoryReply) GetObjects() []*InventoryObject {
 	return nil
 }
 
-func (x *InventoryReply) GetHandChanges() int64 {
+func (x *InventoryReply) GetFingerprint() *Fingerprint {
 	if x != nil {
-		return x.HandChanges
+		return x.Fingerprint
 	}
-	return 0
+	return nil
 }
 
 type InventoryObject struct {
@@ -792,7 +783,7 @@ var File_internal_wire_audit_proto protoreflect.FileDescriptor
 
 const file_internal_wire_audit_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/audit.proto\x12\vtidemark.v1\x1a\x1binternal/wire/barrier.proto\x1a\x18internal/wire/feed.proto\"\xe2\x01\n" +
+	"\x19internal/wire/audit.proto\x12\vtidemark.v1\x1a\x1binternal/wire/barrier.proto\x1a\x18internal/wire/feed.proto\x1a\x18internal/wire/seed.proto\"\xe2\x01\n" +
 	"\fCheckRequest\x12%\n" +
 	"\x04node\x18\x01 \x01(\v2\x11.tidemark.v1.TwinR\x04node\x12)\n" +
 	"\x05point\x18\x02 \x01(\v2\x13.tidemark.v1.MarkerR\x05point\x12\x12\n" +
@@ -842,18 +833,17 @@ const file_internal_wire_audit_proto_rawDesc = "" +
 	"\tuntracked\x18\b \x03(\v2\x16.tidemark.v1.TableNameR\tuntracked\x1a9\n" +
 	"\vImagesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xb2\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x8c\x01\n" +
 	"\x10InventoryRequest\x12%\n" +
 	"\x04twin\x18\x01 \x01(\v2\x11.tidemark.v1.TwinR\x04twin\x12\x1b\n" +
 	"\town_roles\x18\x02 \x03(\tR\bownRoles\x12.\n" +
-	"\x13key_collations_only\x18\x03 \x01(\bR\x11keyCollationsOnly\x12*\n" +
-	"\x11hand_changes_only\x18\x04 \x01(\bR\x0fhandChangesOnly\"\xb6\x01\n" +
+	"\x13key_collations_only\x18\x03 \x01(\bR\x11keyCollationsOnlyJ\x04\b\x04\x10\x05\"\xd5\x01\n" +
 	"\x0eInventoryReply\x12\x1b\n" +
 	"\town_roles\x18\x01 \x03(\tR\bownRoles\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x03R\athrough\x126\n" +
-	"\aobjects\x18\x04 \x03(\v2\x1c.tidemark.v1.InventoryObjectR\aobjects\x12!\n" +
-	"\fhand_changes\x18\x05 \x01(\x03R\vhandChanges\"i\n" +
+	"\aobjects\x18\x04 \x03(\v2\x1c.tidemark.v1.InventoryObjectR\aobjects\x12:\n" +
+	"\vfingerprint\x182 \x01(\v2\x18.tidemark.v1.FingerprintR\vfingerprintJ\x04\b\x05\x10\x06\"i\n" +
 	"\x0fInventoryObject\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06schema\x18\x02 \x01(\tR\x06schema\x12\x12\n" +
@@ -896,6 +886,7 @@ var file_internal_wire_audit_proto_goTypes = []any{
 	nil,                      // 11: tidemark.v1.ScanReply.ImagesEntry
 	(*Twin)(nil),             // 12: tidemark.v1.Twin
 	(*Marker)(nil),           // 13: tidemark.v1.Marker
+	(*Fingerprint)(nil),      // 14: tidemark.v1.Fingerprint
 }
 var file_internal_wire_audit_proto_depIdxs = []int32{
 	12, // 0: tidemark.v1.CheckRequest.node:type_name -> tidemark.v1.Twin
@@ -907,20 +898,21 @@ var file_internal_wire_audit_proto_depIdxs = []int32{
 	9,  // 6: tidemark.v1.ScanReply.untracked:type_name -> tidemark.v1.TableName
 	12, // 7: tidemark.v1.InventoryRequest.twin:type_name -> tidemark.v1.Twin
 	8,  // 8: tidemark.v1.InventoryReply.objects:type_name -> tidemark.v1.InventoryObject
-	4,  // 9: tidemark.v1.ScanRequest.BindingsEntry.value:type_name -> tidemark.v1.Binding
-	0,  // 10: tidemark.v1.Audit.Check:input_type -> tidemark.v1.CheckRequest
-	1,  // 11: tidemark.v1.Audit.Mend:input_type -> tidemark.v1.MendRequest
-	3,  // 12: tidemark.v1.Audit.Scan:input_type -> tidemark.v1.ScanRequest
-	6,  // 13: tidemark.v1.Audit.Inventory:input_type -> tidemark.v1.InventoryRequest
-	2,  // 14: tidemark.v1.Audit.Check:output_type -> tidemark.v1.CheckReply
-	2,  // 15: tidemark.v1.Audit.Mend:output_type -> tidemark.v1.CheckReply
-	5,  // 16: tidemark.v1.Audit.Scan:output_type -> tidemark.v1.ScanReply
-	7,  // 17: tidemark.v1.Audit.Inventory:output_type -> tidemark.v1.InventoryReply
-	14, // [14:18] is the sub-list for method output_type
-	10, // [10:14] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	14, // 9: tidemark.v1.InventoryReply.fingerprint:type_name -> tidemark.v1.Fingerprint
+	4,  // 10: tidemark.v1.ScanRequest.BindingsEntry.value:type_name -> tidemark.v1.Binding
+	0,  // 11: tidemark.v1.Audit.Check:input_type -> tidemark.v1.CheckRequest
+	1,  // 12: tidemark.v1.Audit.Mend:input_type -> tidemark.v1.MendRequest
+	3,  // 13: tidemark.v1.Audit.Scan:input_type -> tidemark.v1.ScanRequest
+	6,  // 14: tidemark.v1.Audit.Inventory:input_type -> tidemark.v1.InventoryRequest
+	2,  // 15: tidemark.v1.Audit.Check:output_type -> tidemark.v1.CheckReply
+	2,  // 16: tidemark.v1.Audit.Mend:output_type -> tidemark.v1.CheckReply
+	5,  // 17: tidemark.v1.Audit.Scan:output_type -> tidemark.v1.ScanReply
+	7,  // 18: tidemark.v1.Audit.Inventory:output_type -> tidemark.v1.InventoryReply
+	15, // [15:19] is the sub-list for method output_type
+	11, // [11:15] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_audit_proto_init() }
@@ -930,6 +922,7 @@ func file_internal_wire_audit_proto_init() {
 	}
 	file_internal_wire_barrier_proto_init()
 	file_internal_wire_feed_proto_init()
+	file_internal_wire_seed_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

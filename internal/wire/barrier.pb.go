@@ -172,6 +172,8 @@ type Report struct {
 	StoredMarker uint64 `protobuf:"varint,8,opt,name=stored_marker,json=storedMarker,proto3" json:"stored_marker,omitempty"`
 	// In the first report: the node stores each proposal that it is sent, and answers with noted.
 	NotesProposals bool `protobuf:"varint,40,opt,name=notes_proposals,json=notesProposals,proto3" json:"notes_proposals,omitempty"`
+	// In the first report: the node goes by a role record from before format 4, so its seals will not cover its tables' ids.
+	LacksIds bool `protobuf:"varint,60,opt,name=lacks_ids,json=lacksIds,proto3" json:"lacks_ids,omitempty"`
 	// The hash of the newest proposal that the node has stored durably, if that is news.
 	Noted []byte `protobuf:"bytes,41,opt,name=noted,proto3" json:"noted,omitempty"`
 	// The node has not stored the proposal of the ledger's head, as after it has lost its disk. It is given with earliest.
@@ -287,6 +289,13 @@ func (x *Report) GetNotesProposals() bool {
 	return false
 }
 
+func (x *Report) GetLacksIds() bool {
+	if x != nil {
+		return x.LacksIds
+	}
+	return false
+}
+
 func (x *Report) GetNoted() []byte {
 	if x != nil {
 		return x.Noted
@@ -307,7 +316,7 @@ type Seal struct {
 	Digest []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The primary's, for u or a later timestamp.
 	Word *Word `protobuf:"bytes,3,opt,name=word,proto3" json:"word,omitempty"`
-	// The last link of the chain of the node's commits.
+	// The last link of the chain of the node's commits. From format 4 on it is hashed with the tables' ids.
 	Link []byte `protobuf:"bytes,4,opt,name=link,proto3" json:"link,omitempty"`
 	// It is the first after a repair or a copy.
 	Departs       bool `protobuf:"varint,5,opt,name=departs,proto3" json:"departs,omitempty"`
@@ -605,7 +614,7 @@ const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\tstands_in\x18\x05 \x01(\bR\bstandsIn\x12%\n" +
 	"\x04word\x18\x06 \x01(\v2\x11.tidemark.v1.WordR\x04word\x12\x14\n" +
 	"\x05twice\x18\a \x01(\x03R\x05twice\"\r\n" +
-	"\vSecureReply\"\xfc\x02\n" +
+	"\vSecureReply\"\x99\x03\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x03R\x04term\x12\x1a\n" +
@@ -617,7 +626,8 @@ const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\x05offer\x18\x06 \x01(\x03R\x05offer\x12'\n" +
 	"\x05seals\x18\a \x03(\v2\x11.tidemark.v1.SealR\x05seals\x12#\n" +
 	"\rstored_marker\x18\b \x01(\x04R\fstoredMarker\x12'\n" +
-	"\x0fnotes_proposals\x18( \x01(\bR\x0enotesProposals\x12\x14\n" +
+	"\x0fnotes_proposals\x18( \x01(\bR\x0enotesProposals\x12\x1b\n" +
+	"\tlacks_ids\x18< \x01(\bR\blacksIds\x12\x14\n" +
 	"\x05noted\x18) \x01(\fR\x05noted\x12\x1d\n" +
 	"\n" +
 	"lacks_head\x18* \x01(\bR\tlacksHead\"\x81\x01\n" +

@@ -82,7 +82,9 @@ type Attendance struct {
 	// The edition of its file of notes that it has synced.
 	Edition int64 `protobuf:"varint,3,opt,name=edition,proto3" json:"edition,omitempty"`
 	// For the datagrams that commits send to the same address.
-	LineKey       []byte `protobuf:"bytes,4,opt,name=line_key,json=lineKey,proto3" json:"line_key,omitempty"`
+	LineKey []byte `protobuf:"bytes,4,opt,name=line_key,json=lineKey,proto3" json:"line_key,omitempty"`
+	// The serial of its newest note from that server, if that has one.
+	Serial        []byte `protobuf:"bytes,5,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,6 +143,13 @@ func (x *Attendance) GetEdition() int64 {
 func (x *Attendance) GetLineKey() []byte {
 	if x != nil {
 		return x.LineKey
+	}
+	return nil
+}
+
+func (x *Attendance) GetSerial() []byte {
+	if x != nil {
+		return x.Serial
 	}
 	return nil
 }
@@ -220,7 +229,9 @@ type PartnerNotes struct {
 	// Of the file for the server that was named.
 	Edition int64 `protobuf:"varint,2,opt,name=edition,proto3" json:"edition,omitempty"`
 	// The time of day, in microseconds, since which the process has had its present folder of notes.
-	KeptSince     int64 `protobuf:"varint,3,opt,name=kept_since,json=keptSince,proto3" json:"kept_since,omitempty"`
+	KeptSince int64 `protobuf:"varint,3,opt,name=kept_since,json=keptSince,proto3" json:"kept_since,omitempty"`
+	// The serial of its newest note from the server that was named, if that has one.
+	Serial        []byte `protobuf:"bytes,4,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +285,13 @@ func (x *PartnerNotes) GetKeptSince() int64 {
 		return x.KeptSince
 	}
 	return 0
+}
+
+func (x *PartnerNotes) GetSerial() []byte {
+	if x != nil {
+		return x.Serial
+	}
+	return nil
 }
 
 // PartnerNote says that a life of a server may have acknowledged its log up to a position. The server has signed it.
@@ -352,23 +370,25 @@ const file_internal_wire_partner_proto_rawDesc = "" +
 	"\x1binternal/wire/partner.proto\x12\vtidemark.v1\">\n" +
 	"\rAttendRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x15\n" +
-	"\x06for_ms\x18\x02 \x01(\x03R\x05forMs\"o\n" +
+	"\x06for_ms\x18\x02 \x01(\x03R\x05forMs\"\x87\x01\n" +
 	"\n" +
 	"Attendance\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\x10R\x06secret\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x18\n" +
 	"\aedition\x18\x03 \x01(\x03R\aedition\x12\x19\n" +
-	"\bline_key\x18\x04 \x01(\fR\alineKey\"o\n" +
+	"\bline_key\x18\x04 \x01(\fR\alineKey\x12\x16\n" +
+	"\x06serial\x18\x05 \x01(\fR\x06serial\"o\n" +
 	"\rRecallRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
 	"\x06server\x18\x03 \x01(\tR\x06server\x12\x18\n" +
-	"\adismiss\x18\x04 \x01(\bR\adismiss\"w\n" +
+	"\adismiss\x18\x04 \x01(\bR\adismiss\"\x8f\x01\n" +
 	"\fPartnerNotes\x12.\n" +
 	"\x05notes\x18\x01 \x03(\v2\x18.tidemark.v1.PartnerNoteR\x05notes\x12\x18\n" +
 	"\aedition\x18\x02 \x01(\x03R\aedition\x12\x1d\n" +
 	"\n" +
-	"kept_since\x18\x03 \x01(\x03R\tkeptSince\"o\n" +
+	"kept_since\x18\x03 \x01(\x03R\tkeptSince\x12\x16\n" +
+	"\x06serial\x18\x04 \x01(\fR\x06serial\"o\n" +
 	"\vPartnerNote\x12\x14\n" +
 	"\x05reign\x18\x01 \x01(\x03R\x05reign\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x03R\x04life\x12\x18\n" +

@@ -495,7 +495,11 @@ type CopySchema struct {
 	Steps       []*CopyStep `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`
 	Definitions [][]byte    `protobuf:"bytes,4,rep,name=definitions,proto3" json:"definitions,omitempty"`
 	// Only in the archive: a SchemaSecrets, sealed with the node's key. The roles and the steps then lack what that has.
-	Sealed        []byte `protobuf:"bytes,5,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Sealed []byte `protobuf:"bytes,5,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// What the steps must build. A dump from before format 4 has none.
+	Fingerprint *Fingerprint `protobuf:"bytes,50,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// The primary has logged it in the stream. No standby has loaded it, so it may have objects that only the primary can have.
+	Logged        bool `protobuf:"varint,60,opt,name=logged,proto3" json:"logged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -565,6 +569,170 @@ func (x *CopySchema) GetSealed() []byte {
 	return nil
 }
 
+func (x *CopySchema) GetFingerprint() *Fingerprint {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return nil
+}
+
+func (x *CopySchema) GetLogged() bool {
+	if x != nil {
+		return x.Logged
+	}
+	return false
+}
+
+// Fingerprint is a digest of each replicated object, taken from the rows of the catalog. It depends on no secret.
+type Fingerprint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the rules by which it was taken. Fingerprints that differ in this cannot be compared.
+	Rules int32 `protobuf:"varint,1,opt,name=rules,proto3" json:"rules,omitempty"`
+	// PostgreSQL's major version.
+	Major int32 `protobuf:"varint,2,opt,name=major,proto3" json:"major,omitempty"`
+	// The roles whose privileges were left out.
+	OwnRoles      []string       `protobuf:"bytes,3,rep,name=own_roles,json=ownRoles,proto3" json:"own_roles,omitempty"`
+	Objects       []*ObjectPrint `protobuf:"bytes,4,rep,name=objects,proto3" json:"objects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fingerprint) Reset() {
+	*x = Fingerprint{}
+	mi := &file_internal_wire_seed_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fingerprint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fingerprint) ProtoMessage() {}
+
+func (x *Fingerprint) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_seed_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fingerprint.ProtoReflect.Descriptor instead.
+func (*Fingerprint) Descriptor() ([]byte, []int) {
+	return file_internal_wire_seed_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Fingerprint) GetRules() int32 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
+}
+
+func (x *Fingerprint) GetMajor() int32 {
+	if x != nil {
+		return x.Major
+	}
+	return 0
+}
+
+func (x *Fingerprint) GetOwnRoles() []string {
+	if x != nil {
+		return x.OwnRoles
+	}
+	return nil
+}
+
+func (x *Fingerprint) GetObjects() []*ObjectPrint {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
+}
+
+type ObjectPrint struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Kind   string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Schema string                 `protobuf:"bytes,2,opt,name=schema,proto3" json:"schema,omitempty"`
+	Name   string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// Of all that every major version stores alike.
+	Portable uint64 `protobuf:"fixed64,4,opt,name=portable,proto3" json:"portable,omitempty"`
+	// Of the rest, which includes what stored expressions call.
+	Versioned     uint64 `protobuf:"fixed64,5,opt,name=versioned,proto3" json:"versioned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObjectPrint) Reset() {
+	*x = ObjectPrint{}
+	mi := &file_internal_wire_seed_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObjectPrint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObjectPrint) ProtoMessage() {}
+
+func (x *ObjectPrint) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_seed_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObjectPrint.ProtoReflect.Descriptor instead.
+func (*ObjectPrint) Descriptor() ([]byte, []int) {
+	return file_internal_wire_seed_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ObjectPrint) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *ObjectPrint) GetSchema() string {
+	if x != nil {
+		return x.Schema
+	}
+	return ""
+}
+
+func (x *ObjectPrint) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ObjectPrint) GetPortable() uint64 {
+	if x != nil {
+		return x.Portable
+	}
+	return 0
+}
+
+func (x *ObjectPrint) GetVersioned() uint64 {
+	if x != nil {
+		return x.Versioned
+	}
+	return 0
+}
+
 type SchemaSecrets struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Roles []byte                 `protobuf:"bytes,1,opt,name=roles,proto3" json:"roles,omitempty"`
@@ -576,7 +744,7 @@ type SchemaSecrets struct {
 
 func (x *SchemaSecrets) Reset() {
 	*x = SchemaSecrets{}
-	mi := &file_internal_wire_seed_proto_msgTypes[8]
+	mi := &file_internal_wire_seed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +756,7 @@ func (x *SchemaSecrets) String() string {
 func (*SchemaSecrets) ProtoMessage() {}
 
 func (x *SchemaSecrets) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_seed_proto_msgTypes[8]
+	mi := &file_internal_wire_seed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +769,7 @@ func (x *SchemaSecrets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchemaSecrets.ProtoReflect.Descriptor instead.
 func (*SchemaSecrets) Descriptor() ([]byte, []int) {
-	return file_internal_wire_seed_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_seed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SchemaSecrets) GetRoles() []byte {
@@ -633,7 +801,7 @@ type CopyStep struct {
 
 func (x *CopyStep) Reset() {
 	*x = CopyStep{}
-	mi := &file_internal_wire_seed_proto_msgTypes[9]
+	mi := &file_internal_wire_seed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +813,7 @@ func (x *CopyStep) String() string {
 func (*CopyStep) ProtoMessage() {}
 
 func (x *CopyStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_seed_proto_msgTypes[9]
+	mi := &file_internal_wire_seed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +826,7 @@ func (x *CopyStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyStep.ProtoReflect.Descriptor instead.
 func (*CopyStep) Descriptor() ([]byte, []int) {
-	return file_internal_wire_seed_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_seed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CopyStep) GetKind() string {
@@ -750,7 +918,7 @@ const file_internal_wire_seed_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x1d.tidemark.v1.SequencePositionR\x05value:\x028\x01\x1a7\n" +
 	"\tOidsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\a\x10\b\"\xa8\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\a\x10\b\"\xfc\x01\n" +
 	"\n" +
 	"CopySchema\x12\x14\n" +
 	"\x05roles\x18\x01 \x01(\fR\x05roles\x12\x1d\n" +
@@ -758,7 +926,20 @@ const file_internal_wire_seed_proto_rawDesc = "" +
 	"has_public\x18\x02 \x01(\bR\thasPublic\x12+\n" +
 	"\x05steps\x18\x03 \x03(\v2\x15.tidemark.v1.CopyStepR\x05steps\x12 \n" +
 	"\vdefinitions\x18\x04 \x03(\fR\vdefinitions\x12\x16\n" +
-	"\x06sealed\x18\x05 \x01(\fR\x06sealed\"\x9c\x01\n" +
+	"\x06sealed\x18\x05 \x01(\fR\x06sealed\x12:\n" +
+	"\vfingerprint\x182 \x01(\v2\x18.tidemark.v1.FingerprintR\vfingerprint\x12\x16\n" +
+	"\x06logged\x18< \x01(\bR\x06logged\"\x8a\x01\n" +
+	"\vFingerprint\x12\x14\n" +
+	"\x05rules\x18\x01 \x01(\x05R\x05rules\x12\x14\n" +
+	"\x05major\x18\x02 \x01(\x05R\x05major\x12\x1b\n" +
+	"\town_roles\x18\x03 \x03(\tR\bownRoles\x122\n" +
+	"\aobjects\x18\x04 \x03(\v2\x18.tidemark.v1.ObjectPrintR\aobjects\"\x87\x01\n" +
+	"\vObjectPrint\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
+	"\x06schema\x18\x02 \x01(\tR\x06schema\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1a\n" +
+	"\bportable\x18\x04 \x01(\x06R\bportable\x12\x1c\n" +
+	"\tversioned\x18\x05 \x01(\x06R\tversioned\"\x9c\x01\n" +
 	"\rSchemaSecrets\x12\x14\n" +
 	"\x05roles\x18\x01 \x01(\fR\x05roles\x12;\n" +
 	"\x05steps\x18\x02 \x03(\v2%.tidemark.v1.SchemaSecrets.StepsEntryR\x05steps\x1a8\n" +
@@ -791,7 +972,7 @@ func file_internal_wire_seed_proto_rawDescGZIP() []byte {
 	return file_internal_wire_seed_proto_rawDescData
 }
 
-var file_internal_wire_seed_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_wire_seed_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_wire_seed_proto_goTypes = []any{
 	(*SeedOpen)(nil),         // 0: tidemark.v1.SeedOpen
 	(*SeedRead)(nil),         // 1: tidemark.v1.SeedRead
@@ -801,38 +982,42 @@ var file_internal_wire_seed_proto_goTypes = []any{
 	(*CopyPiece)(nil),        // 5: tidemark.v1.CopyPiece
 	(*CopyPlan)(nil),         // 6: tidemark.v1.CopyPlan
 	(*CopySchema)(nil),       // 7: tidemark.v1.CopySchema
-	(*SchemaSecrets)(nil),    // 8: tidemark.v1.SchemaSecrets
-	(*CopyStep)(nil),         // 9: tidemark.v1.CopyStep
-	nil,                      // 10: tidemark.v1.CopyPlan.PagesEntry
-	nil,                      // 11: tidemark.v1.CopyPlan.SequencesEntry
-	nil,                      // 12: tidemark.v1.CopyPlan.OidsEntry
-	nil,                      // 13: tidemark.v1.SchemaSecrets.StepsEntry
-	(*Twin)(nil),             // 14: tidemark.v1.Twin
-	(*SequencePosition)(nil), // 15: tidemark.v1.SequencePosition
+	(*Fingerprint)(nil),      // 8: tidemark.v1.Fingerprint
+	(*ObjectPrint)(nil),      // 9: tidemark.v1.ObjectPrint
+	(*SchemaSecrets)(nil),    // 10: tidemark.v1.SchemaSecrets
+	(*CopyStep)(nil),         // 11: tidemark.v1.CopyStep
+	nil,                      // 12: tidemark.v1.CopyPlan.PagesEntry
+	nil,                      // 13: tidemark.v1.CopyPlan.SequencesEntry
+	nil,                      // 14: tidemark.v1.CopyPlan.OidsEntry
+	nil,                      // 15: tidemark.v1.SchemaSecrets.StepsEntry
+	(*Twin)(nil),             // 16: tidemark.v1.Twin
+	(*SequencePosition)(nil), // 17: tidemark.v1.SequencePosition
 }
 var file_internal_wire_seed_proto_depIdxs = []int32{
-	14, // 0: tidemark.v1.SeedOpen.twin:type_name -> tidemark.v1.Twin
-	14, // 1: tidemark.v1.SeedRead.twin:type_name -> tidemark.v1.Twin
+	16, // 0: tidemark.v1.SeedOpen.twin:type_name -> tidemark.v1.Twin
+	16, // 1: tidemark.v1.SeedRead.twin:type_name -> tidemark.v1.Twin
 	5,  // 2: tidemark.v1.SeedRead.pieces:type_name -> tidemark.v1.CopyPiece
-	14, // 3: tidemark.v1.SeedRelease.twin:type_name -> tidemark.v1.Twin
+	16, // 3: tidemark.v1.SeedRelease.twin:type_name -> tidemark.v1.Twin
 	7,  // 4: tidemark.v1.CopyPlan.schema:type_name -> tidemark.v1.CopySchema
-	10, // 5: tidemark.v1.CopyPlan.pages:type_name -> tidemark.v1.CopyPlan.PagesEntry
-	11, // 6: tidemark.v1.CopyPlan.sequences:type_name -> tidemark.v1.CopyPlan.SequencesEntry
-	12, // 7: tidemark.v1.CopyPlan.oids:type_name -> tidemark.v1.CopyPlan.OidsEntry
-	9,  // 8: tidemark.v1.CopySchema.steps:type_name -> tidemark.v1.CopyStep
-	13, // 9: tidemark.v1.SchemaSecrets.steps:type_name -> tidemark.v1.SchemaSecrets.StepsEntry
-	15, // 10: tidemark.v1.CopyPlan.SequencesEntry.value:type_name -> tidemark.v1.SequencePosition
-	0,  // 11: tidemark.v1.Seed.Open:input_type -> tidemark.v1.SeedOpen
-	1,  // 12: tidemark.v1.Seed.Read:input_type -> tidemark.v1.SeedRead
-	2,  // 13: tidemark.v1.Seed.Release:input_type -> tidemark.v1.SeedRelease
-	4,  // 14: tidemark.v1.Seed.Open:output_type -> tidemark.v1.Parcel
-	4,  // 15: tidemark.v1.Seed.Read:output_type -> tidemark.v1.Parcel
-	3,  // 16: tidemark.v1.Seed.Release:output_type -> tidemark.v1.SeedReleased
-	14, // [14:17] is the sub-list for method output_type
-	11, // [11:14] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	12, // 5: tidemark.v1.CopyPlan.pages:type_name -> tidemark.v1.CopyPlan.PagesEntry
+	13, // 6: tidemark.v1.CopyPlan.sequences:type_name -> tidemark.v1.CopyPlan.SequencesEntry
+	14, // 7: tidemark.v1.CopyPlan.oids:type_name -> tidemark.v1.CopyPlan.OidsEntry
+	11, // 8: tidemark.v1.CopySchema.steps:type_name -> tidemark.v1.CopyStep
+	8,  // 9: tidemark.v1.CopySchema.fingerprint:type_name -> tidemark.v1.Fingerprint
+	9,  // 10: tidemark.v1.Fingerprint.objects:type_name -> tidemark.v1.ObjectPrint
+	15, // 11: tidemark.v1.SchemaSecrets.steps:type_name -> tidemark.v1.SchemaSecrets.StepsEntry
+	17, // 12: tidemark.v1.CopyPlan.SequencesEntry.value:type_name -> tidemark.v1.SequencePosition
+	0,  // 13: tidemark.v1.Seed.Open:input_type -> tidemark.v1.SeedOpen
+	1,  // 14: tidemark.v1.Seed.Read:input_type -> tidemark.v1.SeedRead
+	2,  // 15: tidemark.v1.Seed.Release:input_type -> tidemark.v1.SeedRelease
+	4,  // 16: tidemark.v1.Seed.Open:output_type -> tidemark.v1.Parcel
+	4,  // 17: tidemark.v1.Seed.Read:output_type -> tidemark.v1.Parcel
+	3,  // 18: tidemark.v1.Seed.Release:output_type -> tidemark.v1.SeedReleased
+	16, // [16:19] is the sub-list for method output_type
+	13, // [13:16] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_seed_proto_init() }
@@ -847,7 +1032,7 @@ func file_internal_wire_seed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_seed_proto_rawDesc), len(file_internal_wire_seed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

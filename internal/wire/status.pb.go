@@ -126,7 +126,9 @@ type ProcessStatus struct {
 	// The newest sync point that etcd has shown it, or an earlier process on its disk.
 	OverheardPoint *Marker `protobuf:"bytes,62,opt,name=overheard_point,json=overheardPoint,proto3" json:"overheard_point,omitempty"`
 	// The secured watermark that it last stored in etcd, in the reign of its role record, or 0. Callers use it while etcd is away.
-	Secured       int64 `protobuf:"varint,30,opt,name=secured,proto3" json:"secured,omitempty"`
+	Secured int64 `protobuf:"varint,30,opt,name=secured,proto3" json:"secured,omitempty"`
+	// The last obstacle that the agent has reported to etcd, with PostgreSQL's message, which etcd does not get.
+	LastObstacle  string `protobuf:"bytes,302,opt,name=last_obstacle,json=lastObstacle,proto3" json:"last_obstacle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,6 +399,13 @@ func (x *ProcessStatus) GetSecured() int64 {
 		return x.Secured
 	}
 	return 0
+}
+
+func (x *ProcessStatus) GetLastObstacle() string {
+	if x != nil {
+		return x.LastObstacle
+	}
+	return ""
 }
 
 // Failure is a problem.Error.
@@ -1578,7 +1587,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/status.proto\x12\vtidemark.v1\x1a\x1binternal/wire/barrier.proto\x1a\x1ainternal/wire/second.proto\x1a\x19internal/wire/trace.proto\"=\n" +
 	"\rStatusRequest\x12,\n" +
-	"\x12with_recent_points\x18\x01 \x01(\bR\x10withRecentPoints\"\x9b\f\n" +
+	"\x12with_recent_points\x18\x01 \x01(\bR\x10withRecentPoints\"\xc1\f\n" +
 	"\rProcessStatus\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x17\n" +
 	"\x06format\x18\xac\x02 \x01(\x05R\x06format\x120\n" +
@@ -1620,7 +1629,8 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\rrecent_points\x18< \x03(\v2\x13.tidemark.v1.MarkerR\frecentPoints\x12<\n" +
 	"\x0fproposed_points\x18= \x03(\v2\x13.tidemark.v1.MarkerR\x0eproposedPoints\x12<\n" +
 	"\x0foverheard_point\x18> \x01(\v2\x13.tidemark.v1.MarkerR\x0eoverheardPoint\x12\x18\n" +
-	"\asecured\x18\x1e \x01(\x03R\asecured\x1a@\n" +
+	"\asecured\x18\x1e \x01(\x03R\asecured\x12$\n" +
+	"\rlast_obstacle\x18\xae\x02 \x01(\tR\flastObstacle\x1a@\n" +
 	"\x12WrongClocksMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"q\n" +

@@ -21,6 +21,103 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type OustRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	// The Raft term of the leader that the caller finds slow.
+	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OustRequest) Reset() {
+	*x = OustRequest{}
+	mi := &file_internal_wire_witness_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OustRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OustRequest) ProtoMessage() {}
+
+func (x *OustRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_witness_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OustRequest.ProtoReflect.Descriptor instead.
+func (*OustRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *OustRequest) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
+func (x *OustRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+type OustReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Agreed        bool                   `protobuf:"varint,1,opt,name=agreed,proto3" json:"agreed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OustReply) Reset() {
+	*x = OustReply{}
+	mi := &file_internal_wire_witness_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OustReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OustReply) ProtoMessage() {}
+
+func (x *OustReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_witness_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OustReply.ProtoReflect.Descriptor instead.
+func (*OustReply) Descriptor() ([]byte, []int) {
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OustReply) GetAgreed() bool {
+	if x != nil {
+		return x.Agreed
+	}
+	return false
+}
+
 type PulseRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Member        string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
@@ -31,7 +128,7 @@ type PulseRequest struct {
 
 func (x *PulseRequest) Reset() {
 	*x = PulseRequest{}
-	mi := &file_internal_wire_witness_proto_msgTypes[0]
+	mi := &file_internal_wire_witness_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +140,7 @@ func (x *PulseRequest) String() string {
 func (*PulseRequest) ProtoMessage() {}
 
 func (x *PulseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_witness_proto_msgTypes[0]
+	mi := &file_internal_wire_witness_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +153,7 @@ func (x *PulseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PulseRequest.ProtoReflect.Descriptor instead.
 func (*PulseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_witness_proto_rawDescGZIP(), []int{0}
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PulseRequest) GetMember() string {
@@ -89,7 +186,7 @@ type PulseReply struct {
 
 func (x *PulseReply) Reset() {
 	*x = PulseReply{}
-	mi := &file_internal_wire_witness_proto_msgTypes[1]
+	mi := &file_internal_wire_witness_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -101,7 +198,7 @@ func (x *PulseReply) String() string {
 func (*PulseReply) ProtoMessage() {}
 
 func (x *PulseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_witness_proto_msgTypes[1]
+	mi := &file_internal_wire_witness_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -114,7 +211,7 @@ func (x *PulseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PulseReply.ProtoReflect.Descriptor instead.
 func (*PulseReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_witness_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PulseReply) GetHeard() uint64 {
@@ -160,7 +257,7 @@ type Founding struct {
 
 func (x *Founding) Reset() {
 	*x = Founding{}
-	mi := &file_internal_wire_witness_proto_msgTypes[2]
+	mi := &file_internal_wire_witness_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -172,7 +269,7 @@ func (x *Founding) String() string {
 func (*Founding) ProtoMessage() {}
 
 func (x *Founding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_witness_proto_msgTypes[2]
+	mi := &file_internal_wire_witness_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -185,7 +282,7 @@ func (x *Founding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Founding.ProtoReflect.Descriptor instead.
 func (*Founding) Descriptor() ([]byte, []int) {
-	return file_internal_wire_witness_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Founding) GetToken() string {
@@ -223,7 +320,7 @@ type FoundRequest struct {
 
 func (x *FoundRequest) Reset() {
 	*x = FoundRequest{}
-	mi := &file_internal_wire_witness_proto_msgTypes[3]
+	mi := &file_internal_wire_witness_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -235,7 +332,7 @@ func (x *FoundRequest) String() string {
 func (*FoundRequest) ProtoMessage() {}
 
 func (x *FoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_witness_proto_msgTypes[3]
+	mi := &file_internal_wire_witness_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -248,7 +345,7 @@ func (x *FoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundRequest.ProtoReflect.Descriptor instead.
 func (*FoundRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_witness_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FoundRequest) GetDryRun() bool {
@@ -280,7 +377,7 @@ type FoundReply struct {
 
 func (x *FoundReply) Reset() {
 	*x = FoundReply{}
-	mi := &file_internal_wire_witness_proto_msgTypes[4]
+	mi := &file_internal_wire_witness_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +389,7 @@ func (x *FoundReply) String() string {
 func (*FoundReply) ProtoMessage() {}
 
 func (x *FoundReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_witness_proto_msgTypes[4]
+	mi := &file_internal_wire_witness_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +402,7 @@ func (x *FoundReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundReply.ProtoReflect.Descriptor instead.
 func (*FoundReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_witness_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{6}
 }
 
 type UptimeRequest struct {
@@ -316,7 +413,7 @@ type UptimeRequest struct {
 
 func (x *UptimeRequest) Reset() {
 	*x = UptimeRequest{}
-	mi := &file_internal_wire_witness_proto_msgTypes[5]
+	mi := &file_internal_wire_witness_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -328,7 +425,7 @@ func (x *UptimeRequest) String() string {
 func (*UptimeRequest) ProtoMessage() {}
 
 func (x *UptimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_witness_proto_msgTypes[5]
+	mi := &file_internal_wire_witness_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -341,7 +438,7 @@ func (x *UptimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UptimeRequest.ProtoReflect.Descriptor instead.
 func (*UptimeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_witness_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{7}
 }
 
 type UptimeReply struct {
@@ -356,7 +453,7 @@ type UptimeReply struct {
 
 func (x *UptimeReply) Reset() {
 	*x = UptimeReply{}
-	mi := &file_internal_wire_witness_proto_msgTypes[6]
+	mi := &file_internal_wire_witness_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +465,7 @@ func (x *UptimeReply) String() string {
 func (*UptimeReply) ProtoMessage() {}
 
 func (x *UptimeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_witness_proto_msgTypes[6]
+	mi := &file_internal_wire_witness_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +478,7 @@ func (x *UptimeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UptimeReply.ProtoReflect.Descriptor instead.
 func (*UptimeReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_witness_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UptimeReply) GetMs() int64 {
@@ -407,7 +504,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_internal_wire_witness_proto_msgTypes[7]
+	mi := &file_internal_wire_witness_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +516,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_witness_proto_msgTypes[7]
+	mi := &file_internal_wire_witness_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +529,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_witness_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LogRequest) GetMember() string {
@@ -456,7 +553,7 @@ type LogReply struct {
 
 func (x *LogReply) Reset() {
 	*x = LogReply{}
-	mi := &file_internal_wire_witness_proto_msgTypes[8]
+	mi := &file_internal_wire_witness_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +565,7 @@ func (x *LogReply) String() string {
 func (*LogReply) ProtoMessage() {}
 
 func (x *LogReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_witness_proto_msgTypes[8]
+	mi := &file_internal_wire_witness_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +578,7 @@ func (x *LogReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogReply.ProtoReflect.Descriptor instead.
 func (*LogReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_witness_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogReply) GetTerm() uint64 {
@@ -525,7 +622,7 @@ type ReadmitRequest struct {
 
 func (x *ReadmitRequest) Reset() {
 	*x = ReadmitRequest{}
-	mi := &file_internal_wire_witness_proto_msgTypes[9]
+	mi := &file_internal_wire_witness_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +634,7 @@ func (x *ReadmitRequest) String() string {
 func (*ReadmitRequest) ProtoMessage() {}
 
 func (x *ReadmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_witness_proto_msgTypes[9]
+	mi := &file_internal_wire_witness_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +647,7 @@ func (x *ReadmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadmitRequest.ProtoReflect.Descriptor instead.
 func (*ReadmitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_witness_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadmitRequest) GetMember() string {
@@ -584,7 +681,7 @@ type ReadmitReply struct {
 
 func (x *ReadmitReply) Reset() {
 	*x = ReadmitReply{}
-	mi := &file_internal_wire_witness_proto_msgTypes[10]
+	mi := &file_internal_wire_witness_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +693,7 @@ func (x *ReadmitReply) String() string {
 func (*ReadmitReply) ProtoMessage() {}
 
 func (x *ReadmitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_witness_proto_msgTypes[10]
+	mi := &file_internal_wire_witness_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +706,7 @@ func (x *ReadmitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadmitReply.ProtoReflect.Descriptor instead.
 func (*ReadmitReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_witness_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadmitReply) GetPeers() []string {
@@ -623,7 +720,12 @@ var File_internal_wire_witness_proto protoreflect.FileDescriptor
 
 const file_internal_wire_witness_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/witness.proto\x12\vtidemark.v1\"<\n" +
+	"\x1binternal/wire/witness.proto\x12\vtidemark.v1\"9\n" +
+	"\vOustRequest\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\tR\x06member\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"#\n" +
+	"\tOustReply\x12\x16\n" +
+	"\x06agreed\x18\x01 \x01(\bR\x06agreed\"<\n" +
 	"\fPulseRequest\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"\x8d\x01\n" +
@@ -660,13 +762,14 @@ const file_internal_wire_witness_proto_rawDesc = "" +
 	"\tmember_id\x18\x02 \x01(\x04R\bmemberId\x12\x19\n" +
 	"\bpeer_url\x18\x03 \x01(\tR\apeerUrl\"$\n" +
 	"\fReadmitReply\x12\x14\n" +
-	"\x05peers\x18\x01 \x03(\tR\x05peers2\xbd\x02\n" +
+	"\x05peers\x18\x01 \x03(\tR\x05peers2\xf7\x02\n" +
 	"\aWitness\x12;\n" +
 	"\x05Pulse\x12\x19.tidemark.v1.PulseRequest\x1a\x17.tidemark.v1.PulseReply\x125\n" +
 	"\x03Log\x12\x17.tidemark.v1.LogRequest\x1a\x15.tidemark.v1.LogReply\x12A\n" +
 	"\aReadmit\x12\x1b.tidemark.v1.ReadmitRequest\x1a\x19.tidemark.v1.ReadmitReply\x12;\n" +
 	"\x05Found\x12\x19.tidemark.v1.FoundRequest\x1a\x17.tidemark.v1.FoundReply\x12>\n" +
-	"\x06Uptime\x12\x1a.tidemark.v1.UptimeRequest\x1a\x18.tidemark.v1.UptimeReplyB/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
+	"\x06Uptime\x12\x1a.tidemark.v1.UptimeRequest\x1a\x18.tidemark.v1.UptimeReply\x128\n" +
+	"\x04Oust\x12\x18.tidemark.v1.OustRequest\x1a\x16.tidemark.v1.OustReplyB/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_witness_proto_rawDescOnce sync.Once
@@ -680,34 +783,38 @@ func file_internal_wire_witness_proto_rawDescGZIP() []byte {
 	return file_internal_wire_witness_proto_rawDescData
 }
 
-var file_internal_wire_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_wire_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_wire_witness_proto_goTypes = []any{
-	(*PulseRequest)(nil),   // 0: tidemark.v1.PulseRequest
-	(*PulseReply)(nil),     // 1: tidemark.v1.PulseReply
-	(*Founding)(nil),       // 2: tidemark.v1.Founding
-	(*FoundRequest)(nil),   // 3: tidemark.v1.FoundRequest
-	(*FoundReply)(nil),     // 4: tidemark.v1.FoundReply
-	(*UptimeRequest)(nil),  // 5: tidemark.v1.UptimeRequest
-	(*UptimeReply)(nil),    // 6: tidemark.v1.UptimeReply
-	(*LogRequest)(nil),     // 7: tidemark.v1.LogRequest
-	(*LogReply)(nil),       // 8: tidemark.v1.LogReply
-	(*ReadmitRequest)(nil), // 9: tidemark.v1.ReadmitRequest
-	(*ReadmitReply)(nil),   // 10: tidemark.v1.ReadmitReply
+	(*OustRequest)(nil),    // 0: tidemark.v1.OustRequest
+	(*OustReply)(nil),      // 1: tidemark.v1.OustReply
+	(*PulseRequest)(nil),   // 2: tidemark.v1.PulseRequest
+	(*PulseReply)(nil),     // 3: tidemark.v1.PulseReply
+	(*Founding)(nil),       // 4: tidemark.v1.Founding
+	(*FoundRequest)(nil),   // 5: tidemark.v1.FoundRequest
+	(*FoundReply)(nil),     // 6: tidemark.v1.FoundReply
+	(*UptimeRequest)(nil),  // 7: tidemark.v1.UptimeRequest
+	(*UptimeReply)(nil),    // 8: tidemark.v1.UptimeReply
+	(*LogRequest)(nil),     // 9: tidemark.v1.LogRequest
+	(*LogReply)(nil),       // 10: tidemark.v1.LogReply
+	(*ReadmitRequest)(nil), // 11: tidemark.v1.ReadmitRequest
+	(*ReadmitReply)(nil),   // 12: tidemark.v1.ReadmitReply
 }
 var file_internal_wire_witness_proto_depIdxs = []int32{
-	2,  // 0: tidemark.v1.PulseReply.founding:type_name -> tidemark.v1.Founding
-	0,  // 1: tidemark.v1.Witness.Pulse:input_type -> tidemark.v1.PulseRequest
-	7,  // 2: tidemark.v1.Witness.Log:input_type -> tidemark.v1.LogRequest
-	9,  // 3: tidemark.v1.Witness.Readmit:input_type -> tidemark.v1.ReadmitRequest
-	3,  // 4: tidemark.v1.Witness.Found:input_type -> tidemark.v1.FoundRequest
-	5,  // 5: tidemark.v1.Witness.Uptime:input_type -> tidemark.v1.UptimeRequest
-	1,  // 6: tidemark.v1.Witness.Pulse:output_type -> tidemark.v1.PulseReply
-	8,  // 7: tidemark.v1.Witness.Log:output_type -> tidemark.v1.LogReply
-	10, // 8: tidemark.v1.Witness.Readmit:output_type -> tidemark.v1.ReadmitReply
-	4,  // 9: tidemark.v1.Witness.Found:output_type -> tidemark.v1.FoundReply
-	6,  // 10: tidemark.v1.Witness.Uptime:output_type -> tidemark.v1.UptimeReply
-	6,  // [6:11] is the sub-list for method output_type
-	1,  // [1:6] is the sub-list for method input_type
+	4,  // 0: tidemark.v1.PulseReply.founding:type_name -> tidemark.v1.Founding
+	2,  // 1: tidemark.v1.Witness.Pulse:input_type -> tidemark.v1.PulseRequest
+	9,  // 2: tidemark.v1.Witness.Log:input_type -> tidemark.v1.LogRequest
+	11, // 3: tidemark.v1.Witness.Readmit:input_type -> tidemark.v1.ReadmitRequest
+	5,  // 4: tidemark.v1.Witness.Found:input_type -> tidemark.v1.FoundRequest
+	7,  // 5: tidemark.v1.Witness.Uptime:input_type -> tidemark.v1.UptimeRequest
+	0,  // 6: tidemark.v1.Witness.Oust:input_type -> tidemark.v1.OustRequest
+	3,  // 7: tidemark.v1.Witness.Pulse:output_type -> tidemark.v1.PulseReply
+	10, // 8: tidemark.v1.Witness.Log:output_type -> tidemark.v1.LogReply
+	12, // 9: tidemark.v1.Witness.Readmit:output_type -> tidemark.v1.ReadmitReply
+	6,  // 10: tidemark.v1.Witness.Found:output_type -> tidemark.v1.FoundReply
+	8,  // 11: tidemark.v1.Witness.Uptime:output_type -> tidemark.v1.UptimeReply
+	1,  // 12: tidemark.v1.Witness.Oust:output_type -> tidemark.v1.OustReply
+	7,  // [7:13] is the sub-list for method output_type
+	1,  // [1:7] is the sub-list for method input_type
 	1,  // [1:1] is the sub-list for extension type_name
 	1,  // [1:1] is the sub-list for extension extendee
 	0,  // [0:1] is the sub-list for field type_name
@@ -724,7 +831,7 @@ func file_internal_wire_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_witness_proto_rawDesc), len(file_internal_wire_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,7 @@ const (
 	Witness_Readmit_FullMethodName = "/tidemark.v1.Witness/Readmit"
 	Witness_Found_FullMethodName   = "/tidemark.v1.Witness/Found"
 	Witness_Uptime_FullMethodName  = "/tidemark.v1.Witness/Uptime"
+	Witness_Oust_FullMethodName    = "/tidemark.v1.Witness/Oust"
 )
 
 // WitnessClient is the client API for Witness service.
@@ -42,6 +43,8 @@ type WitnessClient interface {
 	Found(ctx context.Context, in *FoundRequest, opts ...grpc.CallOption) (*FoundReply, error)
 	// Uptime is for anybody. A member must be started again to be given other data.
 	Uptime(ctx context.Context, in *UptimeRequest, opts ...grpc.CallOption) (*UptimeReply, error)
+	// Oust asks whether this member finds etcd's leader slow too. If a majority does, the caller stands for election at once.
+	Oust(ctx context.Context, in *OustRequest, opts ...grpc.CallOption) (*OustReply, error)
 }
 
 type witnessClient struct {
@@ -102,6 +105,16 @@ func (c *witnessClient) Uptime(ctx context.Context, in *UptimeRequest, opts ...g
 	return out, nil
 }
 
+func (c *witnessClient) Oust(ctx context.Context, in *OustRequest, opts ...grpc.CallOption) (*OustReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OustReply)
+	err := c.cc.Invoke(ctx, Witness_Oust_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // WitnessServer is the server API for Witness service.
 // All implementations must embed UnimplementedWitnessServer
 // for forward compatibility.
@@ -118,6 +131,8 @@ type WitnessServer interface {
 	Found(context.Context, *FoundRequest) (*FoundReply, error)
 	// Uptime is for anybody. A member must be started again to be given other data.
 	Uptime(context.Context, *UptimeRequest) (*UptimeReply, error)
+	// Oust asks whether this member finds etcd's leader slow too. If a majority does, the caller stands for election at once.
+	Oust(context.Context, *OustRequest) (*OustReply, error)
 	mustEmbedUnimplementedWitnessServer()
 }
 
@@ -142,6 +157,9 @@ func (UnimplementedWitnessServer) Found(context.Context, *FoundRequest) (*FoundR
 }
 func (UnimplementedWitnessServer) Uptime(context.Context, *UptimeRequest) (*UptimeReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Uptime not implemented")
+}
+func (UnimplementedWitnessServer) Oust(context.Context, *OustRequest) (*OustReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Oust not implemented")
 }
 func (UnimplementedWitnessServer) mustEmbedUnimplementedWitnessServer() {}
 func (UnimplementedWitnessServer) testEmbeddedByValue()                 {}
@@ -254,6 +272,24 @@ func _Witness_Uptime_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Witness_Oust_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(OustRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WitnessServer).Oust(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Witness_Oust_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WitnessServer).Oust(ctx, req.(*OustRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Witness_ServiceDesc is the grpc.ServiceDesc for Witness service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -280,6 +316,10 @@ var Witness_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Uptime",
 			Handler:    _Witness_Uptime_Handler,
+		},
+		{
+			MethodName: "Oust",
+			Handler:    _Witness_Oust_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

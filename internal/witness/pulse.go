@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/durable"
 )
@@ -24,6 +26,8 @@ type pulses struct {
 
 	mu     sync.Mutex
 	counts counts
+	// beatBegan is when the last beat that has become durable was begun.
+	beatBegan atomic.Pointer[time.Time]
 }
 
 type counts struct {
@@ -78,11 +82,19 @@ func (p *pulses) hear(member string, count uint64) uint64 {
 
 // beat raises the own count above floor, and gives it once it is durable.
 func (p *pulses) beat(floor uint64) (own uint64, err error) {
+	began := time.Now()
 	err = p.change(func(c *counts) {
 		c.Own = max(c.Own, floor) + 1
 		own = c.Own
 	})
+	p.beatBegan.Store(&began)
 	return own, err
+}
+
+// keepsUp reports whether the disk syncs promptly. A running member beats all the time, so a late beat shows that it does not.
+func (p *pulses) keepsUp() bool {
+	began := p.beatBegan.Load()
+	return began != nil && time.Since(*began) < 3*pulseEvery
 }
 
 // discard deletes the file or the whole folder, unless an operator's order to found a new etcd has just been stored there.

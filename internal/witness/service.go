@@ -34,6 +34,7 @@ type service struct {
 	log      *slog.Logger
 	etcd     *etcdserver.EtcdServer // nil until this member has a quorum
 	began    time.Time              // when etcd was started
+	ouster   *ouster                // nil while etcd is
 }
 
 // errStarting makes a client try another member.

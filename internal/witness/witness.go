@@ -186,6 +186,7 @@ func (m *process) run(ctx context.Context, group *errgroup.Group) error {
 	m.started.Store(true)
 	running := m.service
 	running.etcd, running.began = etcd.Server, time.Now()
+	running.ouster = &ouster{etcd: etcd.Server, disk: m.pulses, others: m.others, log: m.log}
 	// First of all, since an election takes only two round trips and a synced write.
 	cut := m.shun(running, lag)
 	if lag.unheard {
@@ -230,6 +231,7 @@ func (m *process) run(ctx context.Context, group *errgroup.Group) error {
 
 	m.serving.Store(etcd.Server)
 	beside(func(ctx context.Context) error { return m.watchHistory(ctx, etcd.Server) })
+	beside(running.ouster.run)
 	clients := v3rpc.Server(etcd.Server, nil, nil, append(slices.Clone(m.options), m.giveReceipts(etcd.Server))...)
 	wire.RegisterWitnessServer(clients, running)
 	truetime.Register(clients)

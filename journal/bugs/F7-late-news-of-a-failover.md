@@ -15,3 +15,6 @@ judges the last note by the time after etcd has answered. So a freeze at any poi
 It costs nothing beyond the vigil. A failover now also survives a quick restart of all of the standby's processes, which used to end in `unfence`.
 
 A review found that a suspended machine would have kept its vigil, since Go's monotonic clock stops meanwhile. Notes now age by `CLOCK_BOOTTIME`. That has no test.
+
+**Checked again in the work on 0.4.0.** The finder's script had stopped reaching its race. The lab test needs none: it freezes west's agent, so the failover cannot end however slow the test is. With the vigil's check
+taken out of `mayBegin`, it failed with both clusters taking writes.

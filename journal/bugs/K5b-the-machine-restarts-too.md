@@ -76,3 +76,23 @@ that guarded against a killed process is gone. `TestCommitsAreHeardByDatagramsOr
 **The cost.** Each commit waits for an `fdatasync` on the partner, after its own. Above 10 ms commits also use the slower connection, and above 50 ms they ask for a renewal and another partner.
 
 **What is left** takes two disks that both lose what they had synced, which is what the script does. Every machine is then as it would be after an earlier loss of power, so the proof stands. So does the time before a node's first lease.
+
+## One disk or one host was still enough
+
+2027-01-10. Two ways to get by with a single fault are closed. The rest is now [an assumption](../../docs/concepts/promises.md#what-they-assume), and the script stays.
+
+**A partner on the server's own host** was last in its region, but was chosen once the others were dead or had been slow for 50 ms, and was first if the two next nodes shared the host. It is now no candidate
+if the configuration names any other host in the region, and the ring passes over nodes on the same host. The cost: while all those others are down, each commit crosses the link. Two names for one machine still cannot be told apart.
+`TestTheFirstCandidateSharesNeitherTheServersMachineNorItsZone` expected the process on the same host in second place, and now expects none. `TestNodesOnTheServersOwnHostArePassedOver` is new.
+
+**The time before the first lease.** The aim was a partner before the first commit. That was not built, and the loss is noticed instead.
+
+| Option | Verdict |
+|---|---|
+| `init` ends the waiver | Payments stop until the agent runs, which the guide starts afterwards. |
+| `init` is the partner | It would have to run until the agents do, and its notes would lie on an operator's machine. |
+| Start the agents first | They have no role record to act on, and the commits between installing and `init` would still have no partner. |
+| **Ask the operator if the machine has restarted** | Chosen. Nobody knows whether such a disk is whole, so it is `disk_unconfirmed`, as when a partner has lost its notes. |
+
+It applies to a node without a replica whose disk still has its waiver. The cost: a reboot between `init` and the first lease needs `tidemark unfence`, even a clean one, since a server without a lease logs no end of its life.
+The test, `TestADiskThatTookWritesBeforeItHadAPartnerWaitsForConsentAfterALossOfPower`, also found that `unfence` passed over a node for which etcd named no leader yet, and said that the cluster took writes.

@@ -50,3 +50,20 @@ With a folder that it may not write to, a server starts, takes writes under its 
 
 It was proposed to give no waiver by default. The library and the packages give none already. It is one line of the guide, and without that a running database takes no writes from the restart until
 its first lease. Nor would that help against the script, in which a superuser gives the waiver. Nothing more was built, and the argument above stands.
+
+## A waiver ends at a reboot
+
+2027-01-10. "Bit for bit" above was wrong: an image starts in another boot of the kernel than the one in which its waiver was given. The file `tidemark_waiver` in the data directory now names that boot, and the waiver counts in no other.
+So an image from before `init` is fenced on any machine, and so is a server that was released by hand, once it reboots.
+
+| Question | Answer |
+|---|---|
+| The guide gives the waiver before the library is loaded, so no hook sees it. | The first start with the library writes the file. An image from the seconds between the two is not covered. The time of `postgresql.auto.conf` would not do, since a restore changes it. |
+| A server that `remove`, `release-clone` or `restore` has released must not stop at its next reboot. | A waiver from a session with `tidemark.internal` lasts, and giving it again by hand does not shorten it. Ending the waiver deletes the file. |
+| A restart of PostgreSQL between installing and `init` | It is the same boot, so writes go on. |
+
+**The cost.** A reboot before the first lease stops writes until the waiver is given again. A replica that is made or rewound in that time has its leader's file, and refuses writes if it is promoted. The log warns at its start.
+A server that an older release has released needs one command, which the changelog gives.
+
+`TestAWaiverEndsAtARebootUnlessTheServerWasReleased` changes the id in the file, since it cannot reboot. What is left is a superuser who lifts the fence of a running server, and an image that lacks the library. That is now
+[an assumption](../../docs/concepts/promises.md#what-they-assume), and the script stays.

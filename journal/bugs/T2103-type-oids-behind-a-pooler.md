@@ -1,12 +1,25 @@
-# T2103: behind PgBouncer, drivers keep the former primary's OIDs
+# T2103: behind PgBouncer, drivers kept the former primary's OIDs
 
-2027-01-09. Open. Found by a model's independent test of the clients and connectors.
+2027-01-10. Mended in the recipe, by ending the clients. Found by a model's independent test of the clients and connectors.
 
-**How it shows.** psycopg looks up an enum's OID once for each connection. After a switchover behind the recipe, its writes of that enum fail, and it reads the values as text.
+**How it showed.** psycopg looks up an enum's OID once for each connection. After a switchover behind the recipe, its writes of that enum failed, and it read the values as text.
 
 **The cause.** Twins give their types different OIDs, and the pooler keeps a client's connection across the handoff.
 
-**Fixes that are left to try.** Neither has been built.
+**The fix.** `pause` lists the primary's types with their OIDs, before it holds anybody. `follow` lists the new primary's before it lets anybody go on, and ends all clients unless the lists agree or the new one is empty.
+After a failover there is no first list, so any type ends them. So does a server that gives no list.
 
-- The standby could make each type with the primary's OID, as `pg_upgrade` does. Every schema change, copy and restore would have to carry the OIDs, and resolve those that the standby has used already.
-- `after_open` could be told whether any type's OID differs, and the recipe could then end its clients. That trades the wrong answer for an error at every switchover, also for drivers that keep no OIDs.
+| Option | Why not |
+|---|---|
+| Make each type with the primary's OID, as `pg_upgrade` does | Every schema change, copy and restore would have to carry the OIDs, and resolve those that the standby has used already. Not built. |
+| Tell the hook in a variable | Every installed hook would have to pass it on, and a failover could not say either. |
+| Ask through the pooler | It answers only once it is resumed, and the clients are then at work with the wrong OIDs. |
+| Count every table's row type | Those nearly always differ, so no switchover would be free of errors. |
+| End only the clients of the nodes that differ | PgBouncer refuses `KILL` while it is paused. So it is resumed first, still pointing at the former primary, where every client would be refused. |
+
+**The cost.** A database with an enum or a domain now usually loses its clients' connections at a switchover, even if their drivers keep no OIDs. `check_types=no` is for those. The script needs a login on the servers, and a switchover is aborted without one.
+The pause grows by one login and query, on all nodes at once. That was not timed.
+
+**What is left.** A driver that looks up a table's row type which no column or function uses, or a program that keeps OIDs across connections.
+
+**The tests.** `TestTheRecipeEndsItsClientsIfATypesOIDMayDiffer` failed with the former script, though already at the missing login. The bug's own script never reconnected, so it could not judge the fix. With a client that reconnects it held, and still failed with the former recipe.

@@ -1,6 +1,6 @@
 # T3304: a standbys own object gets into restores
 
-2027-01-09. Open. A fix was tried, and undone.
+2027-01-09. Mended on 2027-01-10, when [the primary's schema went into the stream](../the-primarys-schema-in-the-stream.md). What follows is the first attempt, which was undone.
 
 **Found by** a model's independent test of the fixes since 4978ca28. The cause is from reading the code.
 
@@ -16,4 +16,4 @@ A restore, a refill and a rejoin left those out. They stayed in the snapshot, be
 **Why it was undone.** An independent test made the primary's half of a change a few seconds after the snapshot. A restore then silently lacked a unique index (T5201), or failed at a row that needed a function (T5205).
 Nothing was marked if the primary could not be asked (T5203), if one of the primary's objects differed, or for a role. The code is in eb546d77. Taking the dump from the primary has not been tried.
 
-**The test** is `test/known-bugs/T3304`, which is expected to fail.
+**The test** is `TestARestoreHasThePrimarysSchemaWhateverTheStandbyHas`.

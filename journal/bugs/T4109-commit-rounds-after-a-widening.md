@@ -13,3 +13,5 @@
 **The cost.** One more round trip for such a statement. PgBouncer keeps its own statements, which behave as they do without Tidemark. For `Transact`, see [T5108](T5108-the-client-still-narrows-after-a-migration.md).
 
 **The test.** `TestAWidenedColumnGetsTheWholeValue`.
+
+**Since then,** [the server counts its schema changes](../the-server-counts-its-schema-changes.md). That replaced the guesses in `Commit`, and mended what they had left.

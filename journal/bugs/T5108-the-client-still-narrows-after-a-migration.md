@@ -20,3 +20,5 @@ since that may be a domain over `real` (`client/rounding.go`).
 **What is left.** `Commit` trusts a type that holds its argument whole. If the column then changes to an unrelated type, as from `bytea` to `text`, the server's cast decides what is stored.
 
 **The tests** are `TestTransactGivesAWidenedColumnTheWholeValue` and `TestAWidenedColumnGetsTheWholeValue`.
+
+**Since then,** [the server counts its schema changes](../the-server-counts-its-schema-changes.md). That replaced the guesses in `Commit`, and mended what they had left.

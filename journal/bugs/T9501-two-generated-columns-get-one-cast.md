@@ -1,6 +1,6 @@
 # T9501: a copy gives two generated columns one cast
 
-2027-01-10. Open. It is what the fix of [T5104](T5104-a-copy-gives-a-check-the-later-cast.md) has left.
+2027-01-10. Named and refused; the dump is not amended. It is what the fix of [T5104](T5104-a-copy-gives-a-check-the-later-cast.md) has left.
 
 **Found by** the model that made that fix.
 
@@ -8,6 +8,8 @@
 
 **The cause.** Both are in one `CREATE TABLE`, which can be lent only one cast between two types. Before PostgreSQL 17 no statement changes a column's generation, and `ADD COLUMN` would change the columns' order.
 
-**A fix to try.** Create each such column in a scratch table with its own casts, and move its stored expression and its dependencies to the real one.
+**A fix that was not built.** Create each such column in a scratch table with its own casts, and move its stored expression and its dependencies to the real one.
 
-**The test** is `test/known-bugs/T9501-two-generated-columns-get-one-cast`, which is expected to fail.
+**What happens now.** The copy is as wrong as before, but [the fingerprint](../fingerprint.md) names the object. A handoff objects, and a restore stops.
+
+**The test** is `TestACopyEndsAndNamesWhatNoDumpCanRebuild`.

@@ -1,6 +1,6 @@
 # T9502: a copy renames a column that a view defines for a function
 
-2027-01-10. Open; no fix has been tried.
+2027-01-10. Named and refused; the dump is not amended.
 
 **Found by** a model's test of its own fix of [T5102](T5102-a-copy-renames-the-keys-of-a-views-json.md).
 
@@ -8,6 +8,8 @@
 
 **The cause,** by PostgreSQL's rules for printing a query: the column gets a numbered name, and the function then looks for a key of that name.
 
-**A fix to try.** Have `internal/initcopy/fields.go` also write the primary's `funccolnames` into the stored query.
+**A fix that was not built.** Have `internal/schema/fields.go` also write the primary's `funccolnames` into the stored query.
 
-**The test** is `test/known-bugs/T9502-a-copy-renames-a-defined-column`, which is expected to fail.
+**What happens now.** The copy is as wrong as before, but [the fingerprint](../fingerprint.md) names the object. A handoff objects, and a restore stops.
+
+**The test** is `TestACopyEndsAndNamesWhatNoDumpCanRebuild`.

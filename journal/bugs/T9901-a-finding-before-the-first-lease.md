@@ -1,6 +1,6 @@
 # T9901: before its first lease, a restarted server tells a retry of a commit that nobody has heard of
 
-**Open.**
+**Mended.**
 
 **Found by** a model's independent test of the fixes to the extension.
 
@@ -9,7 +9,7 @@ The node then comes back with a disk from just before that commit, and is admitt
 
 **Cause.** What [T9103](T9103-a-retry-is-told-of-an-unheard-commit.md)'s fix goes by is in shared memory, which a restart clears.
 
-**No fix was tried.** Refusing such answers until the first lease would do. That also refuses every `DO` block and volatile function on a former primary that has restarted, which is where operators look for lost
-writes, so it needs more care than there was time for.
+**The fix.** A primary's leader shows no rows without [its lease](../a-lease-for-reads.md). By the first lease etcd has a later ceiling than the old disk's, so that disk is refused.
+The fix was first put off because operators look for lost writes on such a server. They now set `tidemark.stale_reads`.
 
-**Test.** Its script in `test/known-bugs` is expected to fail.
+**Test.** `TestAPrimaryThatHasRestartedAnswersNoRetryBeforeItsFirstLease`.

@@ -1,6 +1,6 @@
 # T9902: postgres_fdw still split some transactions
 
-2027-01-10. Mended, but for T9971.
+2027-01-10. Mended. T9971 was left, and was mended later.
 
 **Who found it.** A model's independent test of the fixes to the extension.
 

@@ -1,6 +1,6 @@
 # T9907: with max_loss, an error under a savepoint waits with its transaction's locks
 
-**Open.**
+**Mended,** by a bound of 2 s.
 
 **Found by** a model's independent test of the fixes to the extension.
 
@@ -8,6 +8,9 @@
 
 **Cause.** Only the subtransaction has ended. A unique violation did so before, and the fix of T8001 widened it to most errors of a write.
 
-**No fix was tried.** The error cannot go earlier, and the outer transaction's locks cannot be dropped. Closing the connection once somebody waits for a lock is the one way left. T8001 was worse, so its fix stays.
+**The fix.** The error cannot go earlier, and the outer transaction's locks cannot be dropped. So the connection is closed once the wait has lasted 2 s and another session waits for one of its locks.
+A watermark of that age counts as stopped, and the transaction's commit would be refused anyway. Closing at the first waiter would close connections on a healthy link whenever a row is hot.
 
-**Test.** Its script in `test/known-bugs` is expected to fail.
+**What is left.** On a healthy link such an error still holds its locks for the trip to the standby.
+
+**Test.** `TestAnErrorUnderASavepointGivesUpItsLocksOnceTheWatermarkHasStopped`.

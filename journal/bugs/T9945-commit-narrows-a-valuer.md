@@ -13,3 +13,5 @@
 **What is left.** A type that pgx encodes through its `String` method is still trusted. That is from reading the code.
 
 **The test** is `TestAWidenedColumnGetsTheWholeValue`.
+
+**Since then,** [the server counts its schema changes](../the-server-counts-its-schema-changes.md). That replaced the guesses in `Commit`, and mended what they had left.

@@ -100,3 +100,19 @@ is taken at a published one. We did not keep it.
 
 To close that too, a base snapshot would need a kind without a marker. That was not built, because the wait itself risks more than it saves. It lasts about three hours for 670 GB, and for as long as the archive is away. Every other node keeps
 that time's changes unpublished. Once one spool is full, the watermark stops, and a disaster loses every acknowledged commit since. The bug loses no row of the present, and only in a second fault.
+
+## The primary logs what it destroys
+
+2027-01-10. Mended with the default settings.
+
+The proof above needs a statement that destroys rows without logging them. So from the start of such a node's copy until the archive can restore one of its sync points, the primary takes none of those shortcuts
+(`tidemark.unbased_twin`). The note is made before the copy's snapshot, which waits for every running writer. `ADD COLUMN` with a constant destroys nothing, and stays cheap.
+
+**A wrong guess.** The primary first ended this when etcd named a base snapshot from after the copy's start. After a rewind the snapshot is of a sync point from before that, so the new test waited in vain. It now asks the twin how far the archive can restore it.
+
+**The cost.** Meanwhile a `TRUNCATE`, a drop or a rewrite of a large table logs every row under its lock, and warns of that. That lasts for the copy and the base snapshot, and for as long as the archive is away. It was not measured.
+
+**What is left.** `SET tidemark.small_table_size = 0` still takes the shortcuts, for an operator who would rather risk those sync points. The script in `test/known-bugs` now does that, and held without it. A copy that began before
+`tidemark upgrade` is not covered, and nor is the loss of the twin's rows or slot. Writing the copy to the archive would close all of those, and let the rewinds go.
+
+**The test** is `TestThePrimaryLogsTheRowsThatItDestroysUntilItsTwinHasABaseSnapshot`.

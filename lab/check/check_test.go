@@ -3,8 +3,8 @@ package check_test
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -23,20 +23,36 @@ func TestShortFormOfEveryScenario(t *testing.T) {
 	for _, scenario := range check.Scenarios() {
 		t.Run(scenario.Name, func(t *testing.T) {
 			t.Parallel()
-			playShortForm(t, scenario.Name)
+			playShortForm(t, scenario.Name, pgtest.Seed(t))
+		})
+	}
+}
+
+// Each of these seeds once showed a bug. A later generator may draw otherwise from it, so the bug also has a test that needs no seed.
+func TestSeedsThatOnceFailed(t *testing.T) {
+	t.Parallel()
+	for _, kept := range []struct {
+		bug, scenario string
+		seed          uint64
+	}{
+		{"M101", "migrations-any-fault", 3888918338},
+	} {
+		t.Run(kept.bug, func(t *testing.T) {
+			t.Parallel()
+			playShortForm(t, kept.scenario, kept.seed)
 		})
 	}
 }
 
 // Each scenario is played by the command, in a session of its own. Linux shares the cores equally among sessions, and every
 // PostgreSQL backend is one. All the loads and judges in one process would together get the share of one backend.
-func playShortForm(t *testing.T, scenario string) {
+func playShortForm(t *testing.T, scenario string, seed uint64) {
 	labtest.TakeTurn(t)
 	runtime.LockOSThread() // Pdeathsig is sent when the thread that started the command ends
 	defer runtime.UnlockOSThread()
 	var out bytes.Buffer
 	log := t.Output()
-	cmd := exec.Command(filepath.Join(pgtest.BinDir(), "tidemark-lab"), "check", "--scenario", scenario, "--short")
+	cmd := exec.Command(filepath.Join(pgtest.BinDir(), "tidemark-lab"), "check", "--scenario", scenario, "--short", "--seed", fmt.Sprint(seed))
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGTERM}
 	cmd.Stdout, cmd.Stderr = io.MultiWriter(&out, log), log
 	pgtest.Must(t, cmd.Run()) // it has said how to replay a failure
@@ -77,7 +93,7 @@ func playHere(t *testing.T, programs string) {
 			dir, err := os.MkdirTemp("", "tidemark-check-")
 			pgtest.Must(t, err)
 			pgtest.Must(t, os.Chmod(dir, 0o755))
-			seed := rand.Uint64N(1 << 32)
+			seed := pgtest.Seed(t)
 			report, err := check.Play(t.Context(), scenario, check.Options{
 				Dir: dir, BinDir: programs, Seed: seed, Extent: scenario.Short, Log: t.Output(),
 			})

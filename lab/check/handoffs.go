@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidemark-db/tidemark/lab/migrate"
 	"github.com/tidemark-db/tidemark/lab/oracle"
 	"github.com/tidemark-db/tidemark/lab/payments"
 	"github.com/tidemark-db/tidemark/lab/trial"
@@ -68,6 +69,7 @@ func (r *Run) handoffBy(ctx context.Context, insist func(context.Context, func(c
 		err := r.Tidemark(ctx, to, &told, append([]string{command, "--yes", "--to", to}, flags...)...)
 		if err != nil {
 			r.Logf("%v", err)
+			flags = slices.Concat(flags, migrate.Consent(err, migrationPrefix))
 		}
 		return err
 	}); err != nil {

@@ -23,6 +23,7 @@ func harms(replicas bool) []harm {
 		{"pause", 3, aimAtProcess((*rig.Lab).Pause)},
 		{"partition", 3, aimPartition},
 		{"slow-link", 1, aimSlowLink},
+		{"congestion", 2, aimCongestion},
 		{"held-apply", 2, aimHeldApply},
 		{"burst", 1, aimBurst},
 		{"wrong-clock", 2, aimWrongClock},
@@ -78,6 +79,12 @@ func aimSlowLink(_ context.Context, p *pairRound) (strike, error) {
 	return strike{fmt.Sprintf("%v and %d bytes a second", rtt, bandwidth), func(ctx context.Context) error {
 		return p.Lab.SetLink(ctx, rtt, bandwidth)
 	}}, nil
+}
+
+func aimCongestion(_ context.Context, p *pairRound) (strike, error) {
+	sites := [][]string{{p.Standby()}, {topology.Witness}, topology.Clusters()}[p.Random.IntN(3)]
+	rtt, loss := p.drawDelay(), float64(p.Random.IntN(2))*packetLoss
+	return strike{fmt.Sprint(sites, " by ", rtt, ", losing ", loss), func(ctx context.Context) error { return p.congest(ctx, rtt, loss, sites) }}, nil
 }
 
 func aimHeldApply(_ context.Context, p *pairRound) (strike, error) {

@@ -125,7 +125,10 @@ func (m *migrators) joinPrimary(ctx context.Context) {
 		for session := range sessionsPerNode + 1 {
 			seed := m.random.Uint64()
 			generator := migrate.NewGenerator(migrationPrefix, seed)
-			generator.Trace = func(_ string, err error) {
+			generator.Trace = func(sql string, err error) {
+				if err := migrate.Record(m.run.Lab.LogPath("statements"), fmt.Sprint(server.Name, "/", session), sql, err); err != nil {
+					m.run.Logf("could not record a statement: %v", err)
+				}
 				if m.steps.Add(1); err == nil {
 					m.succeeded.Add(1)
 				}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -110,7 +109,7 @@ func TestFaultsFromOutsideAreJudged(t *testing.T) {
 	var harming errgroup.Group
 	harming.Go(harm)
 	report, err := check.Play(ctx, check.Outside(24*time.Hour), check.Options{
-		Dir: labtest.Dir(t), BinDir: pgtest.BinDir(), Seed: rand.Uint64N(1 << 32), Topology: plan,
+		Dir: labtest.Dir(t), BinDir: pgtest.BinDir(), Seed: pgtest.Seed(t), Topology: plan,
 		Extent: check.Extent{Points: 3}, Going: func() bool { return !harmed.Load() }, Log: io.MultiWriter(t.Output(), &log),
 		Resize: func(s *check.Setup) { s.Load.Rate = 200 },
 	})

@@ -74,6 +74,7 @@ func Scenarios() []Scenario {
 		catchUpScenarios(),
 		machineScenarios(),
 		leaseScenarios(),
+		slownessScenarios(),
 		clockScenarios(),
 		overlapScenarios(),
 		migrationScenarios(),

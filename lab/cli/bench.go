@@ -68,7 +68,7 @@ func benchCommand() *cobra.Command {
 			} else if o.Hot, err = isHot(workload); err != nil {
 				return err
 			}
-			o.Commit, o.Log = cmd.Root().Version, cmd.ErrOrStderr()
+			o.Commit, o.Log = cmd.Root().Annotations["commit"], cmd.ErrOrStderr()
 			return judged.run(cmd, func(dir string) (fmt.Stringer, int, error) {
 				o.Dir, o.Seed = dir, judged.seed
 				switch {

@@ -20,7 +20,7 @@ func crowdCommand() *cobra.Command {
   tidemark-lab crowd --pairs 60 --interval 20ms`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			o.Commit, o.Log = cmd.Root().Version, cmd.ErrOrStderr()
+			o.Commit, o.Log = cmd.Root().Annotations["commit"], cmd.ErrOrStderr()
 			return judged.run(cmd, func(dir string) (fmt.Stringer, int, error) {
 				o.Dir = dir
 				report, err := crowd.Run(cmd.Context(), o)

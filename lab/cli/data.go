@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/lab/payments"
 	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/seed"
 	"github.com/tidemark-db/tidemark/lab/topology"
 	"github.com/tidemark-db/tidemark/lab/trial"
 )
@@ -43,5 +44,10 @@ func (d *dataFlags) populate(ctx context.Context, lab *rig.Lab) error {
 	return trial.Populate(d.layout(lab))(ctx, lab)
 }
 
-// freshSeed is short enough to type, and exact in any JSON reader.
-func freshSeed() uint64 { return rand.Uint64N(1 << 32) }
+// freshSeed is short enough to type, and exact in any JSON reader. Under a test it is that test's seed.
+func freshSeed() uint64 {
+	if given, ok, _ := seed.Given(); ok { // Main has refused a bad one
+		return given
+	}
+	return rand.Uint64N(1 << 32)
+}

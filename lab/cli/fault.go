@@ -70,7 +70,7 @@ func faultCommand() *cobra.Command {
 	f.addForTargets("empty-disk", "Restart processes with nothing stored", (*rig.Lab).EmptyDisk)
 	f.addForTargets("lose-second-spools", "Take away every second spool of some nodes", (*rig.Lab).LoseSecondSpools)
 	f.addForTargets("drop-slot", "Drop Tidemark's replication slot on servers", (*rig.Lab).DropSlot)
-	f.add("heal", "End every partition", cobra.NoArgs, func(lab *rig.Lab, ctx context.Context, _ ...string) error { return lab.Heal(ctx) })
+	f.add("heal", "End every partition and all congestion", cobra.NoArgs, func(lab *rig.Lab, ctx context.Context, _ ...string) error { return lab.Heal(ctx) })
 	f.add("mend", "Heal, wake what is paused, and start what is down", cobra.NoArgs,
 		func(lab *rig.Lab, ctx context.Context, _ ...string) error { return lab.Mend(ctx) })
 	f.add("lose-etcd", "Restart every member of etcd with an empty disk", cobra.NoArgs,
@@ -83,6 +83,7 @@ func faultCommand() *cobra.Command {
 		func(lab *rig.Lab, ctx context.Context, _ ...string) error { return lab.RollBackEtcdUnseen(ctx) })
 	f.addPartition()
 	f.addSlowLink()
+	f.addSlowness()
 	f.addClock()
 	f.addMoveLeader()
 	f.add("promote SERVER", "Promote a node's only replica, whose leader is on a machine that is down", cobra.ExactArgs(1),
@@ -121,6 +122,31 @@ func (f *faults) addSlowLink() {
 		})
 	cmd.Flags().DurationVar(&rtt, "rtt", 0, "round trip between east and west")
 	cmd.Flags().Var(&bandwidth, "bandwidth", "cap on each direction, such as 1MB (a second)")
+}
+
+func (f *faults) addSlowness() {
+	var rtt time.Duration
+	var loss float64
+	cmd := f.add("congest SITE [OTHER...]", "Slow a site's links to the others named, or to all other sites, until heal",
+		cobra.MinimumNArgs(1), func(lab *rig.Lab, ctx context.Context, sites ...string) error {
+			return lab.Congest(ctx, rtt, loss, sites[0], sites[1:]...)
+		})
+	cmd.Flags().DurationVar(&rtt, "rtt", 0, "added to each round trip")
+	cmd.Flags().Float64Var(&loss, "loss", 0, "share of packets that are lost each way, such as 0.1")
+	cmd.Example = "  tidemark-lab fault --dir lab congest west --rtt 3s"
+
+	addLasting := func(name, short string, fault func(*rig.Lab, context.Context, time.Duration, ...string) error) {
+		var stall, span time.Duration
+		cmd := f.addForTargets(name, short, func(lab *rig.Lab, ctx context.Context, targets ...string) error {
+			ctx, cancel := context.WithTimeout(ctx, span)
+			defer cancel()
+			return fault(lab, ctx, stall, targets...)
+		})
+		cmd.Flags().DurationVar(&stall, "stall", 2*time.Second, "how long each stall takes")
+		cmd.Flags().DurationVar(&span, "for", 20*time.Second, "how long the fault lasts; the command returns then")
+	}
+	addLasting("stall-disk", "Make each sync of agents, coordinators or members of etcd slow; it needs strace", (*rig.Lab).StallDisk)
+	addLasting("stutter", "Freeze processes again and again, and let them run for a moment in between", (*rig.Lab).Stutter)
 }
 
 func (f *faults) addClock() {

@@ -14,16 +14,23 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/release"
+	"github.com/tidemark-db/tidemark/lab/seed"
 )
 
 // Main runs the program and gives its exit status.
-func Main(version string) int {
+func Main(commit string) int {
 	root := &cobra.Command{
 		Use:           "tidemark-lab",
 		Short:         "Start Tidemark deployments, load them, break them and check them",
-		Version:       version,
+		Version:       release.Version + " (commit " + commit + ")",
+		Annotations:   map[string]string{"commit": commit},
 		SilenceUsage:  true,
 		SilenceErrors: true,
+		PersistentPreRunE: func(*cobra.Command, []string) error {
+			_, _, err := seed.Given()
+			return err
+		},
 	}
 	root.AddCommand(
 		demoCommand(),

@@ -14,7 +14,7 @@ func upgradeCommand() *cobra.Command {
 	var timeout time.Duration
 	cmd := &cobra.Command{
 		Use:     "upgrade",
-		Short:   "Take over a lab that an earlier release has started, and follow the upgrade's runbook on it",
+		Short:   "Take over a lab that the former release has started, and follow the upgrade's runbook on it",
 		Long:    "It returns once the primary takes writes and a new sync point is published. If it is interrupted, run it again.",
 		Example: "  tidemark-lab upgrade --dir lab",
 		Args:    cobra.NoArgs,

@@ -65,7 +65,7 @@ func (e *era) transmit(path Path, ready time.Time, n int) (left, arrived time.Ti
 		e.busy[path] = left
 		e.mu.Unlock()
 	}
-	return left, left.Add(path.Delay)
+	return left, left.Add(path.crossing())
 }
 
 // Serve carries the routes' connections until ctx ends.
@@ -125,7 +125,7 @@ func (l *Link) carry(ctx context.Context, route Route, caller *net.TCPConn) {
 // network such a caller was never connected, so nothing that it wrote may arrive.
 func (l *Link) handshake(ctx context.Context, caller *net.TCPConn, from, to Place, sent time.Time) bool {
 	for {
-		if !sleep(ctx, time.Until(sent.Add(l.current.Load().path(from, to).Delay))) {
+		if !sleep(ctx, time.Until(sent.Add(l.current.Load().path(from, to).crossing()))) {
 			return false
 		}
 		now := l.current.Load()

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/lab/claim"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
 // These tests assert only lower bounds on time, which a busy machine cannot break. The benchmarks show the accuracy.
@@ -31,7 +32,7 @@ var (
 )
 
 func conditions(delay time.Duration, bandwidth int64, cuts ...Cut) Conditions {
-	return Conditions{Cuts: cuts, Paths: []Path{{"east", "west", delay, bandwidth}, {"west", "east", delay, bandwidth}}}
+	return Conditions{Cuts: cuts, Paths: []Path{{"east", "west", delay, bandwidth, 0}, {"west", "east", delay, bandwidth, 0}}}
 }
 
 func bothWays() []Cut { return []Cut{{"east", "west"}, {"west", "east"}} }
@@ -135,6 +136,23 @@ func TestAConnectionPaysForItsHandshakeAndEveryCrossing(t *testing.T) {
 	w.expectAtLeast(began, delay)
 }
 
+func TestCongestionAddsDelayAndALostPacketCostsATimeout(t *testing.T) {
+	const delay = 30 * time.Millisecond
+	c := conditions(delay, 0)
+	c.Congested = []Path{{From: "east", To: "west", Delay: time.Hour}, {From: "east", To: "west", Delay: delay, Loss: 0.1}}
+	lost := 0
+	for range 10_000 {
+		if took := c.path(east, west).crossing(); took >= 6*delay+leastResendAfter {
+			lost++
+		} else if took != 2*delay {
+			t.Fatalf("a packet took %v", took)
+		}
+	}
+	if lost < 700 || lost > 1300 || c.path(west, east).crossing() != delay {
+		t.Fatalf("%d of 10,000 packets were lost, and the way back takes %v", lost, c.path(west, east).crossing())
+	}
+}
+
 func TestAPartitionHoldsBytesAndHidesTheEnd(t *testing.T) {
 	t.Parallel()
 	const delay = 20 * time.Millisecond
@@ -230,9 +248,12 @@ func TestBytesSurviveChangingConditions(t *testing.T) {
 	caller, callee := w.connect()
 	ctx, stop := context.WithCancel(t.Context())
 	var all sync.WaitGroup
+	seed := pgtest.Seed(t)
 	all.Go(func() {
-		for sleep(ctx, rand.N(20*time.Millisecond)) {
-			w.Set(conditions(rand.N(10*time.Millisecond), rand.Int64N(3)*50<<20, bothWays()[rand.N(3):]...))
+		random := rand.New(rand.NewPCG(seed, 0))
+		upTo := func(most time.Duration) time.Duration { return time.Duration(random.Int64N(int64(most))) }
+		for sleep(ctx, upTo(20*time.Millisecond)) {
+			w.Set(conditions(upTo(10*time.Millisecond), random.Int64N(3)*50<<20, bothWays()[random.IntN(3):]...))
 		}
 		w.Set(conditions(0, 0))
 	})
@@ -240,9 +261,9 @@ func TestBytesSurviveChangingConditions(t *testing.T) {
 	sent, received := sha256.New(), sha256.New()
 	all.Go(func() {
 		defer stop()
-		source := rand.NewChaCha8([32]byte{})
+		source, random := rand.NewChaCha8([32]byte{}), rand.New(rand.NewPCG(seed, 1))
 		for range 2000 {
-			must(io.CopyN(io.MultiWriter(caller, sent), source, 1+rand.Int64N(1<<rand.N(19))))
+			must(io.CopyN(io.MultiWriter(caller, sent), source, 1+random.Int64N(1<<random.IntN(19))))
 		}
 		_ = caller.CloseWrite()
 	})

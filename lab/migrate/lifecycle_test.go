@@ -26,6 +26,7 @@ type fleet struct {
 	*rig.Lab
 	t                *testing.T
 	primary, standby string
+	random           *rand.Rand // is set by the first migration
 }
 
 func start(t *testing.T) *fleet {
@@ -57,9 +58,15 @@ func (f *fleet) migrating(statements int64, work func()) {
 	var sessions sync.WaitGroup
 	defer sessions.Wait()
 	defer done.Store(true)
-	for _, server := range append(f.Leaders(f.primary), f.Leaders(f.primary)...) {
-		generator := migrate.NewGenerator(prefix, rand.Uint64())
-		generator.Trace = func(_ string, err error) {
+	if f.random == nil {
+		f.random = pgtest.Random(f.t)
+	}
+	for i, server := range append(f.Leaders(f.primary), f.Leaders(f.primary)...) {
+		generator := migrate.NewGenerator(prefix, f.random.Uint64())
+		generator.Trace = func(sql string, err error) {
+			if err := migrate.Record(f.LogPath("statements"), fmt.Sprint(server.Name, "/", i), sql, err); err != nil {
+				f.t.Error(err)
+			}
 			if err == nil {
 				succeeded.Add(1)
 			}
@@ -138,7 +145,11 @@ func (f *fleet) handOff(command string) {
 	if command == "failover" {
 		args = append(args, "--accept-loss") // most of these leave a primary that is alive
 	}
-	f.tidemark(args...)
+	pgtest.Must(f.t, trial.Until(f.t.Context(), pgtest.Patience, func(ctx context.Context) error {
+		_, err := f.Output(ctx, args...)
+		args = append(args, migrate.Consent(err, prefix)...)
+		return err
+	}))
 	f.primary, f.standby = f.standby, f.primary
 }
 
@@ -236,6 +247,26 @@ func TestFailoverDuringMigrations(t *testing.T) {
 	f.compare()
 }
 
+// Random statements now and then leave a sequence whose room is not known, and a failover then rightly asks for consent.
+// This test has such a sequence every time.
+func TestFailoverAfterAMigrationThatHidesASequencesRoom(t *testing.T) {
+	f := start(t)
+	pgtest.Must(t, trial.Exec(t.Context(), f.Leaders(f.primary)[0].Conninfo, `CREATE SCHEMA shard_1; SET search_path = shard_1;
+		CREATE TABLE t (k bigserial UNIQUE, a text); INSERT INTO t (a) VALUES ('a');
+		ALTER TABLE t ADD b varchar(30) GENERATED ALWAYS AS (a || k::text) STORED`))
+	f.catchUp()
+	_, err := f.Output(t.Context(), "failover", "--to", f.standby, "--dry-run", "--accept-loss")
+	if migrate.Consent(err, prefix) == nil || migrate.Consent(err, "other_") != nil {
+		t.Fatalf("the dry run must ask for consent for this schema's sequence, and gives: %v", err)
+	}
+	f.handOff("failover")
+	f.expectNoPointChosen()
+	f.tidemark("rejoin", "--yes")
+	f.catchUp()
+	f.expectPlanFromTables()
+	f.compare()
+}
+
 // expectNoPointChosen shows that the last failover caught up and promoted the last sync point. One that goes back in time
 // leaves two equal sides too, so a comparison cannot tell.
 func (f *fleet) expectNoPointChosen() {
@@ -253,7 +284,11 @@ func (f *fleet) expectNoPointChosen() {
 // more schema changes while it is being asked.
 func (f *fleet) expectPlanFromTables() {
 	f.t.Helper()
-	out, err := f.Output(f.t.Context(), "-c", f.SiteConfigPath(f.primary), "failover", "--to", f.standby, "--dry-run", "--json")
+	args := []string{"-c", f.SiteConfigPath(f.primary), "failover", "--to", f.standby, "--dry-run", "--json"}
+	out, err := f.Output(f.t.Context(), args...)
+	if consent := migrate.Consent(err, prefix); consent != nil {
+		out, err = f.Output(f.t.Context(), append(args, consent...)...)
+	}
 	pgtest.Must(f.t, err)
 	var plan struct{ Forecast *struct{} }
 	pgtest.Must(f.t, json.Unmarshal(out, &plan))

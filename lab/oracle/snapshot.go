@@ -199,9 +199,8 @@ func ReadListing(ctx context.Context, source, conninfo string) (Listing, error) 
 	}
 	defer conn.Close(ctx)
 	rows, _ := conn.Query(ctx, `SELECT number, epoch, u, d, replace(checksum::text, '\x', ''), time, nodes, replace(previous::text, '\x', ''),
-		       coalesce(back_to, 0), skipped, coalesce(later->>'commits', ''), coalesce((later->>'lost_until')::bigint, 0)
-		FROM tidemark.sync_points p, to_jsonb(p) later -- format 1 lacks those two columns
-		ORDER BY number`)
+		       coalesce(back_to, 0), skipped, coalesce(commits, ''), coalesce(lost_until, 0)
+		FROM tidemark.sync_points ORDER BY number`)
 	var p Point
 	var link Link
 	var at time.Time

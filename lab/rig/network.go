@@ -122,6 +122,31 @@ func (l *Lab) Garble(ctx context.Context, from, to string) error {
 	return l.changeLink(ctx, func(c *link.Conditions) { c.Garbled = append(c.Garbled, cuts...) })
 }
 
+// Congest adds to the round trip between a site and the given sites, or with none given all others, and loses a share of the packets each
+// way. That lasts until Heal, or the next call for the same sites.
+func (l *Lab) Congest(ctx context.Context, rtt time.Duration, loss float64, site string, others ...string) error {
+	cuts, err := l.cuts(site, others)
+	if err != nil {
+		return err
+	}
+	isNode := func(place string) bool { return !slices.Contains(topology.Sites(), place) }
+	if rtt < 0 || loss < 0 || loss >= 1 || isNode(site) || slices.ContainsFunc(others, isNode) {
+		return problem.New(problem.BadConfig, "cannot congest the link of %s by %v with a loss of %v", site, rtt, loss).
+			WithHint("Name whole sites, a round trip that is not negative, and a loss from 0 to below 1.")
+	}
+	return l.changeLink(ctx, func(c *link.Conditions) {
+		for _, cut := range cuts {
+			c.Congested = append(c.Congested,
+				link.Path{From: cut.From, To: cut.To, Delay: rtt / 2, Loss: loss}, link.Path{From: cut.To, To: cut.From, Delay: rtt / 2, Loss: loss})
+		}
+	})
+}
+
+// EndCongestion undoes Congest, and leaves partitions as they are.
+func (l *Lab) EndCongestion(ctx context.Context) error {
+	return l.changeLink(ctx, func(c *link.Conditions) { c.Congested = nil })
+}
+
 func (l *Lab) cuts(place string, others []string) ([]link.Cut, error) {
 	site, err := l.siteOf(place)
 	if err != nil {
@@ -153,9 +178,9 @@ func (l *Lab) siteOf(place string) (string, error) {
 		WithHint("The sites are east, west and witness. A node is named like east-n0.")
 }
 
-// Heal ends every partition. Delay and bandwidth stay as they are.
+// Heal ends every partition and all congestion. What SetLink has set stays.
 func (l *Lab) Heal(ctx context.Context) error {
-	return l.changeLink(ctx, func(c *link.Conditions) { c.Cuts, c.Garbled = nil, nil })
+	return l.changeLink(ctx, func(c *link.Conditions) { c.Cuts, c.Garbled, c.Congested = nil, nil, nil })
 }
 
 // SetLink changes what Options.RTT and Options.Bandwidth set.
@@ -183,7 +208,7 @@ func (l *Lab) ServeLink(ctx context.Context, log *slog.Logger) error {
 			return err
 		}
 		network.Set(conditions)
-		log.Info("conditions", "cuts", conditions.Cuts, "paths", conditions.Paths)
+		log.Info("conditions", "cuts", conditions.Cuts, "paths", conditions.Paths, "congested", conditions.Congested)
 		if err := replaceFile(l.path("run", appliedConditions), text); err != nil {
 			return err
 		}

@@ -38,7 +38,7 @@ func (l *Lab) provision(ctx context.Context, o Options) error {
 		return nil
 	}
 	o.say(fmt.Sprintf("starting %d PostgreSQL servers", len(servers)))
-	if err := l.makeTemplate(); err != nil {
+	if err := l.makeTemplate(!o.NoPageChecksums); err != nil {
 		return err
 	}
 	if o.FakeClocks {
@@ -59,7 +59,7 @@ func (l *Lab) makeServers(ctx context.Context, servers []topology.Process) error
 	return inParallel(ctx, slices.DeleteFunc(servers, l.leads), l.makeReplica)
 }
 
-func (l *Lab) makeTemplate() error {
+func (l *Lab) makeTemplate(pageChecksums bool) error {
 	template := pgserver.Server{Install: l.postgres, Dir: l.templateDir()}
 	var more []string
 	access := "host all all 127.0.0.1/32 trust\nhost replication all 127.0.0.1/32 trust\n"
@@ -74,7 +74,7 @@ func (l *Lab) makeTemplate() error {
 	if err := template.Init(more...); err != nil {
 		return err
 	}
-	return errors.Join(template.Configure("include 'lab.conf'"), l.postgres.WriteFile(filepath.Join(template.Dir, "pg_hba.conf"), []byte(access)))
+	return errors.Join(template.SetPageChecksums(pageChecksums), template.Configure("include 'lab.conf'"), l.postgres.WriteFile(filepath.Join(template.Dir, "pg_hba.conf"), []byte(access)))
 }
 
 // makeLeader starts a server that has never held data. altered are lines that ALTER SYSTEM would have written.

@@ -56,8 +56,12 @@ type Options struct {
 	AutomaticFailover bool
 	// Tune, if set, adjusts each configuration file before it is written.
 	Tune func(*config.Config)
+	// NoPageChecksums makes the servers without them, and waives them. A byte that a test changes on disk is then read as data.
+	NoPageChecksums bool
 	// FakeClocks starts every server so that SetClock needs no restart.
 	FakeClocks bool
+	// OnlyEnrolled stops after "tidemark init". Mend starts the agents and the coordinators.
+	OnlyEnrolled bool
 
 	// Tethered ends the lab when the calling process ends, however that happens.
 	Tethered bool
@@ -114,7 +118,7 @@ func upOnLoopback(ctx context.Context, o Options, t *topology.Topology) (*Lab, e
 		if err := l.provision(ctx, o); err != nil {
 			return err
 		}
-		if err := l.enrol(ctx, o); err != nil || o.Mode != Replicated {
+		if err := l.enrol(ctx, o); err != nil || o.Mode != Replicated || o.OnlyEnrolled {
 			return err
 		}
 		if err := l.startKeeper(ctx); err != nil {

@@ -3,6 +3,7 @@ package rig
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"syscall"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/lab/pgserver"
@@ -19,15 +21,12 @@ import (
 	"github.com/tidemark-db/tidemark/lab/topology"
 )
 
-// upgradeUnfinished is the exit code with which "tidemark upgrade" asks for the restart.
-const upgradeUnfinished = 10
-
 type upgradeStep struct {
 	name string
-	do   func() error
+	do   func(context.Context) error
 }
 
-// Upgrade follows docs/runbooks/upgrade.md on a lab that an earlier release has started. Of the options it takes BinDir and Progress.
+// Upgrade follows docs/runbooks/upgrade.md on a lab that the former release has started. Of the options it takes BinDir and Progress.
 // It can be killed anywhere and called again.
 func (l *Lab) Upgrade(ctx context.Context, o Options) error {
 	if l.setup.Mode != Replicated || !l.linked() {
@@ -38,90 +37,46 @@ func (l *Lab) Upgrade(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
-	// From the restart on etcd may be down, so that "tidemark upgrade" cannot say how far things have come.
-	restarting := l.path("run", "upgrade.restarting")
-	if _, err := os.Stat(restarting); err != nil {
-		now, err := l.beforeUpgrade(ctx, o)
-		if err != nil {
-			return err
-		}
-		if now.Role.Epoch != 0 && !now.Format1 && !now.Drained {
-			return l.rollUpgrade(ctx, o, programs, now.Role)
-		}
-		if err := l.drainForUpgrade(ctx, o, programs); err != nil {
-			return err
-		}
-		if err := os.WriteFile(restarting, nil, 0o644); err != nil {
-			return err
-		}
+	role, err := l.beforeUpgrade(ctx, o)
+	if err != nil {
+		return err
 	}
-	l.setup.BinDir = programs
-	for _, step := range []upgradeStep{
-		{"handing out the configuration", l.adoptRelease},
-		{"stopping Tidemark's processes", func() error { return l.stopForUpgrade(ctx) }},
-		{"restarting PostgreSQL", func() error { return l.restartServers(ctx, l.local(topology.Server)) }},
-		{"starting etcd", func() error { return errors.Join(l.start(ctx, l.local(topology.Etcd)), l.awaitEtcd(ctx)) }},
-		{"finishing the upgrade", func() error { return l.runUpgrade(ctx, o, false) }},
-		{"starting the agents and the coordinators", func() error {
-			return errors.Join(l.startKeeper(ctx), l.start(ctx, l.local(topology.Agent, topology.Coordinator)), l.describe(ctx))
-		}},
-		{"waiting for writes and a sync point", func() error { return errors.Join(l.awaitUpgraded(ctx), l.awaitFences(ctx)) }},
-	} {
-		o.say(step.name)
-		if err := step.do(); err != nil {
-			return err
-		}
-	}
-	return os.Remove(restarting)
+	return l.rollUpgrade(ctx, o, programs, role)
 }
 
 // beforeUpgrade asks etcd which format the lab has.
-func (l *Lab) beforeUpgrade(ctx context.Context, o Options) (now store.Upgrading, err error) {
+func (l *Lab) beforeUpgrade(ctx context.Context, o Options) (role fleet.Role, err error) {
 	if !l.table.Supervised() {
 		o.say("starting the earlier release")
 		if err := l.Mend(ctx); err != nil {
-			return now, err
+			return role, err
 		}
 	}
 	etcd, err := l.openStore()
 	if err != nil {
-		return now, err
+		return role, err
 	}
 	defer etcd.Close()
+	var refusal error
 	err = until(ctx, "etcd answers", func() (err error) {
-		now, err = etcd.Upgrading(ctx)
+		if role, err = etcd.Role(ctx); problem.Has(err, problem.WrongFormat) || problem.Has(err, store.NotInitialised) {
+			refusal, err = err, nil
+		}
 		return err
 	})
-	return now, err
+	return role, cmp.Or(err, refusal)
 }
 
-// drainForUpgrade is the part of the runbook during which the release of format 1 runs.
-func (l *Lab) drainForUpgrade(ctx context.Context, o Options, programs string) error {
-	l.setup.BinDir = programs
-	o.say("installing the extension")
-	if err := l.installExtension(); err != nil {
-		return err
-	}
-	o.say("issuing what the certificates lack")
-	cfg, err := config.Load(l.wholeConfigPath(""))
+// InstallExtension replaces each file with that of a folder of programs, as a package does. A server that is running keeps the library that it has loaded.
+func (l *Lab) InstallExtension(programs string) error {
+	from := filepath.Join(programs, "extension")
+	installed, err := pgserver.NewInstall(from, filepath.Join(l.setup.ServersDir, "install"))
 	if err != nil {
 		return err
 	}
-	if err := l.certify(cfg); err != nil {
-		return err
-	}
-	return l.runUpgrade(ctx, o, true)
-}
-
-// installExtension replaces each file as a package does. A server that is running keeps the library that it has loaded.
-func (l *Lab) installExtension() error {
-	installed, err := l.install()
-	if err != nil {
-		return err
-	}
-	files, err := os.ReadDir(l.program("extension"))
+	files, err := os.ReadDir(from)
 	for _, file := range files {
-		content, failed := os.ReadFile(filepath.Join(l.program("extension"), file.Name()))
+		content, failed := os.ReadFile(filepath.Join(from, file.Name()))
 		if failed == nil {
 			failed = replaceFile(filepath.Join(installed.ExtensionDir, file.Name()), content)
 		}
@@ -130,12 +85,8 @@ func (l *Lab) installExtension() error {
 	return err
 }
 
-func (l *Lab) install() (*pgserver.Install, error) {
-	return pgserver.NewInstall(l.program("extension"), filepath.Join(l.setup.ServersDir, "install"))
-}
-
 // runUpgrade runs "tidemark upgrade", and passes its steps on.
-func (l *Lab) runUpgrade(ctx context.Context, o Options, beforeRestart bool) error {
+func (l *Lab) runUpgrade(ctx context.Context, o Options) error {
 	cmd := l.Tidemark(ctx, "upgrade", "--yes")
 	var complaint bytes.Buffer
 	cmd.Stderr = &complaint
@@ -149,62 +100,24 @@ func (l *Lab) runUpgrade(ctx context.Context, o Options, beforeRestart bool) err
 	for lines := bufio.NewScanner(steps); lines.Scan(); {
 		o.say("tidemark upgrade: " + lines.Text())
 	}
-	if err := cmd.Wait(); err != nil && !(beforeRestart && cmd.ProcessState.ExitCode() == upgradeUnfinished) {
+	if err := cmd.Wait(); err != nil {
 		return fmt.Errorf("tidemark upgrade: %w\n%s", err, bytes.TrimSpace(complaint.Bytes()))
 	}
 	return nil
 }
 
-// adoptRelease makes the folder this release's: later commands start its programs, and earlier ones refuse the configuration.
-func (l *Lab) adoptRelease() error {
-	if err := l.noteFormat(true); err != nil {
-		return err
-	}
-	// A lab of format 1 had the library's settings in its data folders.
-	installed, err := l.install()
-	if err != nil {
-		return err
-	}
-	include, err := installLibrary(installed, l.setup.ServersDir)
-	if err != nil {
-		return err
-	}
-	rest := slices.DeleteFunc(l.setup.Settings, func(line string) bool { return line == include || slices.Contains(installed.Settings, line) })
-	l.setup.Settings = append([]string{include}, rest...)
-	return writeJSON(l.path("setup.json"), l.setup)
-}
-
 // noteFormat does to every copy of the configuration what "tidemark upgrade" has done to its own.
-func (l *Lab) noteFormat(fromFormat1 bool) (err error) {
+func (l *Lab) noteFormat() (err error) {
 	for site, path := range l.configPaths() {
 		for _, path := range []string{l.wholeConfigPath(site), path} {
-			err = errors.Join(err, (&config.Config{Path: path}).NoteFormat(fromFormat1))
+			err = errors.Join(err, (&config.Config{Path: path}).NoteFormat())
 		}
 	}
 	return err
 }
 
-// stopForUpgrade also replaces the lab's own link. The supervisor stays, since it holds the ports and only starts what it is told to.
-func (l *Lab) stopForUpgrade(ctx context.Context) error {
-	if !l.table.Supervised() {
-		if err := l.supervise(l.tethered); err != nil {
-			return err
-		}
-	}
-	if err := l.table.Kill(ctx, append(ids(l.local(topology.Agent, topology.Coordinator, topology.Etcd)), keeperDaemon, linkDaemon)...); err != nil {
-		return err
-	}
-	if err := os.RemoveAll(l.path("run", appliedConditions)); err != nil {
-		return err
-	}
-	daemon, err := l.startDaemon(ctx, linkDaemon)
-	if err != nil {
-		return err
-	}
-	return l.awaitLink(ctx, daemon)
-}
-
-// restartServers shuts the leaders down first, so that their replicas get all of their logs.
+// restartServers shuts the leaders down first, so that their replicas get all of their logs. It turns page checksums on meanwhile,
+// also for the disks that the lab makes later.
 func (l *Lab) restartServers(ctx context.Context, servers []topology.Process) error {
 	for _, leaders := range []bool{true, false} {
 		some := slices.DeleteFunc(slices.Clone(servers), func(p topology.Process) bool { return l.leads(p) != leaders })
@@ -220,30 +133,14 @@ func (l *Lab) restartServers(ctx context.Context, servers []topology.Process) er
 			return err
 		}
 	}
-	return l.start(ctx, servers)
-}
-
-// awaitUpgraded waits for the primary's leases, and for a sync point of the epoch that the upgrade has begun.
-func (l *Lab) awaitUpgraded(ctx context.Context) error {
-	etcd, err := l.openStore()
-	if err != nil {
-		return err
+	folders := []string{l.templateDir()}
+	for _, server := range servers {
+		folders = append(folders, l.dataDir(server))
 	}
-	defer etcd.Close()
-	return l.whileNoneCrashed(ctx, "the upgraded deployment is in service", func() error {
-		now, err := etcd.Standing(ctx, 0)
-		if err != nil {
-			return err
+	for _, folder := range folders {
+		if err := (pgserver.Server{Install: l.postgres, Dir: folder}).SetPageChecksums(true); err != nil {
+			return errors.Join(err, l.start(ctx, servers)) // one that had crashed can be shut down cleanly the next time
 		}
-		for _, leader := range l.Leaders(string(now.Role.Primary)) {
-			server, _ := l.Topology.Find(topology.Server, leader.Name)
-			if err := l.expect(ctx, server, "SELECT writable AND lease_ms > 0 FROM tidemark.state()"); err != nil {
-				return err
-			}
-		}
-		if now.Head.Epoch < now.Role.Epoch {
-			return errNotYet
-		}
-		return nil
-	})
+	}
+	return l.start(ctx, servers)
 }

@@ -93,7 +93,13 @@ func recovering(err error) bool {
 func pickAccounts(ctx context.Context, conn *pgx.Conn) (shard string, end int64, err error) {
 	if err = conn.QueryRow(ctx, `SELECT nspname::text FROM pg_namespace
 		WHERE nspname ~ '^shard_\d+$' AND to_regclass(nspname || '.bounds') IS NOT NULL ORDER BY random() LIMIT 1`).Scan(&shard); err == nil {
-		err = conn.QueryRow(ctx, "SELECT end_account FROM "+shard+".bounds WHERE end_account - first_account >= 2").Scan(&end)
+		// A server that refuses reads must be probed too.
+		err = pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+			if _, err := tx.Exec(ctx, "SET LOCAL tidemark.stale_reads = on"); err != nil {
+				return err
+			}
+			return tx.QueryRow(ctx, "SELECT end_account FROM "+shard+".bounds WHERE end_account - first_account >= 2").Scan(&end)
+		})
 	}
 	return shard, end, err
 }

@@ -39,6 +39,9 @@ func Until(ctx context.Context, patience time.Duration, attempt func(context.Con
 	}
 }
 
+// Stale makes a conninfo's sessions show whatever their server holds, though it has no lease.
+func Stale(conninfo string) string { return conninfo + " options='-c tidemark.stale_reads=on'" }
+
 // Ask reads one value on a connection of its own.
 func Ask[T any](ctx context.Context, conninfo, sql string, args ...any) (T, error) {
 	var value T

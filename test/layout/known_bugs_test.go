@@ -13,7 +13,9 @@ import (
 const bugID = `[A-Z][0-9]+[a-z]?`
 
 func TestEachKnownBugHasACaseAndALineInTheList(t *testing.T) {
-	page := prose(t, filepath.Join(root, "docs/known-issues.md"))
+	// What no system can mend keeps its case, and is named among the assumptions.
+	_, assumptions, _ := strings.Cut(prose(t, filepath.Join(root, "docs/concepts/promises.md")), "## What they assume")
+	page := prose(t, filepath.Join(root, "docs/known-issues.md")) + assumptions
 	listed := map[string]bool{}
 	for _, ids := range regexp.MustCompile(`\((`+bugID+`(?:, `+bugID+`)*)\)`).FindAllStringSubmatch(page, -1) {
 		for id := range strings.SplitSeq(ids[1], ", ") {
@@ -30,11 +32,11 @@ func TestEachKnownBugHasACaseAndALineInTheList(t *testing.T) {
 			continue
 		}
 		if !listed[name[1]] {
-			t.Errorf("docs/known-issues.md lacks (%s), which test/known-bugs/%s shows", name[1], file.Name())
+			t.Errorf("the known issues and the assumptions lack (%s), which test/known-bugs/%s shows", name[1], file.Name())
 		}
 		delete(listed, name[1])
 	}
 	for _, id := range slices.Sorted(maps.Keys(listed)) {
-		t.Errorf("docs/known-issues.md names %s, which has no case in test/known-bugs", id)
+		t.Errorf("the known issues or the assumptions name %s, which has no case in test/known-bugs", id)
 	}
 }

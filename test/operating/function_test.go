@@ -20,7 +20,8 @@ func TestStatusNamesAFunctionThatFailsOnlyOnTheStandby(t *testing.T) {
 		d.exec(app, fmt.Sprintf(`CREATE TABLE shard_0000.%[1]s_here (i int); CREATE INDEX ON shard_0000.%[1]s_here (shard_0000.%[1]s(i))`, name))
 		d.awaitPoint()
 		d.exec(app, `INSERT INTO shard_0000.`+name+`_here VALUES (1)`)
-		report := d.await("the function is named", func(r *status.Report) bool {
+		// The server's message could quote a row, so only an operator gets it.
+		report := d.awaitAs("operator", "the function is named", func(r *status.Report) bool {
 			return len(r.HoldingBack) == 1 && r.HoldingBack[0].Code == "row_failed"
 		})
 		if cause := report.HoldingBack[0].Cause; !strings.Contains(cause, name+"(integer)") || !strings.Contains(cause, name+"_here") {

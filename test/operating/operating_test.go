@@ -70,9 +70,14 @@ func (d *deployment) tidemark(args ...string) string {
 // await asks for the status, as a viewer, until it is as wanted.
 func (d *deployment) await(what string, wanted func(*status.Report) bool) *status.Report {
 	d.t.Helper()
+	return d.awaitAs("viewer", what, wanted)
+}
+
+func (d *deployment) awaitAs(who, what string, wanted func(*status.Report) bool) *status.Report {
+	d.t.Helper()
 	for deadline := time.Now().Add(pgtest.Patience); ; time.Sleep(100 * time.Millisecond) {
 		var r status.Report
-		out, _ := d.Output(d.t.Context(), "--as", "viewer", "status", "--json")
+		out, _ := d.Output(d.t.Context(), "--as", who, "status", "--json")
 		if json.Unmarshal(out, &r) == nil && wanted(&r) {
 			return &r
 		} else if time.Now().After(deadline) {

@@ -205,3 +205,55 @@ func TestTheRecipeEndsNoTransactionOnThePrimaryThatItFollows(t *testing.T) {
 	}
 	d.exec(open, `COMMIT`)
 }
+
+func TestTheRecipeEndsItsClientsIfATypesOIDMayDiffer(t *testing.T) {
+	t.Parallel()
+	const enum, usedUp = `CREATE TYPE state AS ENUM ('paid')`, `CREATE TEMP TABLE scratch (); `
+	servers := map[string]*pgtest.Server{"east": pgtest.Start(t), "west": pgtest.Start(t)}
+	dir, d := labtest.Dir(t), &deployment{t: t}
+	for file, cluster := range map[string]string{"east.ini": "east", "west.ini": "west", "primary.ini": "east"} {
+		write(t, filepath.Join(dir, file), fmt.Sprintf("[databases]\nn0 = host=127.0.0.1 port=%d user=postgres dbname=postgres pool_size=5\n", servers[cluster].Port))
+	}
+	pooled := d.runPooler(dir, "%include "+filepath.Join(dir, "primary.ini")+"\n", "admin_users = app\n")
+	recipe := func(settings string, args ...string) error {
+		write(t, filepath.Join(dir, "settings"), fmt.Sprintf("console='%s'\npatience=50\nlogin_patience=100\n%s\n", pooled("pgbouncer"), settings))
+		if out, err := exec.CommandContext(t.Context(), "../../contrib/pgbouncer/tidemark-pgbouncer", append([]string{dir}, args...)...).CombinedOutput(); err != nil {
+			return fmt.Errorf("%w: %s", err, out)
+		}
+		return nil
+	}
+	if err := recipe("login=user=stranger", "pause", "1"); err == nil || !strings.Contains(err.Error(), "set login") {
+		t.Errorf("a pause that cannot list the types gave %v", err)
+	}
+
+	for i, c := range []struct {
+		name, onEast, onWest, settings string
+		isFailover, ends               bool
+	}{
+		{name: "a failover with no types", isFailover: true},
+		{name: "the same OIDs", onEast: enum, onWest: enum},
+		{name: "a failover with a type", isFailover: true, ends: true},
+		{name: "a table with other OIDs", onEast: usedUp + `CREATE TABLE t ()`, onWest: `CREATE TABLE t ()`},
+		{name: "a column of its row type", onEast: `CREATE TABLE u (a t[])`, onWest: `CREATE TABLE u (a t[])`, ends: true},
+		{name: "an enum with other OIDs", onEast: `DROP TABLE u; DROP TYPE state; ` + enum, onWest: `DROP TABLE u; DROP TYPE state; ` + enum, ends: true},
+		{name: "no check", settings: "check_types=no"},
+		{name: "no answer", settings: "login=user=stranger", isFailover: true, ends: true},
+	} {
+		epoch, to := fmt.Sprint(i+2), []string{"west", "east"}[i%2]
+		servers["east"].Exec(c.onEast + `; SELECT`)
+		servers["west"].Exec(c.onWest + `; SELECT`)
+		client := d.connect(pooled("n0"))
+		d.exec(client, `SELECT`)
+		if !c.isFailover {
+			must(t, recipe(c.settings, "pause", epoch))
+		}
+		must(t, recipe(c.settings, "follow", epoch, to))
+		if err := client.PgConn().Exec(t.Context(), `SELECT`).Close(); (err != nil) != c.ends {
+			t.Errorf("after %s, a client got %v", c.name, err)
+		}
+		pgtest.Eventually(t, "a new client reaches "+to, func() bool {
+			port, err := trial.Ask[int](t.Context(), pooled("n0")+" default_query_exec_mode=exec", `SELECT inet_server_port()`)
+			return err == nil && port == servers[to].Port
+		})
+	}
+}

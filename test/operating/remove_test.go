@@ -2,6 +2,7 @@ package operating
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -347,31 +348,39 @@ func (d *deployment) awaitRemovalRefused(words string, flags ...string) {
 	})
 }
 
-// No segment has a change by hand. While the twins differ, nothing starts the base snapshot that would.
-func TestRemovalWaitsForTheBaseSnapshotOfAChangeByHand(t *testing.T) {
-	d := startWithPayments(t, rig.Options{Nodes: 1, Shards: 1})
-	byHand := func(cluster, comment string) {
-		must(t, trial.Exec(t.Context(), d.Leaders(cluster)[0].AdminConninfo, `SET tidemark.internal = on`, `COMMENT ON TABLE public.payments IS '`+comment+`'`))
+// The twins differ, and the standby is paused, so no base snapshot could follow the changes. None is needed.
+func TestRemovalAfterAChangeByHandLeavesEverySyncPointRestorable(t *testing.T) {
+	d, ctx := startWithPayments(t, rig.Options{Nodes: 1, Shards: 1}), t.Context()
+	byHand := func(cluster, sql string) {
+		must(t, trial.Exec(ctx, d.Leaders(cluster)[0].AdminConninfo, `SET tidemark.internal = on`, sql))
 	}
-	west := d.Leaders("west")[0].AdminConninfo
 	d.awaitRestorable()
-	byHand("east", "one")
-	byHand("west", "another")
-	d.awaitRemovalRefused("changed by hand")
-	d.onEachLeader("east", insertPayment)
-	d.awaitPoint()
+	const function = `CREATE FUNCTION public.reference() RETURNS text RETURN 'x'`
+	byHand("east", function)
+	byHand("west", function)
+	byHand("west", `COMMENT ON TABLE public.payments IS 'only here'`)
+	must(t, trial.Exec(ctx, d.Leaders("east")[0].AdminConninfo, `CREATE TABLE public.refunds (reference text DEFAULT public.reference())`))
+	point := d.awaitPoint().Point
+	run := func(args ...string) {
+		t.Helper()
+		_, err := d.Output(ctx, args...)
+		must(t, err)
+	}
+	run("pause", "--yes")
+	byHand("east", `COMMENT ON TABLE public.payments IS 'during the pause'`)
+	run("remove", "--yes")
 
-	byHand("west", "one")
-	pgtest.Eventually(t, "the removal ends", func() bool {
-		_, err := d.Output(t.Context(), "remove", "--yes")
-		return err == nil
-	})
-	if archived, err := trial.Ask[bool](t.Context(), west, `SELECT bool_and(archived) FROM tidemark.hand_changes`); !archived {
-		t.Errorf("no base snapshot has the change (%v)", err)
+	target, err := d.Spare(ctx, "audit")
+	must(t, err)
+	run("restore", "--point", fmt.Sprint(point), "--into", target.ConfigPath())
+	right, err := trial.Ask[bool](ctx, target.Leaders("east")[0].AdminConninfo,
+		`SELECT to_regclass('public.refunds') IS NOT NULL AND obj_description('public.payments'::regclass) IS NULL`)
+	if !right {
+		t.Errorf("the restore does not have the schema that the primary had (%v)", err)
 	}
 }
 
-// awaitRestorable waits until the archive can restore the present. A first base snapshot that came later would have any change by hand.
+// awaitRestorable waits until the archive can restore the present.
 func (d *deployment) awaitRestorable() {
 	d.t.Helper()
 	point := d.awaitPoint().Point

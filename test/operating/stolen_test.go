@@ -76,7 +76,8 @@ func (th *thief) put(key string, value any) {
 	pgtest.Eventually(th.t, "etcd has answered", func() bool {
 		_, err = client.Put(th.t.Context(), "/tidemark/"+th.config.Deployment+"/"+key, text.String())
 		failure, fromEtcd := errors.AsType[rpctypes.EtcdError](err)
-		return !fromEtcd || failure.Code() != codes.Unavailable
+		dropped := err != nil && strings.Contains(err.Error(), "raft proposal dropped") // etcd passes that on as plain text
+		return !dropped && (!fromEtcd || failure.Code() != codes.Unavailable)
 	})
 	must(th.t, err)
 }

@@ -56,12 +56,24 @@ func (th *thief) openFeed(ctx context.Context) wire.Feed_ShipClient {
 	must(th.t, err)
 	must(th.t, attending.Send(&wire.Deputies{}))
 	_, _ = attending.CloseAndRecv()
-	feed, err := wire.NewFeedClient(conn).Ship(ctx)
-	must(th.t, err)
-	must(th.t, feed.Send(&wire.ShipRequest{Request: &wire.ShipRequest_Open{Open: &wire.ShipOpen{
-		Twin: &wire.Twin{Deployment: th.config.Deployment, Cluster: "east", Node: "n0", Reign: 1}, From: &wire.Position{Resume: end},
-	}}}))
-	return feed
+	open := func(from *wire.Position) wire.Feed_ShipClient {
+		feed, err := wire.NewFeedClient(conn).Ship(ctx)
+		must(th.t, err)
+		must(th.t, feed.Send(&wire.ShipRequest{Request: &wire.ShipRequest_Open{Open: &wire.ShipOpen{
+			Twin: &wire.Twin{Deployment: th.config.Deployment, Cluster: "east", Node: "n0", Reign: 1}, From: from,
+		}}}))
+		return feed
+	}
+	// Only a position with a true anchor makes a stream skip the log, so the thief first learns one.
+	for feed := open(&wire.Position{Resume: end}); ; {
+		frame, err := feed.Recv()
+		must(th.t, err)
+		for _, cut := range frame.Cuts {
+			if at := cut.Position; at.Resume >= end {
+				return open(&wire.Position{Resume: at.Resume, Mark: at.Mark, MarkLsn: at.MarkLsn})
+			}
+		}
+	}
 }
 
 // claimToApply attends the barrier, and says that it has applied every target. It returns when it is turned away, or when a

@@ -58,21 +58,24 @@ func (c cost) headStart(cores float64) time.Duration {
 func drain(ctx context.Context, cores float64, crowded func() bool, waiting []job, report func(result)) {
 	type ended struct {
 		result
-		held float64
+		held   float64
+		number int
 	}
 	done := make(chan ended)
 	running, busy := 0, 0.0
 	var nextStart time.Time
+	started := 0 // the last of them has that head start
 	for {
 		slices.SortStableFunc(waiting, func(a, b job) int { return cmp.Compare(b.seconds, a.seconds) })
 		for len(waiting) > 0 && ctx.Err() == nil && (running == 0 || busy+waiting[0].cores <= cores && !crowded() && !time.Now().Before(nextStart)) {
 			j := waiting[0]
 			waiting, running, busy = waiting[1:], running+1, busy+j.cores
-			nextStart = time.Now().Add(j.headStart(cores))
+			nextStart, started = time.Now().Add(j.headStart(cores)), started+1
+			number := started
 			go func() {
 				r := j.run(ctx)
 				r.name = j.name
-				done <- ended{r, j.cores}
+				done <- ended{r, j.cores, number}
 			}()
 		}
 		if running == 0 {
@@ -85,6 +88,9 @@ func drain(ctx context.Context, cores float64, crowded func() bool, waiting []jo
 		select {
 		case e := <-done:
 			waiting, running, busy = append(waiting, e.next...), running-1, busy-e.held
+			if e.number == started { // a test with no cost yet counts as a long one, and most are not
+				nextStart = time.Time{}
+			}
 			report(e.result)
 		case <-time.After(pause):
 		}

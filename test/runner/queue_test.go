@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -71,6 +72,22 @@ func TestLabsDoNotAllStartBeforeTheMachineShowsThatItIsCrowded(t *testing.T) {
 		drain(t.Context(), 25, func() bool { return add(0) >= 2 }, slices.Repeat([]job{lab}, 10), func(result) {})
 		if most != 2 {
 			t.Fatalf("%d labs were under load at once, and not 2", most)
+		}
+	})
+}
+
+func TestAJobThatHasEndedHoldsNoOtherBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lasting := func(name string, span time.Duration) job {
+			return job{name, unmeasured, func(context.Context) result { time.Sleep(span); return result{} }}
+		}
+		jobs, began := []job{lasting("long", time.Minute)}, time.Now()
+		for i := range 100 {
+			jobs = append(jobs, lasting(fmt.Sprint(i), time.Millisecond))
+		}
+		drain(t.Context(), 32, calm, jobs, func(result) {})
+		if took := time.Since(began); took > time.Minute {
+			t.Fatalf("the quick jobs were still starting after %v on the test's own clock", took)
 		}
 	})
 }

@@ -1,12 +1,15 @@
 package upgrade_test
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
@@ -41,18 +44,17 @@ func TestWritesGoOnThroughARollingUpgrade(t *testing.T) {
 	for _, replicas := range []string{"0", "1"} {
 		t.Run(replicas+"_replicas", func(t *testing.T) {
 			t.Parallel()
-			s := startRelease(t, format2Commit, "--replicas", replicas)
+			s := startFormer(t, "--replicas", replicas)
 			l := s.use("east", "west")
 			primary, standby, steps := "east", "west", 0
 			pgtest.Must(t, s.lab.Upgrade(t.Context(), rig.Options{BinDir: s.present, Progress: func(step string) {
 				steps++
+				t.Log(time.Now().Format(time.TimeOnly), step)
 				s.awaitWrites(primary)
 				pgtest.Must(t, s.as(primary, fmt.Sprintf(`ALTER TABLE shard_0000.notes ADD c%d int DEFAULT 1`, steps),
 					fmt.Sprintf(`INSERT INTO shard_0000.notes (note) VALUES ('%d')`, steps)))
 				s.awaitNote(standby, fmt.Sprint(steps))
-				if step == "switching over to east" {
-					l.awaitLoad() // the runbook has one switchover, and "reconcile" takes a write after the way back for a stale one
-				}
+				s.keepLoad(step, "east")
 				if strings.HasPrefix(step, "switching over") {
 					primary, standby = standby, primary
 				}
@@ -60,24 +62,56 @@ func TestWritesGoOnThroughARollingUpgrade(t *testing.T) {
 			if steps < 20 {
 				t.Errorf("the upgrade had only %d steps", steps)
 			}
-			s.expectExtension("3.0")
-			l.switched = true
+			s.expectExtension("4.0")
+			if out := s.must(s.tidemark(s.present, "upgrade", "--yes", "--json")); strings.TrimSpace(out) != `{"format":4}` {
+				t.Errorf("a repeat says %s", out)
+			}
 			s.checkUpgraded(l)
 		})
 	}
 }
 
+// Each run is killed as soon as it announces a step that no earlier one has reached, and the next run begins again.
+func TestAnUpgradeIsKilledAtEachStep(t *testing.T) {
+	t.Parallel()
+	s := startFormer(t)
+	s.must(s.tidemark(s.former, "switchover", "--to", "west", "--yes"))
+	l := s.use("west", "east")
+	reached := map[string]bool{}
+	for done, last := false, ""; !done; s.keepLoad(last, "west") {
+		cmd := s.labTool(s.present, "upgrade")
+		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+		progress, err := cmd.StderrPipe()
+		pgtest.Must(t, err)
+		pgtest.Must(t, cmd.Start())
+		var said []string
+		killed := false
+		for lines := bufio.NewScanner(progress); !killed && lines.Scan(); {
+			said = append(said, lines.Text())
+			_, step, isStep := strings.Cut(lines.Text(), "s  ")
+			if done = step == "upgraded"; isStep && !done && !reached[step] {
+				reached[step], killed, last = true, true, step
+				pgtest.Must(t, syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL))
+			}
+		}
+		if err := cmd.Wait(); !killed && (err != nil || !done) {
+			t.Fatalf("after %d kills: %v\n%s", len(reached), err, strings.Join(said, "\n"))
+		}
+	}
+	if len(reached) < 25 {
+		t.Errorf("it was killed at only these steps: %v", reached)
+	}
+	s.checkUpgraded(l)
+}
+
 func TestTheFormatRisesOnlyOnceEverythingRunsThisRelease(t *testing.T) {
 	t.Parallel()
-	s := startRelease(t, format2Commit, "--nodes", "1")
-	stale := filepath.Join(t.TempDir(), "stale.yaml")
-	text, err := os.ReadFile(s.lab.ConfigPath())
-	pgtest.Must(t, err)
-	pgtest.Must(t, os.WriteFile(stale, text, 0o600))
+	s := startFormer(t, "--nodes", "1")
+	stale := s.staleConfig()
 
 	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), `etcd member "witness" has not been restarted`)
 	s.upgradeUntil("restarting agent:east-n0-a")
-	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), `the agent of "east-n0-a" runs `+format2Commit)
+	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), `the agent of "east-n0-a" runs `+format3Commit)
 	s.upgradeUntil("restarting PostgreSQL in east")
 	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), `server "east-n0-a" has not loaded`)
 	s.upgradeUntil("finishing the upgrade")
@@ -85,36 +119,47 @@ func TestTheFormatRisesOnlyOnceEverythingRunsThisRelease(t *testing.T) {
 	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), `coordinator "west-c1" does not answer`)
 	pgtest.Must(t, s.lab.Start(t.Context(), "coordinator:west-c1"))
 	pgtest.Eventually(t, "a dry run passes", func() bool { return s.tidemark(s.present, "upgrade", "--dry-run").Run() == nil })
-	s.expectExtension("2.0")
+	ignoreChecksums := func(value string) {
+		pgtest.Must(t, trial.Exec(t.Context(), s.lab.Leaders("west")[0].AdminConninfo,
+			"SET tidemark.internal = on", "ALTER SYSTEM SET ignore_checksum_failure = "+value, "SELECT pg_reload_conf()"))
+		pgtest.Eventually(t, "the server has reloaded", func() bool {
+			is, _ := trial.Ask[string](t.Context(), s.lab.Leaders("west")[0].AdminConninfo, "SHOW ignore_checksum_failure")
+			return is == value
+		})
+	}
+	ignoreChecksums("on")
+	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), `"west-n0-a": page checksums are off or ignored`)
+	ignoreChecksums("off")
+	s.expectExtension("3.0")
 	s.must(s.tidemark(s.former, "points", "--last", "1"))
 
 	s.must(s.labTool(s.present, "upgrade"))
-	s.expectExtension("3.0")
+	s.expectExtension("4.0")
 	for _, args := range [][]string{{"switchover", "--to", "west", "--yes"}, {"failover", "--to", "west", "--yes"}, {"rebuild", "--yes"}} {
-		s.refuses(s.command(s.former, "tidemark", append([]string{"-c", stale}, args...)...), "It has format 3")
+		s.refuses(s.command(s.former, "tidemark", append([]string{"-c", stale}, args...)...), "It has format 4")
 	}
-	s.refuses(s.tidemark(s.former, "witness", "--name", "witness"), "It has format 3")
+	s.refuses(s.tidemark(s.former, "witness", "--name", "witness"), "It has format 4")
 	s.awaitWrites("east")
 
 	t.Log("a rebuild of etcd keeps the format")
 	for _, leader := range append(s.lab.Leaders("east"), s.lab.Leaders("west")...) {
 		pgtest.Eventually(t, leader.Name+" has pinned the raised record", func() bool {
-			pinned, _ := trial.Ask[bool](t.Context(), leader.AdminConninfo, `SELECT pins::text ~ 'format"+: ?3' FROM tidemark.pins`)
+			pinned, _ := trial.Ask[bool](t.Context(), leader.AdminConninfo, `SELECT pins::text ~ 'format"+: ?4' FROM tidemark.pins`)
 			return pinned
 		})
 	}
 	s.must(s.labTool(s.present, "fault", "lose-etcd"))
 	s.must(s.tidemark(s.present, "rebuild", "--yes"))
-	s.refuses(s.command(s.former, "tidemark", "-c", stale, "switchover", "--to", "west", "--yes"), "It has format 3")
+	s.refuses(s.command(s.former, "tidemark", "-c", stale, "switchover", "--to", "west", "--yes"), "It has format 4")
 }
 
 // The primary is lost when only the standby's servers have the new library. It rejoins with the old one.
 func TestAFailoverInTheMiddleOfARollingUpgrade(t *testing.T) {
 	t.Parallel()
-	s := startRelease(t, format2Commit)
-	l := s.use("east", "west")
+	s := startFormer(t)
+	s.use("east", "west")
 	s.upgradeUntil("switching over to west")
-	l.awaitLoad()
+	s.stopLoads()
 	pgtest.Must(t, s.lab.Pause(t.Context(), "east"))
 	s.must(s.tidemark(s.present, "failover", "--to", "west", "--yes"))
 	s.awaitWrites("west")
@@ -123,9 +168,39 @@ func TestAFailoverInTheMiddleOfARollingUpgrade(t *testing.T) {
 	if s.as("east", `INSERT INTO shard_0000.notes (note) VALUES ('both')`) == nil {
 		t.Fatal("both sides take writes")
 	}
+	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), "east has not rejoined")
 	s.must(s.tidemark(s.present, "rejoin", "--yes", "--lost-writes", filepath.Join(t.TempDir(), "lost")))
 	s.awaitNote("east", "promoted")
 	s.must(s.labTool(s.present, "upgrade"))
-	s.expectExtension("3.0")
+	s.expectExtension("4.0")
 	s.must(s.tidemark(s.present, "verify", "--deep"))
+}
+
+// Until the last step, this release stores nothing that the former one cannot read.
+func TestTheWayBackIsOpenUntilTheFormatRises(t *testing.T) {
+	t.Parallel()
+	s := startFormer(t, "--nodes", "1")
+	s.use("east", "west")
+	s.reconcile("east")
+	s.upgradeUntil("finishing the upgrade")
+	pgtest.Must(t, os.Remove(filepath.Join(s.lab.Dir, "run", "upgrade.rolling")))
+	s.must(s.labTool(s.present, "load", "--rate", "100", "--for", "1s"))
+	pgtest.Must(t, s.as("east", `ALTER TABLE shard_0000.notes ADD later int DEFAULT 1`, `INSERT INTO shard_0000.notes (note) VALUES ('between')`))
+	s.awaitNote("west", "between")
+	between := s.head(s.present).Number
+
+	pgtest.Must(t, s.lab.InstallExtension(s.former))
+	pgtest.Must(t, s.lab.Restart(t.Context(), "server:west"))
+	pgtest.Eventually(t, "a switchover is taken", func() bool { return s.tidemark(s.present, "switchover", "--to", "west", "--dry-run").Run() == nil })
+	s.must(s.tidemark(s.present, "switchover", "--to", "west", "--yes"))
+	pgtest.Must(t, s.lab.Restart(t.Context(), "server:east"))
+	s.upgradeWith(s.former) // which restarts each process with its own programs
+
+	s.expectExtension("3.0")
+	pgtest.Must(t, s.as("west", `INSERT INTO shard_0000.notes (note) VALUES ('back')`))
+	s.awaitNote("east", "between")
+	s.awaitNote("east", "back")
+	s.must(s.tidemark(s.former, "verify", "--deep"))
+	s.must(s.tidemark(s.former, "archive", "check"))
+	s.must(s.tidemark(s.former, "restore", "--point", fmt.Sprint(between), "--into", strings.TrimSpace(s.must(s.labTool(s.former, "spare", "between")))))
 }

@@ -1,15 +1,15 @@
 package upgrade_test
 
 import (
-	"bufio"
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
-	"syscall"
-	"testing"
+	"time"
 
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/trial"
@@ -19,24 +19,70 @@ import (
 type legacy struct {
 	primary, standby string
 	point            uint64
-	proof, transfers string
-	// notesOID is that of a table on the standby, and switched says that the upgrade has had switchovers.
+	proof            string
+	// notesOID is that of a table on the standby.
 	notesOID uint32
-	switched bool
-	// awaitLoad returns once the former release's load has ended.
-	awaitLoad func()
+}
+
+// load is a run of "tidemark-lab load", with its record of what was acknowledged.
+type load struct {
+	programs, record string
+	// stop returns once the transfers in flight have their outcome.
+	stop func()
+}
+
+// startLoad returns once transfers are being made. They go on until stopLoads.
+func (s *site) startLoad(programs, primary string) {
+	made := func() int {
+		count, _ := trial.Ask[int](s.Context(), s.lab.Leaders(primary)[0].Conninfo, `SELECT count(*) FROM shard_0000.ledger`)
+		return count
+	}
+	before, record := made(), filepath.Join(s.TempDir(), "transfers")
+	cmd := exec.CommandContext(s.Context(), filepath.Join(programs, "tidemark-lab"), "load", "--rate", "100", "--for", "1h", "--record", record, "--dir", s.lab.Dir)
+	var said bytes.Buffer
+	cmd.Stderr = &said
+	pgtest.Must(s, cmd.Start())
+	s.loads = append(s.loads, load{programs, record, sync.OnceFunc(func() {
+		pgtest.Must(s, cmd.Process.Signal(os.Interrupt))
+		defer time.AfterFunc(pgtest.Patience, func() { _ = cmd.Process.Kill() }).Stop()
+		if err := cmd.Wait(); err != nil {
+			s.Fatalf("the load: %v\n%s", err, &said)
+		}
+	})})
+	pgtest.Eventually(s, "transfers have been made", func() bool { return made() > before+20 })
+}
+
+func (s *site) stopLoads() {
+	for _, l := range s.loads {
+		l.stop()
+	}
+}
+
+// reconcile ends the loads. No acknowledged transfer may be lost, and none may be there by half.
+func (s *site) reconcile(primary string) {
+	s.stopLoads()
+	for _, l := range s.loads {
+		s.must(s.labTool(l.programs, "reconcile", "--cluster", primary, l.record))
+	}
+	s.loads = nil
+}
+
+// keepLoad is told each step of the lab's upgrade as it begins. The runbook has one switchover, and "reconcile" takes a write after the
+// lab's way back for a stale one. So one load runs until that way back, and another from then on.
+func (s *site) keepLoad(step, primary string) {
+	switch step {
+	case "switching over to " + primary:
+		s.stopLoads()
+	case "finishing the upgrade":
+		s.reconcile(primary)
+		s.startLoad(s.present, primary)
+	}
 }
 
 // use gives the deployment transactions across nodes, a migration and a proof, and leaves the load running.
 func (s *site) use(primary, standby string) legacy {
-	l := legacy{primary: primary, standby: standby, proof: filepath.Join(s.TempDir(), "proof.json"), transfers: filepath.Join(s.TempDir(), "transfers")}
-	load := s.labTool(s.former, "load", "--rate", "100", "--for", "20s", "--record", l.transfers)
-	pgtest.Must(s, load.Start())
-	l.awaitLoad = sync.OnceFunc(func() { pgtest.Must(s, load.Wait()) })
-	pgtest.Eventually(s, "transfers have been made", func() bool {
-		made, _ := trial.Ask[int](s.Context(), s.lab.Leaders(primary)[0].Conninfo, `SELECT count(*) FROM shard_0000.ledger`)
-		return made > 20
-	})
+	l := legacy{primary: primary, standby: standby, proof: filepath.Join(s.TempDir(), "proof.json")}
+	s.startLoad(s.former, primary)
 	pgtest.Must(s, s.as(primary, `ALTER TABLE shard_0000.accounts ADD tier int NOT NULL DEFAULT 7`,
 		`CREATE TABLE shard_0000.notes (id serial PRIMARY KEY, note text)`, `INSERT INTO shard_0000.notes (note) VALUES ('before')`))
 	pgtest.Must(s, trial.Exec(s.Context(), s.lab.Leaders(primary)[0].AdminConninfo, `CREATE ROLE clerk LOGIN PASSWORD 'hush'`))
@@ -64,19 +110,14 @@ func (s *site) awaitNote(cluster, note string) {
 
 // checkUpgraded holds the deployment to all that the runbook promises.
 func (s *site) checkUpgraded(l legacy) {
-	l.awaitLoad()
-	// No acknowledged transfer is lost, and none is there by half.
-	s.must(s.labTool(s.former, "reconcile", "--cluster", l.primary, l.transfers))
+	s.reconcile(l.primary)
 
 	s.must(s.labTool(s.present, "load", "--rate", "100", "--for", "2s"))
 	pgtest.Must(s, s.as(l.primary, `ALTER TABLE shard_0000.notes ADD later int`, `INSERT INTO shard_0000.notes (note) VALUES ('after')`))
 	s.awaitNote(l.standby, "after")
 	s.must(s.tidemark(s.present, "verify", "--deep"))
-	if l.switched { // a handoff ends the history
-		s.must(s.tidemark(s.present, "verify", "--archive", "--point", fmt.Sprint(l.point)))
-	} else {
-		s.must(s.tidemark(s.present, "verify", "--point", fmt.Sprint(l.point)))
-	}
+	// A handoff ends the history, and the upgrade has had two.
+	s.must(s.tidemark(s.present, "verify", "--archive", "--point", fmt.Sprint(l.point)))
 	if s.notesOID(l.standby) != l.notesOID {
 		s.Error("the standby was copied again")
 	}
@@ -112,94 +153,5 @@ func (s *site) checkLedger(from uint64) {
 	}
 	if last.Number < head.Number {
 		s.Fatalf("the ledger ends at %+v, before %+v", last, head)
-	}
-}
-
-func TestADeploymentIsUpgradedUnderLoad(t *testing.T) {
-	t.Parallel()
-	s := startFormer(t, "--replicas", "1")
-	l := s.use("east", "west")
-	s.must(s.labTool(s.present, "upgrade"))
-	if out := s.must(s.tidemark(s.present, "upgrade", "--yes", "--json")); strings.TrimSpace(out) != `{"format":3}` {
-		t.Errorf("a repeat says %s", out)
-	}
-	s.checkUpgraded(l)
-}
-
-// Each run is killed as soon as it announces a step that no earlier one has reached, and the next run begins again.
-func TestAnUpgradeIsKilledAtEachStep(t *testing.T) {
-	t.Parallel()
-	s := startFormer(t)
-	s.must(s.tidemark(s.former, "switchover", "--to", "west", "--yes"))
-	l := s.use("west", "east")
-	reached := map[string]bool{}
-	for done := false; !done; {
-		cmd := s.labTool(s.present, "upgrade")
-		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-		progress, err := cmd.StderrPipe()
-		pgtest.Must(t, err)
-		pgtest.Must(t, cmd.Start())
-		var said []string
-		killed := false
-		for lines := bufio.NewScanner(progress); !killed && lines.Scan(); {
-			said = append(said, lines.Text())
-			_, step, isStep := strings.Cut(lines.Text(), "s  ")
-			if strings.HasPrefix(step, "tidemark upgrade") && reached["restarting PostgreSQL"] {
-				step += ", after the restart"
-			}
-			if done = step == "upgraded"; isStep && !done && !reached[step] {
-				reached[step], killed = true, true
-				pgtest.Must(t, syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL))
-			}
-		}
-		if err := cmd.Wait(); !killed && (err != nil || !done) {
-			t.Fatalf("after %d kills: %v\n%s", len(reached), err, strings.Join(said, "\n"))
-		}
-	}
-	if len(reached) < 15 {
-		t.Errorf("it was killed at only these steps: %v", reached)
-	}
-	s.checkUpgraded(l)
-}
-
-func TestTheFormerProgramsStopAfterAnUpgrade(t *testing.T) {
-	t.Parallel()
-	s := startFormer(t)
-	stale := filepath.Join(t.TempDir(), "stale.yaml")
-	text, err := os.ReadFile(s.lab.ConfigPath())
-	pgtest.Must(t, err)
-	pgtest.Must(t, os.WriteFile(stale, text, 0o600))
-	s.must(s.labTool(s.present, "upgrade"))
-	epoch := s.head(s.present).Epoch
-
-	// Even with a copy of the configuration from before.
-	for _, args := range [][]string{{"failover", "--to", "west", "--yes"}, {"switchover", "--to", "west", "--yes"}, {"init", "--primary", "east"},
-		{"rebuild", "--yes"}, {"remove", "--yes"}, {"rejoin", "--yes"}} {
-		s.refuses(s.command(s.former, "tidemark", append([]string{"-c", stale}, args...)...), "cannot parse /tidemark/")
-	}
-	if now := s.head(s.present).Epoch; now != epoch || s.as("east", `CREATE TABLE shard_0000.still (a int)`) != nil {
-		t.Fatalf("the deployment went from epoch %d to %d, or takes no writes", epoch, now)
-	}
-
-	// The other members would vouch for this one's disk.
-	pgtest.Must(t, s.lab.Kill(t.Context(), "etcd:witness"))
-	member := filepath.Join(s.lab.Dir, "state", "witness")
-	untouched := s.fingerprint(member)
-	s.refuses(s.command(s.former, "tidemark", "-c", stale, "witness", "--name", "witness"), "is a directory")
-	if after := s.fingerprint(member); after != untouched {
-		t.Errorf("the member's folder was\n%s\nand is\n%s", untouched, after)
-	}
-
-	pgtest.Must(t, s.lab.Kill(t.Context(), "agent:all", "coordinator:all", "etcd:all"))
-	state := filepath.Join(s.lab.Dir, "state")
-	before := s.fingerprint(state)
-	for _, args := range [][]string{{"agent", "--server", "west-n0-a"}, {"coordinator", "--name", "west-c0"}, {"witness", "--name", "witness"}, {"archive", "check"}} {
-		s.refuses(s.tidemark(s.former, args...), "field format not found")
-	}
-	for _, server := range []string{"west-n0-a", "east-n0-a"} {
-		s.refuses(s.command(s.former, "tidemark", "-c", stale, "agent", "--server", server), "is a directory")
-	}
-	if after := s.fingerprint(state); after != before {
-		t.Errorf("the state folders were\n%s\nand are\n%s", before, after)
 	}
 }

@@ -1,10 +1,16 @@
 package upgrade_test
 
 import (
+	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/release"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
 func output(t *testing.T, program string, args ...string) string {
@@ -15,38 +21,34 @@ func output(t *testing.T, program string, args ...string) string {
 	return strings.TrimSpace(string(out))
 }
 
-func needHistory(t *testing.T) {
-	if exec.Command("git", "cat-file", "-e", format1Commit).Run() != nil {
-		t.Skipf("this needs the repository's history, back to %s", format1Commit)
+func TestTheProgramTheChangelogAndThePackagesHaveOneVersion(t *testing.T) {
+	if said := output(t, filepath.Join(pgtest.BinDir(), "tidemark"), "--version"); said != "tidemark version "+release.Version {
+		t.Errorf("the program says %q", said)
 	}
-}
 
-func TestEachPackageIsNewerThanTheLast(t *testing.T) {
-	needHistory(t)
-	builds := strings.Fields(output(t, "git", "log", "--first-parent", "--reverse", "--format=%h", "-20"))
-	builds = append(builds, builds[len(builds)-1]+"-dirty", "v0.1.0-rc1", "v0.1.0-rc1-2-gffffffff", "v0.1.0", "v0.1.0-9-gffffffff", "v0.1.0-10-g00000000", "v0.1.1")
-	last := "0~ffffffff" // the highest that a package of format 1 can have
-	for _, build := range builds {
-		version := output(t, "../../packaging/debian/version", build)
-		if out, err := exec.Command("dpkg", "--compare-versions", version, "gt", last).CombinedOutput(); err != nil || len(out) > 0 {
-			t.Errorf("%s is not above %s: %s", version, last, out)
+	changelog, err := os.ReadFile("../../CHANGELOG.md")
+	pgtest.Must(t, err)
+	var releases []string
+	for _, heading := range regexp.MustCompile(`(?m)^## (\S+)`).FindAllSubmatch(changelog, 2) {
+		releases = append(releases, string(heading[1]))
+	}
+	if want := []string{release.Version, strings.Fields(release.Former)[0]}; fmt.Sprint(releases) != fmt.Sprint(want) {
+		t.Errorf("the changelog begins with %v, not %v", releases, want)
+	}
+
+	dist := t.TempDir()
+	output(t, "../../packaging/debian/build", dist, "-Znone")
+	packages, _ := filepath.Glob(filepath.Join(dist, "*.deb"))
+	if len(packages) != 2 {
+		t.Fatalf("the packages are %v", packages)
+	}
+	for _, file := range packages {
+		if version := output(t, "dpkg-deb", "--field", file, "Version"); version != release.Version {
+			t.Errorf("%s has version %s", file, version)
 		}
-		last = version
 	}
-}
-
-func TestAProgramFromGoInstallKnowsItsVersion(t *testing.T) {
-	needHistory(t)
-	if testing.Short() {
-		t.Skip("this links the program")
-	}
-	// Go takes the version from the folder .git, which a linked work tree lacks.
-	if output(t, "git", "rev-parse", "--git-dir") != output(t, "git", "rev-parse", "--path-format=absolute", "--git-common-dir") {
-		t.Skip("this needs a clone")
-	}
-	t.Setenv("GOBIN", t.TempDir())
-	output(t, "go", "install", "-buildvcs=true", "../../cmd/tidemark")
-	if said := output(t, filepath.Join(output(t, "go", "env", "GOBIN"), "tidemark"), "--version"); !strings.HasPrefix(said, "tidemark version v") {
-		t.Errorf("it says %q", said)
+	// Packages before 0.4.0 were named after the depth of their commit, or only after the commit.
+	for _, earlier := range []string{"0~ffffffff", "0.0~99999+" + format3Commit} {
+		output(t, "dpkg", "--compare-versions", release.Version, "gt", earlier)
 	}
 }

@@ -68,6 +68,7 @@ extern void tm_circular_init(void);
 
 /* foreign.c */
 extern void tm_foreign_init(void);
+extern void tm_foreign_note_logged(void);
 
 /* constants.c */
 extern Oid	tm_table_read_by(QueryDesc *query);

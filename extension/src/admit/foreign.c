@@ -4,18 +4,22 @@
  *
  * The wrapper commits on each of its connections just before we commit here.  Each of
  * those commits gets a timestamp of its own, so a sync point or a failover could keep
- * one without the others.  A transaction may therefore write to replicated tables of
- * this node, or to the deployment through one connection, but not both.  What it
- * writes to any other server is in no sync point, and is not our concern.
+ * one without the others.  A transaction may therefore write to the deployment in one
+ * place only: on this node, or through one connection.  What it writes to any other
+ * server is in no sync point, and is not our concern.
  *
- * An address does not tell whose server it is, since a pooler or a second host name
- * hides that.  So we ask the server itself, over the wrapper's open connection.
+ * The statements that were sent do not tell what a server has done, since reading a
+ * view there can write.  Nor does an address tell whose server it is.  So we ask each
+ * server for tidemark.deployment and tidemark.has_written, over the wrapper's open
+ * connection.  It answers by the same rule as we apply here, for its own connections too.
  */
 #include "postgres.h"
 
+#include "access/parallel.h"
 #include "access/table.h"
 #include "access/xact.h"
-#include "catalog/objectaccess.h"
+#include "catalog/pg_user_mapping.h"
+#include "commands/trigger.h"
 #include "executor/executor.h"
 #include "foreign/fdwapi.h"
 #include "foreign/foreign.h"
@@ -27,16 +31,18 @@
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/rel.h"
+#include "utils/syscache.h"
 
 #include "admit/admit.h"
 #include "commit/commit.h"
+#include "gate/gate.h"
 #include "node/node.h"
 #include "tables/tables.h"
 
 static ProcessUtility_hook_type next_utility;
-static object_access_hook_type next_object_access;
 
-static List *dropped_tables;	/* replicated ones, since this transaction's first foreign write */
+/* The transaction or subtransaction that has logged a schema change.  It is no longer current once that is rolled back. */
+static TransactionId logged_by;
 
 /* PostgreSQL 15 calls this for every read of pg_settings, so it opens no table and waits for nothing. */
 static const char *
@@ -45,40 +51,53 @@ show_deployment(void)
 	return tm_shared != NULL && pg_atomic_read_u32(&tm_shared->database) == MyDatabaseId ? pnstrdup(tm_shared->deployment, TM_NAME_SIZE) : "";
 }
 
-/* A write that was rolled back to a savepoint has given up its lock, and a partition that was never reached has none. */
+void
+tm_foreign_note_logged(void)
+{
+	if (!TransactionIdIsCurrentTransactionId(logged_by))
+		logged_by = GetCurrentTransactionId();
+}
+
+/* A statement that was rolled back to a savepoint has given up its locks. */
 static bool
-is_locked_for_writing(Oid relid)
+is_locked(Oid relid, LOCKMODE mode)
 {
 	LOCKTAG		tag;
 
 	SET_LOCKTAG_RELATION(tag, MyDatabaseId, relid);
-	return tm_lock_is_held(&tag, RowExclusiveLock) || tm_lock_is_held(&tag, AccessExclusiveLock);
+	return tm_lock_is_held(&tag, mode);
 }
 
 static bool
-is_replicated_table(Oid relid)
+is_locked_for_writing(Oid relid)
 {
-	return list_member_oid(dropped_tables, relid) || (get_rel_relkind(relid) == RELKIND_RELATION && tm_in_scope(relid));
+	return is_locked(relid, RowExclusiveLock) || is_locked(relid, AccessExclusiveLock);
 }
 
+/* A deferred trigger fires only after a server has been asked, and may write anywhere.  So any table that has one waiting counts too. */
 static bool
-has_written_replicated_table(void)
+holds_replicated_table(void)
 {
-	LockData   *locks;
+	LockData   *locks = GetLockStatusData();
 
-	if (!TransactionIdIsValid(GetTopTransactionIdIfAny()))
-		return false;
-	locks = GetLockStatusData();
 	for (int i = 0; i < locks->nelements; i++)
 	{
 		LockInstanceData *lock = &locks->locks[i];
 		Oid			relid = lock->locktag.locktag_field2;
 
 		if (lock->pid == MyProcPid && lock->locktag.locktag_type == LOCKTAG_RELATION && is_locked_for_writing(relid) &&
-			is_replicated_table(relid))
+			((get_rel_relkind(relid) == RELKIND_RELATION && tm_in_scope(relid)) || AfterTriggerPendingOnRel(relid)))
 			return true;
 	}
 	return false;
+}
+
+/* A commit puts three things into a sync point: rows, schema changes, and the parts on other nodes that it decides. */
+static bool
+has_written_here(void)
+{
+	return tm_decision_pending() || TransactionIdIsCurrentTransactionId(logged_by) ||
+		(TransactionIdIsValid(GetTopTransactionIdIfAny()) && holds_replicated_table());
 }
 
 static bool
@@ -91,14 +110,14 @@ uses_postgres_fdw(Oid server)
 }
 
 /*
- * Does a query give a row on the server that was written?  The wrapper has no call for that, so it is
+ * Does a query give a row on the server that was used?  The wrapper has no call for that, so it is
  * handed a scan of no columns.  Its plan lists the query, the columns and the number of rows to a fetch.
  */
 static bool
-gives_row(const TmForeignWrite *write, char *sql)
+gives_row(const TmForeignUse *use, char *sql)
 {
-	Relation	table = table_open(write->relid, NoLock);
-	FdwRoutine *wrapper = GetFdwRoutineByServerId(write->server);
+	Relation	table = table_open(use->relid, NoLock);
+	FdwRoutine *wrapper = GetFdwRoutineByServerId(use->server);
 	RangeTblEntry *entry = makeNode(RangeTblEntry);
 	ForeignScan *plan = makeNode(ForeignScan);
 	ForeignScanState *scan = makeNode(ForeignScanState);
@@ -109,7 +128,7 @@ gives_row(const TmForeignWrite *write, char *sql)
 	int			security;
 
 	entry->rtekind = RTE_RELATION;
-	entry->relid = write->relid;
+	entry->relid = use->relid;
 	estate->es_range_table = list_make1(entry);
 	estate->es_range_table_size = 1;
 	plan->scan.scanrelid = 1;
@@ -122,7 +141,7 @@ gives_row(const TmForeignWrite *write, char *sql)
 
 	/* The user chooses the connection.  An abort restores ours. */
 	GetUserIdAndSecContext(&user, &security);
-	SetUserIdAndSecContext(write->user, security | SECURITY_LOCAL_USERID_CHANGE);
+	SetUserIdAndSecContext(use->user, security | SECURITY_LOCAL_USERID_CHANGE);
 	wrapper->BeginForeignScan(scan, 0);
 	row = wrapper->IterateForeignScan(scan);
 	found = !TupIsNull(row);
@@ -148,153 +167,168 @@ wrapper_has_connected(void)
 	return false;
 }
 
-/* The first question is one that any server can answer.  The last tells whether a write was sent, since none is to a pruned partition. */
+/*
+ * The first question is one that any server can answer.  During a rolling upgrade, a server
+ * may lack tidemark.has_written.  It then counts if it was sent a write, or has an xid.
+ */
 static bool
-has_reached_deployment(const TmForeignWrite *write)
+ask(const TmForeignUse *use, bool was_sent_write)
 {
-	return gives_row(write, "SELECT NULL FROM pg_catalog.pg_namespace WHERE nspname = 'tidemark'") &&
-		gives_row(write, psprintf("SELECT NULL WHERE current_setting('tidemark.deployment', true) = %s", quote_literal_cstr(show_deployment()))) &&
-		gives_row(write, "SELECT NULL FROM pg_catalog.pg_locks WHERE pid = pg_backend_pid() AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock')");
+	return gives_row(use, "SELECT NULL FROM pg_catalog.pg_namespace WHERE nspname = 'tidemark'") &&
+		gives_row(use, psprintf("SELECT NULL WHERE current_setting('tidemark.deployment', true) = %s AND "
+								"coalesce(current_setting('tidemark.has_written', true)::bool, %s OR txid_current_if_assigned() IS NOT NULL)",
+								quote_literal_cstr(show_deployment()), was_sent_write ? "true" : "false"));
 }
 
-/* The connection that a write may have used, since postgres_fdw keeps one for each user mapping. */
+/* postgres_fdw keeps one connection for each user mapping.  This is the one that it would choose now, if any. */
 static Oid
-mapping_of(const TmForeignWrite *write)
+mapping_for(const TmForeignUse *use)
 {
-	if (!is_locked_for_writing(write->relid))
-		return InvalidOid;
-	if (write->settled)
-		return write->mapping;
-	if (!uses_postgres_fdw(write->server) || !wrapper_has_connected())
-		return InvalidOid;
-	return GetUserMapping(write->user, write->server)->umid;
+	Oid			own = GetSysCacheOid2(USERMAPPINGUSERSERVER, Anum_pg_user_mapping_oid, ObjectIdGetDatum(use->user), ObjectIdGetDatum(use->server));
+
+	return OidIsValid(own) ? own :
+		GetSysCacheOid2(USERMAPPINGUSERSERVER, Anum_pg_user_mapping_oid, ObjectIdGetDatum(InvalidOid), ObjectIdGetDatum(use->server));
 }
 
-/* Asks once on each connection.  None can be asked through a table that has gone unnoticed, so that one counts. */
+/* Is called just after the wrapper has used a table. */
 static void
-settle(List *writes)
+identify(TmForeignUse *use)
 {
-	List	   *inside = NIL;
-	List	   *outside = NIL;
-	ListCell   *cell;
-
-	foreach(cell, writes)
+	if (*show_deployment() != '\0' && uses_postgres_fdw(use->server) && wrapper_has_connected())
 	{
-		TmForeignWrite *write = lfirst(cell);
-		Oid			mapping = write->settled ? InvalidOid : mapping_of(write);
-
-		if (OidIsValid(mapping) && !list_member_oid(outside, mapping))
-		{
-			if (list_member_oid(inside, mapping) || get_rel_relkind(write->relid) != RELKIND_FOREIGN_TABLE || has_reached_deployment(write))
-			{
-				inside = list_append_unique_oid(inside, mapping);
-				namestrcpy(&write->server_name, GetForeignServer(write->server)->servername);
-				write->mapping = mapping;
-			}
-			else
-				outside = lappend_oid(outside, mapping);
-		}
-		write->settled = true;
+		use->mapping = mapping_for(use);
+		namestrcpy(&use->server_name, GetForeignServer(use->server)->servername);
 	}
 }
 
-/* One write for each connection. */
+static bool
+still_counts(const TmForeignUse *use)
+{
+	return OidIsValid(use->mapping) &&
+		(is_locked_for_writing(use->relid) || is_locked(use->relid, AccessShareLock) || is_locked(use->relid, RowShareLock));
+}
+
 static List *
-connections_of(List *writes)
+connections_of(List *uses)
 {
 	List	   *mappings = NIL;
-	List	   *connections = NIL;
 	ListCell   *cell;
 
-	foreach(cell, writes)
-	{
-		Oid			mapping = mapping_of(lfirst(cell));
+	foreach(cell, uses)
+		if (still_counts(lfirst(cell)))
+			mappings = list_append_unique_oid(mappings, ((TmForeignUse *) lfirst(cell))->mapping);
+	return mappings;
+}
 
-		if (!OidIsValid(mapping) || list_member_oid(mappings, mapping))
+/*
+ * Has the transaction written to the deployment through this connection?  If so, gives the server's name.
+ *
+ * The question needs one of the foreign tables, and its user mapping.  If those are gone, the answer
+ * from just before they were dropped stands.  A connection that has given no such answer counts as written.
+ */
+static const char *
+written_through(Oid mapping, List *uses)
+{
+	List	   *own = NIL;
+	TmForeignUse *way = NULL;
+	bool		was_sent_write = false;
+	bool		written = false;
+	ListCell   *cell;
+
+	foreach(cell, uses)
+	{
+		TmForeignUse *use = lfirst(cell);
+
+		if (use->mapping != mapping || !still_counts(use))
 			continue;
-		mappings = lappend_oid(mappings, mapping);
-		connections = lappend(connections, lfirst(cell));
+		own = lappend(own, use);
+		was_sent_write |= is_locked_for_writing(use->relid);
+		written |= !use->found_unwritten;
+		if (get_rel_relkind(use->relid) == RELKIND_FOREIGN_TABLE && mapping_for(use) == mapping)
+			way = use;
 	}
-	return connections;
+	if (way != NULL)
+	{
+		written = ask(way, was_sent_write);
+		foreach(cell, own)
+			((TmForeignUse *) lfirst(cell))->found_unwritten = !written;
+	}
+	return written ? NameStr(((TmForeignUse *) linitial(own))->server_name) : NULL;
 }
 
 static void
-require_one_commit(List *writes)
+require_one_commit(List *uses)
 {
-	List	   *connections = *show_deployment() != '\0' ? connections_of(writes) : NIL;
-	int			commits = connections != NIL && has_written_replicated_table() ? 1 : 0;
+	List	   *connections = connections_of(uses);
+	int			commits = connections != NIL && has_written_here() ? 1 : 0;
 	ListCell   *cell;
 
-	if (commits + list_length(connections) < 2)
-		return;
-	settle(writes);
-	foreach(cell, connections_of(writes))
+	foreach(cell, connections)
 	{
-		TmForeignWrite *write = lfirst(cell);
+		const char *server;
 
-		if (++commits > 1)
+		/* The only place that may have written need not be asked. */
+		if (commits == 0 && lnext(connections, cell) == NULL)
+			return;
+		if ((server = written_through(lfirst_oid(cell), uses)) != NULL && ++commits > 1)
 			ereport(ERROR,
 					(errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
 					 errmsg("cannot commit a transaction that has written to this deployment both through foreign server \"%s\" and in another way",
-							NameStr(write->server_name)),
+							server),
 					 errdetail("postgres_fdw commits its part separately, so a sync point or a failover could keep half of the transaction."),
 					 errhint("Nothing was written. Use separate transactions, or commit across nodes as docs/applications.md describes.")));
 	}
 }
 
+/* Asks every connection, and keeps the answers. */
 static bool
-has_foreign_writes(void)
+has_written_elsewhere(void)
 {
-	return tm_foreign_writes() != NIL && *show_deployment() != '\0';
+	bool		written = false;
+	ListCell   *cell;
+
+	foreach(cell, connections_of(tm_foreign_uses()))
+		written |= written_through(lfirst_oid(cell), tm_foreign_uses()) != NULL;
+	return written;
 }
 
-/* These statements can take away the table, the server or the mapping that the questions need. */
+/* A write that found no row counts too, so that whether the asker is refused does not depend on the rows here. */
+static const char *
+show_has_written(void)
+{
+	if (tm_internal || IsParallelWorker() || !IsTransactionState() || *show_deployment() == '\0')
+		return "off";
+	return has_written_here() || (tm_writes().fenced && holds_replicated_table()) || has_written_elsewhere() ? "on" : "off";
+}
+
+/* These statements can take away the table, the server or the mapping that the question needs. */
 static void
 on_utility(PlannedStmt *plan, const char *sql, bool read_only_tree, ProcessUtilityContext context,
 		   ParamListInfo parameters, QueryEnvironment *environment, DestReceiver *dest, QueryCompletion *completion)
 {
 	Node	   *tree = plan->utilityStmt;
 
-	if (has_foreign_writes() &&
-		(IsA(tree, DropStmt) || IsA(tree, DropOwnedStmt) || IsA(tree, DiscardStmt) || IsA(tree, DropUserMappingStmt) || IsA(tree, CreateUserMappingStmt)))
-		settle(tm_foreign_writes());
+	if (IsA(tree, DropStmt) || IsA(tree, DropOwnedStmt) || IsA(tree, DiscardStmt) || IsA(tree, DropUserMappingStmt) || IsA(tree, CreateUserMappingStmt))
+		(void) has_written_elsewhere();
 	(next_utility ? next_utility : standard_ProcessUtility) (plan, sql, read_only_tree, context, parameters, environment, dest, completion);
-}
-
-static void
-on_object_access(ObjectAccessType access, Oid catalog, Oid object, int column, void *argument)
-{
-	if (access == OAT_DROP && catalog == RelationRelationId && column == 0 && has_foreign_writes() && is_replicated_table(object))
-	{
-		MemoryContext caller = MemoryContextSwitchTo(TopTransactionContext);
-
-		dropped_tables = lappend_oid(dropped_tables, object);
-		MemoryContextSwitchTo(caller);
-	}
-	if (next_object_access)
-		next_object_access(access, catalog, object, column, argument);
-}
-
-static void
-forget_dropped_tables(XactEvent event, void *arg)
-{
-	if (event != XACT_EVENT_PRE_COMMIT)
-		dropped_tables = NIL;
 }
 
 void
 tm_foreign_init(void)
 {
 	static char *only_shown;
+	static bool	only_shown_too;
 
 	DefineCustomStringVariable("tidemark.deployment",
 							   "The deployment in which this database is enrolled, if any.",
 							   NULL, &only_shown, "",
 							   PGC_INTERNAL, GUC_NOT_IN_SAMPLE | GUC_DISALLOW_IN_FILE | GUC_NO_SHOW_ALL, NULL, NULL, show_deployment);
-	tm_check_foreign_writes = require_one_commit;
+	DefineCustomBoolVariable("tidemark.has_written",
+							 "Whether this transaction has written to the deployment, here or through postgres_fdw.",
+							 NULL, &only_shown_too, false,
+							 PGC_INTERNAL, GUC_NOT_IN_SAMPLE | GUC_DISALLOW_IN_FILE | GUC_NO_SHOW_ALL, NULL, NULL, show_has_written);
+	tm_identify_foreign_use = identify;
+	tm_check_foreign_uses = require_one_commit;
 	next_utility = ProcessUtility_hook;
 	ProcessUtility_hook = on_utility;
-	next_object_access = object_access_hook;
-	object_access_hook = on_object_access;
-	RegisterXactCallback(forget_dropped_tables, NULL);
 }

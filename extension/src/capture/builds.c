@@ -9,6 +9,7 @@
  *
  * So there is a second lock.  A build holds it from that check on.  Any other
  * schema change takes it, shared, only when it has nothing left to do but commit.
+ * A validation does as a build does: see validations.c.
  */
 #include "postgres.h"
 
@@ -33,6 +34,13 @@ tm_exclude_schema_commits(void)
 	lock_commits(ExclusiveLock);
 }
 
+/* Waits for the builds that are ending, and keeps others from it until this transaction ends. */
+void
+tm_exclude_build_commits(void)
+{
+	lock_commits(ShareLock);
+}
+
 void
 tm_note_logged_change(void)
 {
@@ -45,7 +53,10 @@ transaction_event(XactEvent event, void *arg)
 	if (event != XACT_EVENT_PRE_COMMIT && event != XACT_EVENT_PRE_PREPARE)
 		logged_a_change = false;
 	else if (logged_a_change)
+	{
+		tm_check_validations_at_commit();	/* first, since two that raised their lock would deadlock */
 		lock_commits(ShareLock);
+	}
 }
 
 void

@@ -149,8 +149,8 @@ is_news(HeapTuple row)
 }
 
 /* As the view tidemark.shards, for a name that no schema has now. */
-static bool
-is_name_of_shard(const char *name)
+bool
+tm_is_name_of_shard(const char *name)
 {
 	return tm_query("SELECT max($1) FROM tidemark.node"
 					" WHERE $1 LIKE translate(regexp_replace(shard_pattern, '[!%_]', E'!\\\\&', 'g'), '*?', '%_') ESCAPE '!'",
@@ -163,7 +163,7 @@ tm_note_renamed_shard(Node *tree)
 {
 	RenameStmt *rename = (RenameStmt *) tree;
 
-	if (IsA(tree, RenameStmt) && rename->renameType == OBJECT_SCHEMA && is_name_of_shard(rename->subname))
+	if (IsA(tree, RenameStmt) && rename->renameType == OBJECT_SCHEMA && tm_is_name_of_shard(rename->subname))
 	{
 		Oid			schema = get_namespace_oid(rename->subname, true);
 		MemoryContext caller = MemoryContextSwitchTo(TopTransactionContext);
@@ -191,11 +191,11 @@ was_another_shard(HeapTuple newest)
 		if (former->oid != present->oid || ItemPointerEquals(&row->t_self, &newest->t_self))
 			continue;
 		found = true;
-		was = namestrcmp(&present->nspname, NameStr(former->nspname)) != 0 && is_name_of_shard(NameStr(former->nspname));
+		was = namestrcmp(&present->nspname, NameStr(former->nspname)) != 0 && tm_is_name_of_shard(NameStr(former->nspname));
 	}
 	systable_endscan(scan);
 	table_close(catalog, AccessShareLock);
-	return was || (!found && !is_name_of_shard(NameStr(present->nspname)));
+	return was || (!found && !tm_is_name_of_shard(NameStr(present->nspname)));
 }
 
 /* May a schema have been renamed while a statement of this transaction was in progress? */

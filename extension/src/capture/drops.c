@@ -55,7 +55,7 @@ tm_drop_unlogged(TmChange *change, Oid relid, AttrNumber attnum)
 	/* A restore takes the column out of all older images.  Those that omit values must keep the key of their time. */
 	unlogged = column != NULL && layout->has_binding && !list_member_int(tm_identity_of(relid)->ever_bound, column->id) &&
 		!creating_extension && rel->rd_rel->relam == HEAP_TABLE_AM_OID && !tm_is_small_table(relid) &&
-		can_stay_hidden(column);
+		can_stay_hidden(column) && !tm_twin_needs_old_rows();
 	if (unlogged)
 	{
 		MemoryContext caller = MemoryContextSwitchTo(change->memory);

@@ -75,6 +75,17 @@ can_be_set_aside(Relation rel)
 	return rel->rd_rel->relam == HEAP_TABLE_AM_OID;
 }
 
+/*
+ * Is this server the only other place that has the rows of some sync points?  A statement
+ * then logs all that it destroys, unless the session has asked that no table count as small.
+ */
+bool
+tm_twin_needs_old_rows(void)
+{
+	return tm_catalog_updated() && !tm_nothing_is_small() &&
+		tm_query("SELECT max('yes') FROM tidemark.unbased_twin JOIN tidemark.node USING (reign)", true, 0, NULL) != 0;
+}
+
 /* For a tracked table that the caller has locked. */
 bool
 tm_can_end_generation(Oid relid)

@@ -632,7 +632,7 @@ tm_record_statement(TmChange *change, TmStatement *statement)
 									 record_derived(psprintf("DROP TABLE IF EXISTS %s", (char *) lfirst(cell)), BOOTSTRAP_SUPERUSERID));
 	foreach(cell, tm_take_copied_indexes(statement))
 	{
-		char	   *comment = helper_text("SELECT 'COMMENT ON INDEX ' || $1::regclass || ' IS '"
+		char	   *comment = helper_text("SELECT 'COMMENT ON INDEX ' || $1::regclass::text || ' IS '"
 										  " || quote_literal(obj_description($1, 'pg_class'))", lfirst_oid(cell));
 
 		statement->records = lappend(statement->records, record_index(lfirst_oid(cell), GetUserId()));
@@ -642,7 +642,7 @@ tm_record_statement(TmChange *change, TmStatement *statement)
 	if (tm_like_sources(tree, CREATE_TABLE_LIKE_INDEXES) != NIL)
 		put_order(json, "index_order", psprintf("SELECT tidemark.copied_index_order(%u, $2)::text", relid), NIL,
 				  tm_like_sources(tree, CREATE_TABLE_LIKE_INDEXES));
-	else if (IsA(tree, AlterTableStmt) || IsA(tree, IndexStmt) || IsA(tree, CreateStmt))
+	else if ((IsA(tree, AlterTableStmt) && !tm_only_validates(tree)) || IsA(tree, IndexStmt) || IsA(tree, CreateStmt))
 		put_order(json, "index_order", "SELECT tidemark.index_order($1, $2, $3)::text", statement->created, statement->altered);
 	if (tm_has_subcommand(tree, AT_AlterColumnType) && statement->created != NIL)
 		put_order(json, "rebuild_order", "SELECT tidemark.rebuild_order($1, $2)::text", statement->created, NIL);
@@ -752,8 +752,7 @@ tm_record_rebuilds(TmChange *change, List *indexes)
 		Oid			index = lfirst_oid(cell);
 		StringInfo	record;
 
-		/* A standby of format 2 cannot replay REINDEX. */
-		if (!tm_index_uses_code(index) || !tm_catalog_updated())
+		if (!tm_index_uses_code(index))
 			continue;
 		record = record_derived(psprintf("REINDEX INDEX %s", quote_qualified_identifier(get_namespace_name(get_rel_namespace(index)), get_rel_name(index))),
 								BOOTSTRAP_SUPERUSERID);
@@ -976,4 +975,33 @@ tm_log_change(TmChange *change)
 	}
 	PopActiveSnapshot();
 	MemoryContextSwitchTo(caller);
+}
+
+static StringInfo
+record_by_hand(TmStatement *statement)
+{
+	StringInfo	json = record_text(statement);
+
+	put_member(json, "by_hand", "true");
+	return json;
+}
+
+/* For a statement that has run on the primary with tidemark.internal on.  Nothing has followed what it reached.  See copy/by_hand.c. */
+void
+tm_log_by_hand(TmStatement *statement)
+{
+	TmChange	change = {.memory = CurrentMemoryContext,.statements = list_make1(statement),.unconfined = true};
+
+	statement->records = list_make1(record_by_hand(statement));
+	tm_log_change(&change);
+}
+
+/* The same for one on a standby.  It gives the JSON. */
+char *
+tm_record_remedy(TmStatement *statement)
+{
+	StringInfo	json = record_by_hand(statement);
+
+	put_local_roles(json, &(TmChange) {0});
+	return psprintf("{%s}", json->data);
 }

@@ -18,7 +18,6 @@ typedef struct TmWrites
 	bool		local;			/* temporary tables or maintenance */
 	bool		own;			/* something, with tidemark.internal on */
 	bool		possible;		/* it ran code that could have chosen to write */
-	bool		migrates;		/* it has run a utility statement that writes */
 } TmWrites;
 
 /* What the home reads from a ticket. */
@@ -51,20 +50,21 @@ extern void tm_decision_write(int64 ts);
 extern void tm_decision_forget(void);
 
 /* effects.c */
-typedef struct TmForeignWrite
+typedef struct TmForeignUse
 {
-	Oid			relid;
+	Oid			relid;			/* a foreign table that the transaction has read or written */
 	Oid			server;
 	Oid			user;			/* whose mapping the wrapper has used */
-	bool		settled;		/* the next two are known, and outlast a DROP */
-	Oid			mapping;		/* valid if it has reached this deployment */
+	Oid			mapping;		/* valid if the wrapper is postgres_fdw */
 	NameData	server_name;
-} TmForeignWrite;
+	bool		found_unwritten;	/* its server has said since that it has not written to this deployment */
+} TmForeignUse;
 
-extern List *tm_foreign_writes(void);
+extern List *tm_foreign_uses(void);
 
-/* Is given those of a transaction, before any wrapper commits.  See admit/foreign.c. */
-extern void (*tm_check_foreign_writes) (List *writes);
+/* See admit/foreign.c.  The first fills in a use's mapping and name.  The second is called before any wrapper commits. */
+extern void (*tm_identify_foreign_use) (TmForeignUse *use);
+extern void (*tm_check_foreign_uses) (List *uses);
 
 extern void tm_effects_init(void);
 extern void tm_effects_note(void);
@@ -77,14 +77,14 @@ extern void tm_effects_after_utility(Node *statement);
 /* finding.c */
 extern bool tm_serves_application(void);
 extern void tm_finding_note(void);
+extern void tm_finding_note_read(void);
 extern bool tm_finding_is_possible(void);
 extern void tm_finding_note_batch(int64 u, int64 (*published) (void));
-extern bool tm_finding_is_bounded(void);
 extern void tm_finding_note_published(int64 u);
 extern void tm_finding_doubt(XLogRecPtr end);
 extern void tm_finding_before_commit(void);
-extern bool tm_finding_before_conflict(void);
-extern bool tm_finding_before_error(void);
+extern void tm_finding_before_result(void);
+extern bool tm_finding_before_report(bool is_notice);
 extern void tm_finding_forget(void);
 
 /* listen.c */
@@ -99,7 +99,8 @@ extern void tm_max_loss_ask(int ms);
 extern int	tm_max_loss_asked(void);
 extern void tm_max_loss_before_write(void);
 extern void tm_max_loss_before_finding(void);
-extern void tm_max_loss_before_conflict(void);
+extern bool tm_max_loss_has_stopped(void);
+extern void tm_max_loss_before_report(void);
 extern void tm_max_loss_note_commit(int64 ts);
 extern void tm_max_loss_check(int64 ts);
 extern void tm_max_loss_begin(int64 ts, bool tells_decision);
@@ -123,6 +124,7 @@ extern void tm_order_init(void);
 extern void tm_order_await_clock(void);
 extern void tm_order_begin(int64 ts);
 extern void tm_order_await(bool committed);
+extern void tm_order_await_others(void);
 
 /* own_tables.c */
 extern void tm_own_tables_init(void);
@@ -163,7 +165,16 @@ extern void tm_receipt_give(bool succeeded, int64 ts, int64 floor);
 extern void tm_reply_init(void);
 extern void tm_reply_hold(int64 reign, bool needs_listener, XLogRecPtr own_record);
 extern void tm_reply_await(void);
-extern bool tm_reply_is_heard_anew(void);
+extern bool tm_reply_is_heard_anew(XLogRecPtr through);
+
+/* schema_count.c */
+extern Size tm_schema_count_size(void);
+extern void tm_schema_count_attach(void *memory, bool found);
+extern void tm_schema_count_init(void);
+extern void tm_schema_count_note(void);
+extern bool tm_schema_count_is_noted(void);
+extern void tm_schema_count_begin(void);
+extern void tm_schema_count_require(int64 stated);
 
 /* secured.c */
 extern Size tm_secured_size(void);
@@ -184,6 +195,7 @@ extern void tm_finish_was_done(void);
 
 /* Like tm_require_open_primary, and it has the transaction's commit checked too. */
 extern void tm_note_write(void);
+extern void tm_note_fenced_write(void);
 
 extern void tm_statement_init(void);
 extern TmWrites tm_writes(void);

@@ -31,14 +31,16 @@
 #include "commit/commit.h"
 #include "node/node.h"
 
+static ExecutorStart_hook_type next_executor_start;
 static ExecutorFinish_hook_type next_executor_finish;
 
 static bool has_effect;			/* the client's present statement */
 static bool outlasts_statement; /* that was a procedure, whose last transaction is still open */
 static bool wrote_foreign;		/* this transaction */
-static List *foreign_writes;	/* the tables that it may have written */
+static List *foreign_uses;		/* likewise */
 
-void		(*tm_check_foreign_writes) (List *writes);
+void		(*tm_identify_foreign_use) (TmForeignUse *use);
+void		(*tm_check_foreign_uses) (List *uses);
 
 /* Loading the extension changes nothing; enrolling does. */
 void
@@ -73,21 +75,21 @@ tm_effects_forget(void)
 }
 
 List *
-tm_foreign_writes(void)
+tm_foreign_uses(void)
 {
-	return foreign_writes;
+	return foreign_uses;
 }
 
 static void
 before_wrappers(XactEvent event, void *arg)
 {
 	bool		commits_foreign = wrote_foreign && event == XACT_EVENT_PRE_COMMIT;
-	List	   *writes = foreign_writes;
+	List	   *uses = foreign_uses;
 
 	wrote_foreign = false;
-	foreign_writes = NIL;
-	if (writes != NIL && event == XACT_EVENT_PRE_COMMIT)
-		tm_check_foreign_writes(writes);
+	foreign_uses = NIL;
+	if (uses != NIL && event == XACT_EVENT_PRE_COMMIT)
+		tm_check_foreign_uses(uses);
 	if (!commits_foreign)
 		return;
 	tm_max_loss_before_write();
@@ -99,62 +101,101 @@ before_wrappers(XactEvent event, void *arg)
 
 /*
  * A wrapper registers its callback when it first connects, and the newest callback is called
- * first.  So ours is registered anew after each statement that has written a foreign table.
+ * first.  So ours is registered anew whenever a statement has used a foreign table.
  */
 static void
-note_foreign_write(void)
+precede_wrappers(bool is_write)
 {
-	wrote_foreign |= tm_writes().fenced;
+	wrote_foreign |= is_write && tm_writes().fenced;
 	UnregisterXactCallback(before_wrappers, NULL);
 	RegisterXactCallback(before_wrappers, NULL);
 }
 
 static void
-note_foreign_table(Oid relid, Oid user)
+note_foreign_table(Oid relid, Oid user, bool is_write)
 {
-	HeapTuple	row;
-	TmForeignWrite *write;
+	HeapTuple	row = SearchSysCache1(FOREIGNTABLEREL, ObjectIdGetDatum(relid));
+	TmForeignUse use = {.relid = relid,.user = user};
 	MemoryContext caller;
 	ListCell   *cell;
 
-	note_foreign_write();
-	foreach(cell, foreign_writes)
-	{
-		write = lfirst(cell);
-		if (write->relid == relid && write->user == user && !write->settled)
-			return;
-	}
-	if ((row = SearchSysCache1(FOREIGNTABLEREL, ObjectIdGetDatum(relid))) == NULL)
+	precede_wrappers(is_write);
+	if (row == NULL)
 		return;
-	caller = MemoryContextSwitchTo(TopTransactionContext);
-	write = palloc(sizeof(TmForeignWrite));
-	*write = (TmForeignWrite) {relid, ((Form_pg_foreign_table) GETSTRUCT(row))->ftserver, user};
-	foreign_writes = lappend(foreign_writes, write);
-	MemoryContextSwitchTo(caller);
+	use.server = ((Form_pg_foreign_table) GETSTRUCT(row))->ftserver;
 	ReleaseSysCache(row);
+	tm_identify_foreign_use(&use);
+	foreach(cell, foreign_uses)
+	{
+		TmForeignUse *known = lfirst(cell);
+
+		if (known->relid == relid && known->user == user && known->mapping == use.mapping)
+		{
+			known->found_unwritten = false;
+			return;
+		}
+	}
+	caller = MemoryContextSwitchTo(TopTransactionContext);
+	foreign_uses = lappend(foreign_uses, memcpy(palloc(sizeof(use)), &use, sizeof(use)));
+	MemoryContextSwitchTo(caller);
 }
 
+/* A partition that is pruned as the statement starts has no scan, and the wrapper never hears of it. */
 static bool
-modifies_directly(PlanState *node, void *target)
+note_scans(PlanState *node, void *unused)
 {
-	return node != NULL && ((IsA(node, ForeignScanState) && ((ForeignScanState *) node)->resultRelInfo == target) ||
-							planstate_tree_walker(node, modifies_directly, target));
+	if (node == NULL)
+		return false;
+	if (IsA(node, ForeignScanState))
+	{
+		ForeignScan *plan = (ForeignScan *) node->plan;
+		ResultRelInfo *target = ((ForeignScanState *) node)->resultRelInfo;
+
+		if (target != NULL)
+			note_foreign_table(RelationGetRelid(target->ri_RelationDesc), tm_writer_of(target, node->state), true);
+		else
+		{
+			RangeTblEntry *table = exec_rt_fetch(bms_next_member(tm_scanned_by(plan), -1), node->state);
+			Oid			owner = tm_view_owner_in(plan, table);
+
+			note_foreign_table(table->relid, OidIsValid(owner) ? owner : GetUserId(), false);
+		}
+	}
+	return planstate_tree_walker(node, note_scans, NULL);
 }
 
-/* A partition that is pruned as the statement starts stays among its targets, but the wrapper never hears of it. */
 static bool
-was_pruned(ResultRelInfo *target, QueryDesc *query)
+names_foreign_table(const PlannedStmt *plan)
 {
 	ListCell   *cell;
 
-	if (!target->ri_usesFdwDirectModify)
-		return false;
-	foreach(cell, query->estate->es_subplanstates)
-		if (modifies_directly(lfirst(cell), target))
-			return false;
-	return !modifies_directly(query->planstate, target);
+	foreach(cell, plan->rtable)
+		if (lfirst_node(RangeTblEntry, cell)->relkind == RELKIND_FOREIGN_TABLE)
+			return true;
+	return false;
 }
 
+static void
+note_all_scans(QueryDesc *query)
+{
+	ListCell   *cell;
+
+	if ((query->estate->es_top_eflags & EXEC_FLAG_EXPLAIN_ONLY) != 0 || !names_foreign_table(query->plannedstmt))
+		return;
+	note_scans(query->planstate, NULL);
+	foreach(cell, query->estate->es_subplanstates)
+		note_scans(lfirst(cell), NULL);
+}
+
+/* A cursor that fails is never finished, but what its earlier fetches have done remains. */
+static void
+on_executor_start(QueryDesc *query, int flags)
+{
+	(next_executor_start ? next_executor_start : standard_ExecutorStart) (query, flags);
+	note_all_scans(query);
+}
+
+/* A target that the wrapper modifies directly has a scan. */
 static void
 note_targets(List *targets, QueryDesc *query)
 {
@@ -164,8 +205,8 @@ note_targets(List *targets, QueryDesc *query)
 	{
 		ResultRelInfo *target = lfirst(cell);
 
-		if (target->ri_FdwRoutine != NULL && !was_pruned(target, query))
-			note_foreign_table(RelationGetRelid(target->ri_RelationDesc), tm_writer_of(target, query->estate));
+		if (target->ri_FdwRoutine != NULL && !target->ri_usesFdwDirectModify)
+			note_foreign_table(RelationGetRelid(target->ri_RelationDesc), tm_writer_of(target, query->estate), true);
 	}
 }
 
@@ -188,7 +229,7 @@ note_foreign_members(Oid relid)
 
 	check_stack_depth();
 	if (get_rel_relkind(relid) == RELKIND_FOREIGN_TABLE)
-		note_foreign_table(relid, GetUserId());
+		note_foreign_table(relid, GetUserId(), true);
 	inherits = table_open(InheritsRelationId, AccessShareLock);
 	ScanKeyInit(&key, Anum_pg_inherits_inhparent, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(relid));
 	scan = systable_beginscan(inherits, InheritsParentIndexId, true, NULL, 1, &key);
@@ -207,7 +248,7 @@ note_family(const RangeVar *name)
 	if (OidIsValid(relid))
 		note_foreign_members(relid);
 	else
-		note_foreign_write();
+		precede_wrappers(true);
 }
 
 /* COPY and TRUNCATE write without the executor. */
@@ -226,6 +267,8 @@ tm_effects_after_utility(Node *statement)
 void
 tm_effects_init(void)
 {
+	next_executor_start = ExecutorStart_hook;
+	ExecutorStart_hook = on_executor_start;
 	next_executor_finish = ExecutorFinish_hook;
 	ExecutorFinish_hook = on_executor_finish;
 }

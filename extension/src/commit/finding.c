@@ -2,27 +2,33 @@
  * finding.c
  *		Answers that tell a client of somebody else's commit.
  *
- * A client whose commit had no answer tries again.  If the first attempt did commit,
- * the second writes nothing: a function sees the row and returns "paid before", or an
- * INSERT meets a unique violation, which a function may turn into an error of its own.
- * We call such an answer a finding.  The client takes it for the acknowledgement of
- * its first attempt, so it must hold as one does.  We cannot tell which commit was
- * found, so that goes for all that are visible:
+ * A commit is visible before its reply may leave, and stays so if its client is cut off.
+ * That client tries again, and is shown its first attempt: by a SELECT, by a function
+ * that returns "paid before", by a unique violation, or by any error or notice that a
+ * function makes of those.  We call such an answer a finding.  The client takes it for
+ * the acknowledgement of its first attempt, so it must hold as one does.
+ *
+ * We cannot tell from a message what it shows.  So once a transaction has read or written
+ * an application's rows, whatever it sends waits until this holds for all visible commits:
  *
  *	1. They are on the synchronous replica.  As a rule PostgreSQL shows no commit
  *	   before that, but it does if the wait was cancelled, and after a restart.
- *	2. A second machine has heard of them.  A commit is visible while its reply
- *	   is held for that, and stays so if its client is cut off.
+ *	2. A second machine has heard of them (reply.c), and every node has passed the
+ *	   grid line below them (order.c).
  *	3. With tidemark.max_loss, they are near enough to the secured watermark.
+ *
+ * Two kinds of message pass.  The results of a transaction that has written hold only if
+ * it commits, and its commit takes all these steps in stamp.c, even if it changed nothing.
+ * And a refusal says only that the client must try again.
+ *
+ * The third step takes a trip to the other region.  So only a transaction that could write
+ * takes it, and only for its commit, its errors and its notices.  Every volatile function
+ * and every procedure could, unless the client has declared its transaction read-only.
  *
  * Only a leader that holds its lease can vouch for the third.  A deposed one may be
  * told the watermark of its successor, which lacks its last commits.  On the standby
  * the newest published sync point stands in for the watermark.  A replica of the
  * primary knows neither, and refuses.
- *
- * Every volatile function and every procedure counts, unless the client has declared
- * its transaction read-only.  A write that changes nothing is no finding: it takes
- * all the steps of stamp.c.
  */
 #include "postgres.h"
 
@@ -44,6 +50,8 @@
 static struct
 {
 	bool		possible;		/* it ran code that may have found its work done */
+	bool		has_read;		/* an application's rows, if only to write them */
+	bool		unconfirmed;	/* with a snapshot that is newer than its last wait */
 	bool		began_on_primary;
 	int64		newest_batch;	/* that it has read on the standby, or 0 */
 	int64		(*published) (void);
@@ -58,6 +66,17 @@ tm_finding_note(void)
 	finding.began_on_primary |= tm_mode_is_primary(tm_mode());
 }
 
+/* Its snapshot has been taken. */
+void
+tm_finding_note_read(void)
+{
+	if (!tm_serves_application())
+		return;
+	tm_withhold_watch();
+	finding.unconfirmed |= !finding.has_read || !IsolationUsesXactSnapshot();
+	finding.has_read = true;
+}
+
 bool
 tm_finding_is_possible(void)
 {
@@ -70,12 +89,6 @@ tm_finding_note_batch(int64 u, int64 (*published) (void))
 {
 	finding.newest_batch = Max(finding.newest_batch, u);
 	finding.published = published;
-}
-
-bool
-tm_finding_is_bounded(void)
-{
-	return tm_max_loss_ms != TM_ANY_LOSS || tm_max_loss_asked() != TM_ANY_LOSS;
 }
 
 /* No table can be read amid an error, so that has to do with the sync point that was published when the rows were read. */
@@ -137,67 +150,65 @@ await_visible_flights(void)
 }
 
 /*
- * Step 1.  It raises no error.  The wait ends with the lease, which is not renewed without the replica.  The first ceiling of the
+ * Step 1.  The wait ends with the lease, which is not renewed without the replica.  The first ceiling of the
  * clock is durable only once the replica has all the log of the server's earlier lives.
  */
 static bool
-await_replica(void)
+await_replica(XLogRecPtr doubted)
 {
-	int64		until;
+	int64		began = 0;
 
-	if (tm_mode() != TM_ARMED || (!tm_has_replica() && !tm_require_replica))
-		return true;
-	if (!await_visible_flights())
-		return false;
-	until = tm_monotonic() + REPLICA_PATIENCE_US;
-	pg_read_barrier();
-	while (tm_get(&tm_shared->ceiling) == 0 ||
-		   (tm_get(&tm_secured->in_doubt_through) != 0 && !tm_is_durable(tm_get(&tm_secured->in_doubt_through))))
-		if (tm_monotonic() >= until || !pause_while_leased())
+	while (tm_get(&tm_shared->ceiling) == 0 || (doubted != InvalidXLogRecPtr && !tm_is_durable(doubted)))
+	{
+		if (began == 0)
+			began = tm_monotonic();
+		if (tm_monotonic() - began >= REPLICA_PATIENCE_US || !pause_while_leased())
 			return false;
+	}
 	return true;
 }
 
+/* Step 2.  Only what step 1 has found on the replica may be told to a listener, who would else turn that replica away. */
 static bool
-is_any_reply_held(void)
-{
-	pg_memory_barrier();
-	for (int backend = 0; backend < MaxBackends; backend++)
-		if (((volatile TmFlight *) &tm_flights[backend])->holds_reply)
-			return true;
-	return false;
-}
-
-/* Step 2.  It raises no error, and asks nobody unless a reply is held or has been given up. */
-static bool
-await_listener(void)
+await_listener(XLogRecPtr doubted)
 {
 	TmHearing  *hearing = &tm_shared->hearing;
-	int64		doubted;
-	int64		given_up;
-	bool		held;
+	int64		goal = Max(tm_get(&hearing->through), (int64) doubted);
 
-	if (tm_mode() != TM_ARMED || !tm_hearing_is_required())
-		return true;
-	if (!await_visible_flights())
-		return false;
-	/* Only what step 1 has found on the replica may be told to a listener, who would else turn that replica away. */
-	doubted = tm_get(&tm_secured->in_doubt_through);
-	if (doubted != 0 && (tm_has_replica() || tm_require_replica) && !tm_is_durable(doubted))
-		return false;
-	held = is_any_reply_held();
-	pg_read_barrier();
-	given_up = Max(tm_get(&hearing->given_up), doubted);
-	if (!held && given_up <= tm_get(&hearing->found))
+	if (goal <= tm_get(&hearing->heard) || goal <= tm_get(&hearing->found))
 		return true;
 	if (tm_fence_verdict(TM_NEED_LEASE, 0) != TM_ALLOWED)
 		return false;
-	if (doubted > tm_get(&hearing->found))
+	if (doubted != InvalidXLogRecPtr)
 		tm_acknowledge(doubted, tm_get(&tm_shared->reign));
-	if (!tm_reply_is_heard_anew())
-		return false;
-	tm_raise(&hearing->found, given_up);
-	return true;
+	return tm_reply_is_heard_anew(goal);
+}
+
+/* Takes steps 1 and 2, and gives NULL if they have succeeded.  It raises no error. */
+static const char *
+why_unconfirmed(void)
+{
+	bool		has_replica = tm_has_replica() || tm_require_replica;
+	bool		has_listener = tm_hearing_is_required();
+	XLogRecPtr	doubted;
+
+	if (tm_wants_stale_reads() && !tm_writes().fenced)
+		return NULL;
+	/* First, since the wait for the partner is then over as a rule. */
+	tm_order_await_others();
+	if (tm_mode() == TM_ARMED && (has_replica || has_listener))
+	{
+		if (!await_visible_flights())
+			return "It may show a commit that has not been confirmed.";
+		pg_read_barrier();
+		doubted = tm_get(&tm_secured->in_doubt_through);
+		if (has_replica && !await_replica(doubted))
+			return "It may show a commit that its synchronous replica lacks.";
+		if (has_listener && !await_listener(doubted))
+			return "It may show a commit that no other machine has heard of.";
+	}
+	finding.unconfirmed = false;
+	return NULL;
 }
 
 static void
@@ -206,15 +217,28 @@ refuse(const char *why, const char *other_way)
 	CHECK_FOR_INTERRUPTS();
 	ereport(ERROR,
 			(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
-			 errmsg("cannot confirm what a volatile function, a procedure or a subscription has found on this server"),
+			 errmsg("cannot confirm what this transaction has found on this server"),
 			 errdetail_internal("%s", why),
-			 errhint("Nothing was written. Retry on the primary. If the transaction only reads, begin it with READ ONLY%s.", other_way)));
+			 errhint("Nothing was written. Retry on the primary. If the transaction only reads, %s.", other_way)));
+}
+
+static void
+require_confirmed(void)
+{
+	const char *why = why_unconfirmed();
+
+	if (why == NULL)
+		return;
+	/* The statement fails, and shows nothing of what it has read.  So a cancellation need not wait again. */
+	finding.unconfirmed = false;
+	finding.has_read &= finding.possible;
+	refuse(why, "set tidemark.stale_reads to on");
 }
 
 static void
 refuse_for_max_loss(const char *why)
 {
-	refuse(why, ", or set tidemark.max_loss to off");
+	refuse(why, "begin it with READ ONLY, or set tidemark.max_loss to off");
 }
 
 /* A replica has no keeper to load the node. */
@@ -294,11 +318,11 @@ tm_finding_before_commit(void)
 	if (resumes_subscription())
 		finding.began_on_primary = true;	/* that is where its predecessor committed */
 	else if (!finding.possible || !tm_serves_application())
+	{
+		tm_finding_before_result();
 		return;
-	if (!await_replica())
-		refuse("It may show a commit that its synchronous replica lacks.", "");
-	if (!await_listener())
-		refuse("It may show a commit that no other machine has heard of.", "");
+	}
+	require_confirmed();
 	tm_max_loss_ask(tm_max_loss_ms);
 	if (likely(tm_max_loss_asked() == TM_ANY_LOSS))
 		return;
@@ -314,30 +338,39 @@ tm_finding_before_commit(void)
 	tm_check_reign();
 }
 
+/* The client is about to get rows, or the completion of a statement. */
+void
+tm_finding_before_result(void)
+{
+	if (finding.unconfirmed && !tm_writes().fenced)
+		require_confirmed();
+}
+
 /*
- * The client is about to get the error that a row is already there.  Says whether it may.
- * PostgreSQL is amid that error, so this raises none.
+ * The client is about to get an error or a notice.  Says whether it may.  PostgreSQL is amid that report, so this raises
+ * no error.  A write sees rows that are newer than its snapshot, and a procedure may speak after it has rolled one back.
  */
 bool
-tm_finding_before_conflict(void)
+tm_finding_before_report(bool is_notice)
 {
-	/* A function can raise it after a mere look, and a procedure after its write has been rolled back. */
-	if (!tm_writes().fenced && !(finding.possible && tm_serves_application()))
+	bool		could_write = tm_writes().fenced || (finding.possible && finding.has_read);
+
+	if (!could_write && !finding.unconfirmed)
 		return true;
-	if (!await_replica() || !await_listener())
+	/* The abort that follows an error begins with this too. */
+	if (!is_notice)
+		LWLockReleaseAll();
+	if (why_unconfirmed() != NULL)
 		return false;
-	tm_max_loss_ask(tm_max_loss_ms);
-	if (tm_max_loss_asked() == TM_ANY_LOSS)
+	if (could_write)
+		tm_max_loss_ask(tm_max_loss_ms);
+	if (!could_write || tm_max_loss_asked() == TM_ANY_LOSS)
 		return true;
 	if (tm_mode() == TM_STANDBY || finding.newest_batch != 0)
 		return !may_have_shown_lost_writes() && finding.seen_published >= goal_on_standby() && !tm_reign_has_changed();
-	tm_max_loss_before_conflict();
+	/* The refusal of the commit must not wait behind a notice. */
+	if (is_notice && (RecoveryInProgress() || tm_max_loss_has_stopped()))
+		return false;
+	tm_max_loss_before_report();
 	return tm_fence_verdict(TM_NEED_LEASE, 0) == TM_ALLOWED && !tm_reign_has_changed();
-}
-
-/* The same for another error that may tell of rows.  Only a client that has set tidemark.max_loss pays for that. */
-bool
-tm_finding_before_error(void)
-{
-	return !tm_finding_is_bounded() || tm_finding_before_conflict();
 }

@@ -240,9 +240,16 @@ tm_max_loss_before_finding(void)
 		refuse(tm_clock_peek());
 }
 
-/* The same for one that is an error. */
+/* Would it be refused, if it were to commit now? */
+bool
+tm_max_loss_has_stopped(void)
+{
+	return !first_news_may_come() && is_refused(tm_clock_peek(), goal_of_finding());
+}
+
+/* For a finding that is an error or a notice. */
 void
-tm_max_loss_before_conflict(void)
+tm_max_loss_before_report(void)
 {
 	tm_withhold(tm_get(&tm_shared->reign), goal_of_finding(), 0, timeout_in_force());
 }

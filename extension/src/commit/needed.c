@@ -29,8 +29,7 @@ tm_require_library_for_worker(void)
 	Oid			role;
 	int			context;
 
-	if (MyBackendType != B_BG_WORKER || done || tm_mode() != TM_ARMED ||
-		pg_atomic_read_u32(&tm_shared->enrolment_required) == 0 || !tm_catalog_updated())
+	if (MyBackendType != B_BG_WORKER || done || tm_mode() != TM_ARMED || pg_atomic_read_u32(&tm_shared->enrolment_required) == 0)
 		return;
 	names = GetConfigOption("wal_consistency_checking", false, false);
 	if (strstr(names, "tidemark") != NULL)

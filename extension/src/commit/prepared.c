@@ -52,6 +52,7 @@ typedef struct Participant
 	bool		claimed;		/* a backend is finishing it */
 	bool		recovered;		/* an earlier incarnation prepared it */
 	bool		holds_marks;	/* until it is visible, and not just logged */
+	bool		changes_schema;
 	Oid			owner;			/* the role that was current at PREPARE */
 	int64		floor;
 	int64		since;			/* on the monotonic clock */
@@ -284,6 +285,7 @@ tm_prepared_before_prepare(int64 floor, bool holds_marks)
 	keep_in_lock(xid, NUMBER_LOCK_CLASS, number);
 	mine = add_participant(preparing_gid, xid, GetUserId(), floor, number, false);
 	mine->holds_marks = holds_marks;
+	mine->changes_schema = tm_schema_count_is_noted();
 }
 
 void
@@ -477,12 +479,17 @@ tm_prepared_begin_finish(PlannedStmt *planned)
 	else
 		tm_finish_begin(false, 0);
 	if (tm_gid_home_length(statement->gid) == 0)
+	{
+		tm_schema_count_begin();	/* nothing says what it has done */
 		return planned;
+	}
 	if (!claim(statement->gid, ts))
 	{
 		tm_finish_was_done();
 		return NULL;
 	}
+	if (mine->changes_schema || mine->recovered)
+		tm_schema_count_begin();
 	if (!act_as_owner())
 		ereport(ERROR,
 				(errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),

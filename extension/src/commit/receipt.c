@@ -12,6 +12,8 @@
  *	(after bigint)								observe(after)
  *	(after bigint, gid text, tickets text[])	and decide(gid, VARIADIC tickets)
  *
+ * One more bigint may follow either: the count of schema changes that the statements rest on.
+ *
  * The answer is a notice, just before the statement's completion.  A PREPARE's
  * has the ticket as its detail.  Poolers pass both on as they are.  Like any
  * result, it holds only if the completion follows.
@@ -56,15 +58,20 @@ static void
 take_arguments(TransactionStmtKind kind, ParamListInfo arguments)
 {
 	ParamExternData *values = arguments->params;
-	bool		decides = arguments->numParams == 3 && kind == TRANS_STMT_COMMIT && has(arguments, 1, TEXTOID);
+	bool		states_count = arguments->numParams % 2 == 0;
+	int			others = arguments->numParams - states_count;
+	bool		decides = others == 3 && kind == TRANS_STMT_COMMIT && has(arguments, 1, TEXTOID);
 
 	if (decides && has(arguments, 2, INT8OID))
 		tm_ticket_refuse_clock();
-	if (!has(arguments, 0, INT8OID) || (decides ? !has(arguments, 2, TEXTARRAYOID) : arguments->numParams != 1))
+	if (!has(arguments, 0, INT8OID) || (decides ? !has(arguments, 2, TEXTARRAYOID) : others != 1) ||
+		(states_count && !has(arguments, others, INT8OID)))
 		ereport(ERROR,
 				(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
 				 errmsg("cannot end a transaction with these parameters"),
-				 errhint("Bind (after bigint), or for the home's COMMIT (after bigint, gid text, tickets text[]). None may be NULL.")));
+				 errhint("Bind (after bigint), or for the home's COMMIT (after bigint, gid text, tickets text[]), and optionally schema_changes bigint. None may be NULL.")));
+	if (states_count)
+		tm_schema_count_require(DatumGetInt64(values[others].value));
 	if (decides)
 		tm_decision_make(TextDatumGetCString(values[1].value), DatumGetArrayTypeP(values[2].value));
 	tm_clock_observe(DatumGetInt64(values[0].value));

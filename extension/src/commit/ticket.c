@@ -6,7 +6,10 @@
  * client can use it twice.  So PREPARE draws a random code, and tells it only to
  * its own connection, in a ticket:
  *
- *	t1:<node>:<epoch>:<floor>:[<max_loss>:]<code>:<check>
+ *	t1:<node>[@<deployment>]:<epoch>:<floor>:[<max_loss>:]<code>:<check>
+ *
+ * <deployment> is a short hash of that name.  A server that is not enrolled leaves
+ * it out, as releases before 0.4.0 did.  Those take it for part of the node's name.
  *
  * A part that has asked for tidemark.max_loss says so, since the home gives the reply that counts.
  *
@@ -36,9 +39,34 @@
 #define CODE_BYTES		16
 #define CHECK_BYTES		4
 #define CHECK_LENGTH	(2 * CHECK_BYTES)
+#define DEPLOYMENT_BYTES 4
+#define DEPLOYMENT_SIZE (1 + 2 * DEPLOYMENT_BYTES + 1)
 
 /* Of the part that this connection has prepared last, or empty. */
 static char last_ticket[TM_TICKET_SIZE];
+
+static const char *
+sha256_of(const char *text)
+{
+	return VARDATA_ANY(DatumGetByteaPP(DirectFunctionCall1(sha256_bytea, CStringGetTextDatum(text))));
+}
+
+/* Writes what follows the node's name in this deployment's tickets.  That is nothing if the server is not enrolled. */
+static void
+own_deployment(char suffix[DEPLOYMENT_SIZE])
+{
+	char		name[TM_NAME_SIZE];
+
+	LWLockAcquire(tm_shared->lock, LW_SHARED);
+	strlcpy(name, tm_shared->deployment, sizeof(name));
+	LWLockRelease(tm_shared->lock);
+	memset(suffix, 0, DEPLOYMENT_SIZE);
+	if (name[0] != '\0')
+	{
+		suffix[0] = '@';
+		hex_encode(sha256_of(pg_server_to_any(name, strlen(name), PG_UTF8)), DEPLOYMENT_BYTES, suffix + 1);
+	}
+}
 
 /* Writes the check for all that comes before it in a ticket, and returns the part's number, which is never 0. */
 static int64
@@ -46,7 +74,7 @@ digest(const char *gid, const char *body, int length, char check[CHECK_LENGTH + 
 {
 	/* Two nodes need not have the same encoding.  No identifier holds an at sign. */
 	char	   *input = psprintf("%s@%.*s", pg_server_to_any(gid, strlen(gid), PG_UTF8), length, body);
-	const char *hash = VARDATA_ANY(DatumGetByteaPP(DirectFunctionCall1(sha256_bytea, CStringGetTextDatum(input))));
+	const char *hash = sha256_of(input);
 	uint64		part;
 
 	check[hex_encode(hash, CHECK_BYTES, check)] = '\0';
@@ -61,6 +89,7 @@ tm_ticket_issue(const char *gid, int64 floor)
 	char		code[CODE_BYTES];
 	char		hex[2 * CODE_BYTES + 1];
 	char		max_loss[16] = "";
+	char		deployment[DEPLOYMENT_SIZE];
 	int			length;
 
 	if (tm_max_loss_asked() != TM_ANY_LOSS)
@@ -68,9 +97,10 @@ tm_ticket_issue(const char *gid, int64 floor)
 	if (!pg_strong_random(code, sizeof(code)))
 		elog(ERROR, "could not generate a random number");
 	hex[hex_encode(code, sizeof(code), hex)] = '\0';
+	own_deployment(deployment);
 	LWLockAcquire(tm_shared->lock, LW_SHARED);
-	length = snprintf(last_ticket, sizeof(last_ticket), TICKET_FORMAT "%s:" INT64_FORMAT ":" INT64_FORMAT ":%s%s:",
-					  tm_shared->name, tm_mode() == TM_ARMED ? tm_get(&tm_shared->epoch) : 0, floor, max_loss, hex);
+	length = snprintf(last_ticket, sizeof(last_ticket), TICKET_FORMAT "%s%s:" INT64_FORMAT ":" INT64_FORMAT ":%s%s:",
+					  tm_shared->name, deployment, tm_mode() == TM_ARMED ? tm_get(&tm_shared->epoch) : 0, floor, max_loss, hex);
 	LWLockRelease(tm_shared->lock);
 	Assert(length + CHECK_LENGTH < sizeof(last_ticket));
 	return digest(gid, last_ticket, length, last_ticket + length);
@@ -141,6 +171,28 @@ parse(const char *text, TmTicket *ticket)
 	return strlen(rest) == tail;
 }
 
+/*
+ * Two deployments may name their nodes alike, and be in the same epoch.  A part's agent asks only the
+ * home in its own deployment, and would roll back what another's has committed.  This also cuts the
+ * deployment off the node's name.
+ */
+static void
+require_own_deployment(const char *gid, TmTicket *ticket)
+{
+	const char *named = strchr(ticket->node, '@');
+	char		own[DEPLOYMENT_SIZE];
+
+	if (named == NULL)
+		return;
+	own_deployment(own);
+	if (own[0] != '\0' && strcmp(named, own) != 0)
+		ereport(ERROR,
+				(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+				 errmsg("cannot decide \"%s\": a ticket is from another deployment", gid),
+				 errhint("Check the addresses of the nodes. A transaction cannot span two deployments.")));
+	ticket->node = pnstrdup(ticket->node, named - ticket->node);
+}
+
 /* On the home.  An error never quotes the ticket, which may be another client's. */
 TmTicket *
 tm_ticket_read(const char *gid, const char *text)
@@ -163,5 +215,6 @@ tm_ticket_read(const char *gid, const char *text)
 				(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
 				 errmsg("cannot decide \"%s\": a ticket is damaged, or belongs to another transaction", gid),
 				 errhint("Send \"PREPARE TRANSACTION '...'; SELECT tidemark.ticket()\" as one message, so that a pooler keeps them together.")));
+	require_own_deployment(gid, ticket);
 	return ticket;
 }

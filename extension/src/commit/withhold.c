@@ -12,9 +12,9 @@
  * A wait that fails closes the socket.  The commit has happened, so that is the
  * only true answer: the outcome is unknown.
  *
- * We stand there in every session that writes, with or without tidemark.max_loss, for
- * two more reasons.  Some errors must not reach the client as they are (finding.c and
- * effects.c).  And a commit in flight holds back every sync point, so its backend must
+ * We stand there in every session that reads or writes an application's rows, for two
+ * more reasons.  A message may show somebody else's commit (finding.c), and a refusal
+ * may be untrue (effects.c).  And a commit in flight holds back every sync point, so its backend must
  * never wait for a client that does not read.
  */
 #include "postgres.h"
@@ -22,6 +22,8 @@
 #include "lib/stringinfo.h"
 #include "libpq/libpq.h"
 #include "miscadmin.h"
+#include "storage/ipc.h"
+#include "storage/lock.h"
 #include "tcop/tcopprot.h"
 #include "utils/memutils.h"
 #include "utils/wait_event.h"
@@ -33,6 +35,7 @@
 /* A signal does not end a sleep while interrupts are held, so a waiter looks this often. */
 #define INTERRUPT_POLL_MS 20
 
+#define FENCED_CODE			"25006"
 #define UNPROTECTED_CODE	"TM002"
 #define DECIDED_CODE		"TM003"
 
@@ -54,7 +57,7 @@ static struct
 	size_t		used;
 	bool		aborting;		/* the last message is an error, and its transaction is still open */
 	bool		exiting;		/* it is a fatal one */
-	bool		untimely;		/* it is a notice from a place where we must not wait */
+	bool		untimely;		/* it is a notice that goes with the next flush */
 }			held;
 
 static bool
@@ -119,6 +122,23 @@ try_release(void)
 	return true;
 }
 
+/* The others' waits are read without a lock, and only to end a wait that may be ended anyway. */
+static bool
+holds_somebody_up(void)
+{
+	for (int i = 0; i < ProcGlobal->allProcCount; i++)
+	{
+		volatile PGPROC *other = &ProcGlobal->allProcs[i];
+		LOCK	   *awaited = other->waitLock;
+		LOCKMODE	wanted = other->waitLockMode;
+
+		for (LOCKMODE mode = AccessShareLock; awaited != NULL && mode <= MaxLockMode; mode++)
+			if (DoLockModesConflict(mode, wanted) && tm_lock_is_held(&awaited->tag, mode))
+				return true;
+	}
+	return false;
+}
+
 static const char *
 why_give_up(int64 waited)
 {
@@ -130,6 +150,9 @@ why_give_up(int64 waited)
 		return "The server ceased to be the primary before the commit was known to be secured.";
 	if (waited >= held.timeout_ms * INT64CONST(1000))
 		return "The commit was not secured within tidemark.max_loss_timeout.";
+	/* As after an error under a savepoint.  With a watermark that has stopped, the transaction could not commit anyway. */
+	if (waited >= TM_STOPPED_AFTER_US && TransactionIdIsValid(MyProc->xid) && holds_somebody_up())
+		return "The watermark has stopped, and another session waits for a lock of this one's open transaction.";
 	return NULL;
 }
 
@@ -165,33 +188,14 @@ await_release(void)
 	RESUME_INTERRUPTS();
 }
 
-/* Does an error message have a field that begins with these bytes?  Each is a letter, a text and a zero. */
-static bool
-has_field_start(const char *body, size_t length, const char *start, size_t size)
-{
-	for (const char *at = body; at < body + length; at += strlen(at) + 1)
-		if (strncmp(at, start, size) == 0)
-			return true;
-	return false;
-}
-
+/* Does an error message have this field?  Each is a letter, a text and a zero. */
 static bool
 has_field(const char *body, size_t length, const char *field)
 {
-	return has_field_start(body, length, field, strlen(field) + 1);
-}
-
-static bool
-is_of_temporary_table(const char *body, size_t length)
-{
-	return has_field_start(body, length, "spg_temp_", strlen("spg_temp_"));
-}
-
-/* Does this error say that a row is already there, other than in a temporary table? */
-static bool
-is_conflict(const char *body, size_t length)
-{
-	return (has_field(body, length, "C23505") || has_field(body, length, "C23P01")) && !is_of_temporary_table(body, length);
+	for (const char *at = body; at < body + length; at += strlen(at) + 1)
+		if (strcmp(at, field) == 0)
+			return true;
+	return false;
 }
 
 /* Does this error promise that nothing was written, so that clients try again by themselves?  The last is a refused decision. */
@@ -202,40 +206,22 @@ is_refusal(const char *body, size_t length)
 		(has_field(body, length, "C40001") && has_field(body, length, "stidemark"));
 }
 
-/*
- * Can this error depend on the rows that its transaction has found?  A retry may catch a conflict and say "paid before"
- * under any SQLSTATE, or fail a check because of its first attempt.  So all errors can, but for the classes in which
- * the server speaks of the connection, the transaction, the statement's text or its own state.  To a migration,
- * an object that exists or is missing tells of its first attempt too.
- */
-static bool
-may_tell_of_rows(const char *body, size_t length)
-{
-	static const char *const silent[] = {"C08", "C0A", "C25", "C26", "C3F", "C40", "C42", "C53", "C54", "C55", "C57", "C58", "C72", "CTM"};
-
-	if (!has_field(body, length, "VERROR") || is_of_temporary_table(body, length))
-		return false;
-	if (has_field(body, length, "Rexec_stmt_raise") && !is_refusal(body, length))
-		return true;
-	if (tm_writes().migrates && (has_field_start(body, length, "C42", 3) || has_field(body, length, "C3F000")))
-		return !has_field(body, length, "C42601") && !has_field(body, length, "C42501");
-	for (int i = 0; i < lengthof(silent); i++)
-		if (has_field_start(body, length, silent[i], strlen(silent[i])))
-			return false;
-	return true;
-}
-
-/* Why an error would mislead the client, or NULL. */
+/* Why an error would mislead the client, or NULL.  A fatal one comes from the server, unless the session makes every error fatal. */
 static const char *
 why_misleading(const char *body, size_t length)
 {
-	if (tm_effects_exist() && is_refusal(body, length))
-		return "A transaction was refused after its statement had committed another, or had committed on a foreign server.";
-	if (is_conflict(body, length) && !tm_finding_before_conflict())
-		return "A write has met a row that this server cannot vouch for.";
-	if (!is_conflict(body, length) && may_tell_of_rows(body, length) && !tm_finding_before_error())
-		return "An error may tell of a row that this server cannot vouch for under tidemark.max_loss.";
+	if (is_refusal(body, length))
+		return tm_effects_exist() ? "A transaction was refused after its statement had committed another, or had committed on a foreign server." : NULL;
+	if ((has_field(body, length, "VERROR") || (ExitOnAnyError && !proc_exit_inprogress && CritSectionCount == 0)) && !tm_finding_before_report(false))
+		return "An error may tell of a row that this server cannot vouch for.";
 	return NULL;
+}
+
+/* No application's code runs where this is false, so a message from there is the server's own. */
+static bool
+may_wait_here(void)
+{
+	return InterruptHoldoffCount == 0 && CritSectionCount == 0 && !is_in_flight();
 }
 
 /* Says whether the message has gone into our buffer, or is not to be sent at all. */
@@ -243,7 +229,22 @@ static bool
 keep(char type, const char *body, size_t length)
 {
 	Header		header = {type, length};
-	const char *why = type == 'E' ? why_misleading(body, length) : NULL;
+	bool		had_goal = held.goal != 0;
+	const char *why = NULL;
+
+	if (type == 'E')
+		why = why_misleading(body, length);
+	else if (type != 'Z' && type != 'S' && may_wait_here() && IsTransactionState())
+	{
+		if (type != 'N')
+			tm_finding_before_result();
+		else if (!tm_finding_before_report(true))
+		{
+			if (held.goal == 0)
+				put_notice("WARNING", FENCED_CODE, "a notice was left out, because it may tell of a row that this server cannot vouch for");
+			return true;
+		}
+	}
 
 	/* A completion, an error or ReadyForQuery ends the client's statement. */
 	if (type == 'C' || type == 'E' || type == 'Z')
@@ -261,7 +262,7 @@ keep(char type, const char *body, size_t length)
 	held.aborting = type == 'E' && !held.exiting && IsTransactionState();
 	if (try_release())
 		return false;
-	held.untimely = type == 'N' && (InterruptHoldoffCount > 0 || CritSectionCount > 0 || is_in_flight());
+	held.untimely = type == 'N' && (!may_wait_here() || !had_goal || held.untimely);
 	if (held.used + sizeof(header) + length > (held.aborting || held.untimely ? BUFFER_SIZE : BUFFER_SIZE / 2))
 	{
 		await_release();
@@ -293,6 +294,7 @@ on_put_noblock(char type, const char *body, size_t length)
  * PostgreSQL flushes an error or a notice where it is raised.  The backend may then
  * hold a buffer's lock, or have a later commit in flight, which holds back the very
  * watermark.  Such a notice goes with the next flush, and an error after the abort.
+ * So do notices that began the wait, since their transaction still has its locks.
  */
 static int
 on_flush(void)

@@ -1,72 +1,152 @@
 /*
  * by_hand.c
- *		Notes that an operator has changed the schema by hand.
+ *		Keeps the archive right when an operator changes the schema by hand.
  *
- * With tidemark.internal on, a superuser may supply what a replicated
- * statement lacks, or drop what is in its way.  No history has that change.  A
- * restore would start from a base snapshot without it, and fail where the
- * standby did.  So each such statement leaves a row in tidemark.hand_changes,
- * and the agent takes another base snapshot.
+ * With tidemark.internal on, a superuser's statement changes only the server
+ * that it runs on.  The archive is to have the primary's schema, and every
+ * later statement and row must fit that.  So:
  *
- * A primary keeps such notes too.  They tell its twin that a change was made on
- * both sides, and they are still there when a handoff makes it the standby.
+ * - A primary logs the statement with the member "by_hand".  The standby stores
+ *	 it in its history without running it, and a restore runs it.
+ * - A standby keeps the statement as a "remedy".  It may have supplied something
+ *	 that the primary got while nothing was logged.  The remedy goes into history
+ *	 with the next replayed statement, and a restore runs it only after a failure.
+ * - Both leave a row in tidemark.hand_changes, which makes the primary's agent
+ *	 log a dump of its whole schema.  Later restores start from that.
+ *
+ * internal/archive/archiver/dumps.go has the agents' part.
  */
 #include "postgres.h"
 
-#include "access/heapam.h"
-#include "access/htup_details.h"
-#include "access/table.h"
 #include "access/xact.h"
+#include "catalog/namespace.h"
+#include "catalog/pg_namespace.h"
+#include "catalog/pg_type.h"
+#include "commands/extension.h"
 #include "tcop/utility.h"
+#include "utils/builtins.h"
 #include "utils/guc.h"
-#include "utils/rel.h"
-#include "utils/xid8.h"
 
+#include "capture/capture.h"
+#include "commit/commit.h"
 #include "copy/copy.h"
 #include "ddl/ddl.h"
 #include "gate/gate.h"
+#include "image/image.h"
 #include "node/node.h"
+
+/* Far below the limit of a record, which has the text twice, and escaped. */
+#define MAX_STATEMENT_BYTES	2000000
+
+PG_FUNCTION_INFO_V1(tidemark_hold_schema_for_dump);
+PG_FUNCTION_INFO_V1(tidemark_log_schema_dump);
 
 static ProcessUtility_hook_type next_process_utility = NULL;
 
-/* It passes over privileges, since the session may have taken the role of an object's owner. */
-static void
-note_change(void)
+/* False in another database, and once the extension has been dropped. */
+static bool
+keeps_notes(void)
 {
-	Oid			relid = tm_own_table("hand_changes");
-	Datum		values[] = {FullTransactionIdGetDatum(GetTopFullTransactionId()), BoolGetDatum(false)};
-	bool		nulls[] = {false, false};
-	Relation	table;
-
-	if (!OidIsValid(relid))
-		return;					/* the extension is yet to be updated, or this statement has dropped it */
-	table = table_open(relid, RowExclusiveLock);
-	simple_heap_insert(table, heap_form_tuple(RelationGetDescr(table), values, nulls));
-	table_close(table, NoLock);
+	return tm_mode() != TM_UNENROLLED && OidIsValid(tm_own_table("hand_changes"));
 }
 
 /* No later statement can rest on a password, and each side may have its own. */
 static bool
-sets_only_password(Node *statement)
+sets_only_password(Node *tree)
 {
-	List	   *options = IsA(statement, AlterRoleStmt) ? ((AlterRoleStmt *) statement)->options : NIL;
+	List	   *options = IsA(tree, AlterRoleStmt) ? ((AlterRoleStmt *) tree)->options : NIL;
 
 	return list_length(options) == 1 && strcmp(linitial_node(DefElem, options)->defname, "password") == 0;
 }
 
+/* Is it an operator's change to something that a dump has?  Tidemark's own sessions and queries make only what history or a copy has too. */
+static bool
+is_by_hand(Node *tree, ProcessUtilityContext context)
+{
+	char	   *name;
+
+	if (!tm_internal || tm_in_helper || creating_extension || context == PROCESS_UTILITY_SUBCOMMAND || strncmp(application_name, "tidemark ", 9) == 0)
+		return false;
+	if (tm_treatment_of(tree) == TM_PASS || IsA(tree, TruncateStmt) || sets_only_password(tree) || !keeps_notes())
+		return false;
+	if (tm_scripted_extension(tree) != NULL && strcmp(tm_scripted_extension(tree), "tidemark") == 0)
+		return false;
+	if (IsA(tree, CreateFunctionStmt))
+		return tm_object_scope(NamespaceRelationId, QualifiedNameGetCreationNamespace(((CreateFunctionStmt *) tree)->funcname, &name)) != TM_LOCAL;
+	return tm_statement_scope(tree) != TM_LOCAL;
+}
+
+/* Gives NULL for text that no record could carry.  An operator may be getting past just that refusal. */
+static TmStatement *
+describe(PlannedStmt *plan, const char *source)
+{
+	TmStatement *statement = tm_describe_statement(plan, source);
+
+	return strlen(statement->sql) <= MAX_STATEMENT_BYTES && tm_exact_utf8(statement->sql) != NULL && tm_exact_utf8(statement->environment) != NULL ?
+		statement : NULL;
+}
+
 static void
-process_utility(PlannedStmt *statement, const char *sql, bool read_only_tree, ProcessUtilityContext context,
+note_change(const char *remedy)
+{
+	if (remedy == NULL)
+		tm_query("WITH noted AS (INSERT INTO tidemark.hand_changes VALUES (pg_current_xact_id(), false)) SELECT NULL::text", false, 0, NULL);
+	else
+		tm_query("SELECT tidemark.note_remedy($1::jsonb)", false, 1, &(TmArgument) {TEXTOID, CStringGetTextDatum(remedy)});
+}
+
+static void
+process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, ProcessUtilityContext context,
 				ParamListInfo params, QueryEnvironment *environment, DestReceiver *dest, QueryCompletion *completion)
 {
-	/* Tidemark's own sessions and queries make only what history or a copy has too. */
-	bool		by_hand = tm_internal && !tm_in_helper && context != PROCESS_UTILITY_SUBCOMMAND && strncmp(application_name, "tidemark ", 9) != 0 &&
-		GetCommandLogLevel(statement->utilityStmt) == LOGSTMT_DDL && tm_mode() != TM_UNENROLLED;
+	bool		by_hand = is_by_hand(plan->utilityStmt, context);
+	TmStatement *statement = NULL;
+	bool		logs;
+
+	/* Roles may be the server's own, and a restore makes up any that a statement lacks.  So those wait for the dump. */
+	if (by_hand && tm_catalog_updated() && !tm_changes_shared_objects(plan->utilityStmt))
+		statement = describe(plan, source);
+	/* A fenced primary must add nothing to the stream.  It logs the dump once it takes writes again. */
+	logs = statement != NULL && tm_is_primary() && tm_fence_verdict(TM_NEED_OPEN, 0) == TM_ALLOWED;
+	if (logs && !tm_is_concurrent(plan->utilityStmt))
+		tm_lock_schema_changes();
 
 	(next_process_utility ? next_process_utility : standard_ProcessUtility)
-		(statement, sql, read_only_tree, context, params, environment, dest, completion);
-	/* ALTER SYSTEM changes no schema.  And it is the way to go on without a lost replica, for which a row would wait. */
-	if (by_hand && !IsA(statement->utilityStmt, AlterSystemStmt) && !sets_only_password(statement->utilityStmt))
-		note_change();
+		(plan, source, read_only_tree, context, params, environment, dest, completion);
+
+	if (!by_hand || !keeps_notes())
+		return;
+	CommandCounterIncrement();
+	if (logs)
+	{
+		tm_lock_schema_changes();
+		tm_note_fenced_write();
+		tm_log_by_hand(statement);
+	}
+	note_change(statement != NULL && !tm_is_primary() ? tm_record_remedy(statement) : NULL);
+}
+
+/* Until the transaction ends, a dump shows the schema that the log has at its end.  A concurrent build does not take the first lock. */
+Datum
+tidemark_hold_schema_for_dump(PG_FUNCTION_ARGS)
+{
+	tm_lock_schema_changes_when_logged();
+	tm_exclude_build_commits();
+	PG_RETURN_VOID();
+}
+
+Datum
+tidemark_log_schema_dump(PG_FUNCTION_ARGS)
+{
+	bytea	   *record = PG_GETARG_BYTEA_PP(0);
+	StringInfoData message;
+
+	tm_note_fenced_write();
+	initStringInfo(&message);
+	appendStringInfoChar(&message, TM_MESSAGE_SCHEMA);
+	appendBinaryStringInfo(&message, VARDATA_ANY(record), VARSIZE_ANY_EXHDR(record));
+	tm_log_message(&message);
+	PG_RETURN_VOID();
 }
 
 void

@@ -122,6 +122,7 @@ extern bool tm_is_schema_change(Node *tree);
 /* locks.c */
 extern bool tm_lock_roles(LOCKMODE mode, bool wait);
 extern void tm_lock_schema_changes(void);
+extern bool tm_try_lock_schema_changes(void);
 extern void tm_unlock_schema_changes(void);
 extern void tm_share_roles(void);
 extern void tm_unshare_roles(void);

@@ -16,6 +16,7 @@
 #include "storage/lmgr.h"
 #include "storage/lock.h"
 #include "utils/fmgroids.h"
+#include "utils/inval.h"
 #include "utils/snapmgr.h"
 #include "utils/syscache.h"
 
@@ -93,6 +94,24 @@ tm_lock_schema_changes(void)
 {
 	LockDatabaseObject(ExtensionRelationId, get_extension_oid("tidemark", false), 1, ExclusiveLock);
 	tm_share_roles();
+}
+
+/* The same, unless that would wait. */
+bool
+tm_try_lock_schema_changes(void)
+{
+	LOCKTAG		tag;
+
+	SET_LOCKTAG_OBJECT(tag, MyDatabaseId, ExtensionRelationId, get_extension_oid("tidemark", false), 1);
+	if (LockAcquire(&tag, ExclusiveLock, false, true) == LOCKACQUIRE_NOT_AVAIL)
+		return false;
+	if (!tm_lock_roles(ShareLock, false))
+	{
+		LockRelease(&tag, ExclusiveLock, false);
+		return false;
+	}
+	AcceptInvalidationMessages();
+	return true;
 }
 
 void

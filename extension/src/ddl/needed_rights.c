@@ -95,7 +95,7 @@ on_process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, P
 		if (tm_mode() != TM_UNENROLLED && names_our_database((GrantStmt *) tree))
 			keep_connect_from_elsewhere();
 	}
-	else if (!creating_extension && (of_database || may_leave_us_without_rights(tree)) && tm_catalog_updated())
+	else if (!creating_extension && (of_database || may_leave_us_without_rights(tree)) && tm_catalog_usable())
 	{
 		CommandCounterIncrement();
 		(void) tm_query("SELECT tidemark.keep_needed_rights($1)::text", false, 1, &(TmArgument) {BOOLOID, BoolGetDatum(of_database)});

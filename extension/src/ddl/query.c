@@ -4,10 +4,12 @@
  *
  * They run in the middle of an application's statement, so they get the
  * superuser's rights, fixed settings, and a snapshot that shows the catalogs
- * as they are now, whatever the transaction's isolation level.
+ * as they are now, whatever the transaction's isolation level.  A parallel query
+ * may take no snapshot, so there they get that of the query.
  */
 #include "postgres.h"
 
+#include "access/xact.h"
 #include "catalog/pg_authid.h"
 #include "catalog/pg_type.h"
 #include "executor/spi.h"
@@ -58,8 +60,9 @@ tm_query(const char *sql, bool read_only, int nargs, TmArgument *args)
 	PG_TRY();
 	{
 		SPIPlanPtr	plan = SPI_prepare(sql, nargs, types);
+		Snapshot	snapshot = IsInParallelMode() ? GetActiveSnapshot() : GetLatestSnapshot();
 
-		if (SPI_execute_snapshot(plan, values, NULL, GetLatestSnapshot(), InvalidSnapshot,
+		if (SPI_execute_snapshot(plan, values, NULL, snapshot, InvalidSnapshot,
 								 read_only, false, 0) != SPI_OK_SELECT || SPI_processed != 1)
 			elog(ERROR, "could not run \"%s\"", sql);
 	}

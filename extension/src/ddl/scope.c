@@ -461,7 +461,7 @@ move_scope(AlterObjectSchemaStmt *move)
 
 /*
  * Our own objects are local, but every server has them, and a copy carries their
- * privileges.  So the stream does too, once the twin is sure to have own_rights.c.
+ * privileges.  So the stream does too: see own_rights.c.
  */
 static int
 grant_scope(GrantStmt *grant)
@@ -471,7 +471,7 @@ grant_scope(GrantStmt *grant)
 	ListCell   *cell;
 
 	foreach(cell, grant->objects)
-		scope |= tm_is_own_grant_target(grant, lfirst(cell)) && tm_catalog_updated() ? TM_REPLICATED : address_scope(type, lfirst(cell));
+		scope |= tm_is_own_grant_target(grant, lfirst(cell)) ? TM_REPLICATED : address_scope(type, lfirst(cell));
 	return scope;
 }
 

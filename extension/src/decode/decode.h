@@ -50,6 +50,9 @@ extern void tm_forget_replaced_catalog_rows(ReorderBuffer *buffer, TransactionId
 extern void tm_watch_for_shutdown(void);
 extern void tm_stop_watching_for_shutdown(void);
 
+/* snapshots.c */
+extern void tm_drop_unused_snapshots(ReorderBuffer *buffer);
+
 /* steer.c */
 
 /* Call this just before a record is decoded. */

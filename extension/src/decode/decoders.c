@@ -67,7 +67,8 @@ keep_caches_small(int invalidations)
 	InvalidateSystemCaches();
 }
 
-static void
+/* Gives true for the commit of a transaction that changed a catalog. */
+static bool
 prepare_commit(LogicalDecodingContext *ctx, XLogReaderState *record)
 {
 	uint8		operation = XLogRecGetInfo(record) & XLOG_XACT_OPMASK;
@@ -75,12 +76,13 @@ prepare_commit(LogicalDecodingContext *ctx, XLogReaderState *record)
 	TransactionId xid;
 
 	if (operation != XLOG_XACT_COMMIT && operation != XLOG_XACT_COMMIT_PREPARED)
-		return;
+		return false;
 	ParseCommitRecord(XLogRecGetInfo(record), (xl_xact_commit *) XLogRecGetData(record), &commit);
 	xid = operation == XLOG_XACT_COMMIT ? XLogRecGetXid(record) : commit.twophase_xid;
 	keep_caches_small(commit.nmsgs);
 	tm_check_commit_record(ctx, xid, &commit);
 	tm_forget_replaced_catalog_rows(ctx->reorder, xid);
+	return commit.nmsgs > 0;
 }
 
 static void
@@ -104,9 +106,11 @@ prepare_abort(LogicalDecodingContext *ctx, XLogReaderState *record)
 static void
 decode_transaction(LogicalDecodingContext *ctx, XLogRecordBuffer *record)
 {
+	bool		adds_snapshots = false;
+
 	if (tm_is_our_decoder(ctx))
 	{
-		prepare_commit(ctx, record->record);
+		adds_snapshots = prepare_commit(ctx, record->record);
 		prepare_abort(ctx, record->record);
 	}
 	else
@@ -117,6 +121,8 @@ decode_transaction(LogicalDecodingContext *ctx, XLogRecordBuffer *record)
 			record->record->record->record_origin = InvalidRepOriginId;
 	}
 	next_decode_transaction(ctx, record);
+	if (adds_snapshots)
+		tm_drop_unused_snapshots(ctx->reorder);
 }
 
 void

@@ -109,14 +109,12 @@ tm_acknowledged_attach(void)
 	pg_atomic_exchange_u64(&segment->lives[own_life % SLOTS].through, 0);
 }
 
-/* A client is about to hear of a record that is flushed, and ends at or after this position. */
-void
-tm_acknowledge(XLogRecPtr through, int64 reign)
+static void
+remember(XLogRecPtr through, int64 reign)
 {
 	uint64		key = key_of(reign);
 	Slot	   *own;
 
-	tm_raise(&tm_shared->hearing.through, through);
 	if (segment == NULL)
 		return;
 	own = &segment->lives[own_life % SLOTS];
@@ -125,6 +123,21 @@ tm_acknowledge(XLogRecPtr through, int64 reign)
 	tm_raise(&own->through, through);
 	if (pg_atomic_read_u64(&segment->last_lives[key % SLOTS]) != (own_life ^ key))
 		pg_atomic_exchange_u64(&segment->last_lives[key % SLOTS], own_life ^ key);
+}
+
+/* A client is about to hear of a record that is flushed, and ends at or after this position. */
+void
+tm_acknowledge(XLogRecPtr through, int64 reign)
+{
+	tm_raise(&tm_shared->hearing.through, through);
+	remember(through, reign);
+}
+
+/* This life has acknowledged commits that its log lacks, however long that grows. */
+void
+tm_acknowledged_is_lost(int64 reign)
+{
+	remember(PG_INT64_MAX, reign);
 }
 
 /* Where the log ended with the last life that this disk knows of.  A promoted replica's ends with all that it has replayed. */

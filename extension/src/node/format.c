@@ -7,9 +7,9 @@
  * upgrade: all goes on, and code that needs more asks tm_catalog_updated().
  *
  * Any other version declares our functions with other arguments than they read,
- * so a call could crash the server.  None of them runs until the extension has
- * been updated, which also keeps the server from a lease and from an apply term.
- * Triggers and the keeper do run, since ALTER EXTENSION must be able to commit.
+ * so a call could crash the server.  None of them runs, which also keeps the
+ * server from a lease and from an apply term.  Triggers and the keeper do run,
+ * since DROP EXTENSION must be able to commit.
  */
 #include "postgres.h"
 
@@ -82,6 +82,13 @@ tm_catalog_updated(void)
 	return strcmp(catalog_version(), OWN_VERSION) == 0;
 }
 
+/* Has the extension been created, in a version that this library works with? */
+bool
+tm_catalog_usable(void)
+{
+	return tm_catalog_updated() || strcmp(catalog_version(), FORMER_VERSION) == 0;
+}
+
 /* Is it a function of this library, other than a trigger? */
 static bool
 is_entry(Oid function)
@@ -107,11 +114,12 @@ before_call(Oid function)
 	bool		own_worker = MyBgworkerEntry != NULL && strcmp(MyBgworkerEntry->bgw_library_name, "tidemark") == 0;
 	const char *version = creating_extension || own_worker || !IsTransactionState() ? "" : catalog_version();
 
-	if (*version != '\0' && strcmp(version, OWN_VERSION) != 0 && strcmp(version, FORMER_VERSION) != 0 && is_entry(function))
+	if (*version != '\0' && !tm_catalog_usable() && is_entry(function))
 		ereport(ERROR,
 				(errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
 				 errmsg("Tidemark's library is for version %s of the extension, and this database has %s", OWN_VERSION, version),
-				 errhint("Run \"tidemark upgrade\", or restart the server with the package that matches.")));
+				 errhint("Restart the server with the package that matches. Versions before %s are first upgraded by release 0.%d.0: see docs/runbooks/upgrade.md.",
+						 FORMER_VERSION, TM_FORMER_FORMAT)));
 	return next_needs_hook != NULL && next_needs_hook(function);
 }
 

@@ -45,7 +45,6 @@ tm_hearing_init(TmHearing *hearing)
 {
 	pg_atomic_init_u32(&hearing->required, false);
 	pg_atomic_init_u64(&hearing->through, 0);
-	pg_atomic_init_u64(&hearing->given_up, 0);
 	pg_atomic_init_u64(&hearing->found, 0);
 	pg_atomic_init_u64(&hearing->told, 0);
 	pg_atomic_init_u64(&hearing->heard, 0);

@@ -180,7 +180,7 @@ tm_fence_check(TmNeed need)
 			refuse("It has lost its enrolment, or never had one, and tidemark.require_enrolment is on.",
 				   "Nothing was written. Retry on the primary; \"tidemark status\" shows which cluster that is, and what this server needs. "
 				   "If this is a copy that is no part of the deployment, run \"tidemark release-clone\". "
-				   "If Tidemark is only being installed, turn the setting off with ALTER SYSTEM, and reload.");
+				   "If Tidemark is only being installed, turn the setting off with ALTER SYSTEM, and reload. That lasts until the machine reboots.");
 			break;
 		case TM_ON_STANDBY:
 			refuse("It belongs to the standby cluster.",
@@ -235,7 +235,7 @@ tm_lease_void(void)
 void
 tm_lease_after_commit(bool granted)
 {
-	if (granted && !tm_shared->handed_back && redeemed.until != 0 && redeemed.epoch == tm_get(&tm_shared->epoch))
+	if (granted && !tm_shared->handed_back && !tm_is_taken_back() && redeemed.until != 0 && redeemed.epoch == tm_get(&tm_shared->epoch))
 	{
 		Assert(LWLockHeldByMeInMode(tm_shared->lock, LW_EXCLUSIVE));
 
@@ -255,6 +255,7 @@ tm_lease_after_commit(bool granted)
 		tm_hearing_begin(&redeemed.listeners, redeemed.serial);
 		tm_raise(&tm_shared->lease_until, redeemed.until);
 		tm_raise(&tm_shared->redeemed_token, redeemed.serial);
+		pg_atomic_exchange_u64(&tm_shared->first_lease_due, 0);
 		pg_atomic_write_u64(&tm_shared->grid, redeemed.grid);
 	}
 	redeemed.until = 0;

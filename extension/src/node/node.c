@@ -50,6 +50,9 @@
 /* How long state() waits for an incarnation's first ceiling, which needs the replica. */
 #define FIRST_CEILING_WAIT_MS 1000
 
+/* A primary's leader has its first lease by then as a rule, even if it has to outlast that of the leader before it. */
+#define FIRST_LEASE_WAIT_US (10 * USECS_PER_SEC)
+
 static bool loading;			/* this is the keeper, in tm_node_load */
 static bool touched;			/* this transaction may have changed the row */
 static TmNode staged;
@@ -263,6 +266,7 @@ read_node(TmNode *node)
 	node->reign = DatumGetInt64(field(row, columns, "reign"));
 	node->epoch = DatumGetInt64(field(row, columns, "epoch"));
 	node->sealed_epoch = DatumGetInt64(field(row, columns, "sealed_epoch"));
+	node->drained_epoch = DatumGetInt64(field(row, columns, "drained_epoch"));
 	strlcpy(node->name, TextDatumGetCString(field(row, columns, "name")), TM_NAME_SIZE);
 	strlcpy(node->deployment, TextDatumGetCString(field(row, columns, "deployment")), TM_NAME_SIZE);
 }
@@ -288,15 +292,21 @@ publish(const TmNode *node, bool with_lease)
 	if (node->reign != tm_get(&s->reign) || !tm_mode_is_primary(node->mode))
 		tm_lease_void();
 	if (tm_mode_is_primary(node->mode) && !tm_mode_is_primary(tm_mode()))
+	{
 		pg_atomic_write_u64(&s->unbounded_until, tm_clock_next());
+		pg_atomic_write_u64(&s->first_lease_due, tm_monotonic() + FIRST_LEASE_WAIT_US);
+	}
 	memcpy(s->name, node->name, TM_NAME_SIZE);
 	memcpy(s->deployment, node->deployment, TM_NAME_SIZE);
 	pg_atomic_write_u64(&s->reign, node->reign);
 	if (node->mode == TM_UNENROLLED)
 	{
 		pg_atomic_write_u64(&s->sealed_epoch, 0);
+		pg_atomic_write_u64(&s->drained_epoch, 0);
+		pg_atomic_write_u64(&s->first_lease_due, 0);
 		s->started_enrolled = false;
 	}
+	tm_raise(&s->drained_epoch, node->drained_epoch);
 	tm_raise(&s->sealed_epoch, node->sealed_epoch);
 	pg_atomic_write_u64(&s->epoch, node->epoch);
 	tm_lease_after_commit(with_lease && node->mode == TM_ARMED);
@@ -322,7 +332,7 @@ start_clock(void)
 	tm_shared->handed_back_by = 0;
 	if (row != NULL)
 	{
-		int			final = SPI_fnumber(columns, "final_clock");	/* missing before an upgrade */
+		int			final = SPI_fnumber(columns, "final_clock");	/* version 1.0 lacks it, and must get as far as format.c's refusal */
 		bool		handed_back = final > 0 && !heap_attisnull(row, final, columns);
 
 		tm_shared->boot_ceiling = DatumGetInt64(field(row, columns, handed_back ? "final_clock" : "ceiling"));
@@ -374,6 +384,8 @@ tm_node_before_commit(void)
 	tm_node_touch();
 	CommandCounterIncrement();
 	read_node(&staged);
+	/* The other side may open as soon as this is visible, so reads end before that. */
+	tm_raise(&tm_shared->drained_epoch, staged.drained_epoch);
 	return true;
 }
 

@@ -57,9 +57,20 @@ tm_mac(const void *key, size_t key_size, const void *text, size_t size, uint8 ma
 
 /*
  * The key is the random number that initdb puts into the control file.  SQL cannot
- * read it, and every disk of the node has it, however old.  The table's OID keeps
- * a note from counting once the extension has been dropped and made again.
+ * read it, and every disk of the node has it, however old.
  */
+bool
+tm_sign(const void *text, size_t size, int64 *signature)
+{
+	uint8		mac[TM_MAC_SIZE];
+
+	if (!tm_mac(GetMockAuthenticationNonce(), MOCK_AUTH_NONCE_LEN, text, size, mac))
+		return false;
+	memcpy(signature, mac, sizeof(*signature));
+	return true;
+}
+
+/* The table's OID keeps a note from counting once the extension has been dropped and made again. */
 bool
 tm_sign_note(int64 reign, int64 life, int64 through, Oid lives, int64 *signature)
 {
@@ -68,12 +79,8 @@ tm_sign_note(int64 reign, int64 life, int64 through, Oid lives, int64 *signature
 		char		purpose[24];
 		int64		note[4];
 	}			text = {"tidemark partner's note", {reign, life, through, lives}};
-	uint8		mac[TM_MAC_SIZE];
 
-	if (!tm_mac(GetMockAuthenticationNonce(), MOCK_AUTH_NONCE_LEN, &text, sizeof(text), mac))
-		return false;
-	memcpy(signature, mac, sizeof(*signature));
-	return true;
+	return tm_sign(&text, sizeof(text), signature);
 }
 
 static int64
@@ -168,8 +175,8 @@ tm_is_our_login(const char *name)
 	return strcmp(name, "tidemark_peer") == 0 || strcmp(name, "tidemark_lease") == 0;
 }
 
-static void
-require_our_login(void)
+void
+tm_require_our_login(void)
 {
 	static bool checked;
 
@@ -188,6 +195,7 @@ make_note(void)
 	int64		question = tm_get(&tm_shared->hearing.asked);
 	int64		reign;
 	int64		through;
+	TmSerial	serial;
 	StringInfoData note;
 
 	pg_read_barrier();			/* a commit raises "through" before it asks */
@@ -199,6 +207,12 @@ make_note(void)
 	pq_sendint64(&note, tm_shared->incarnation);
 	pq_sendint64(&note, through);
 	pq_sendint64(&note, signature(reign, tm_shared->incarnation, through));
+	if (tm_catalog_updated())
+	{
+		if (!tm_serial_next(&serial, through))
+			elog(ERROR, "could not sign a note");
+		pq_sendbytes(&note, (char *) &serial, sizeof(serial));
+	}
 	return pq_endtypsend(&note);
 }
 
@@ -219,7 +233,7 @@ tm_peer_hear(PG_FUNCTION_ARGS)
 	bool		in_time;
 	bool		named;
 
-	require_our_login();
+	tm_require_our_login();
 	named = is_partner(secret, clock, &in_time);
 	if (named)
 	{

@@ -8,6 +8,7 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include "access/xlog.h"
 #include "libpq/libpq-be.h"
 #include "miscadmin.h"
 #include "postmaster/bgworker_internals.h"
@@ -17,6 +18,7 @@
 #include "storage/shmem.h"
 #include "tcop/tcopprot.h"
 #include "utils/guc.h"
+#include "utils/guc_tables.h"
 #include "utils/pidfile.h"
 #include "utils/timeout.h"
 #include "utils/timestamp.h"
@@ -31,6 +33,7 @@ int			tm_stated_epoch;
 bool		tm_require_enrolment;
 bool		tm_require_replica;
 bool		tm_commit_awaits_renewal;
+bool		tm_stale_reads;
 int			tm_max_clock_skew_ms = 1000;
 
 
@@ -95,4 +98,17 @@ tm_server_is_stopping(void)
 	close(file);
 	text[Max(length, 0)] = '\0';
 	return strstr(text, "\n" PM_STATUS_STOPPING) != NULL;
+}
+
+/* A replica may have the setting in its configuration.  That must not take the lease from all readers once it is promoted. */
+bool
+tm_wants_stale_reads(void)
+{
+	static struct config_generic *setting;
+
+	if (likely(!tm_stale_reads))
+		return false;
+	if (setting == NULL)
+		setting = tm_find_setting("tidemark.stale_reads");
+	return setting->source > PGC_S_ARGV || RecoveryInProgress();
 }

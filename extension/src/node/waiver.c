@@ -6,16 +6,19 @@
  * SYSTEM, so that the server takes writes until its first lease.  That is the
  * waiver.  The agent then turns the setting on.  But every base backup and disk
  * image from before then still holds the waiver, and a server that starts from one
- * would take writes whichever cluster is the primary.  Two rules prevent that.
+ * would take writes whichever cluster is the primary.  Three rules prevent that.
  *
  *	- A server that is enrolled when it starts needs a lease, whatever its waiver.
  *	- Ending the waiver leaves an empty file outside the data directory.  While that
  *	  exists no waiver counts.
+ *	- A waiver counts only until the machine reboots.  A file in the data directory
+ *	  names the boot, so an image that starts on any machine has none.  Only the
+ *	  commands that release a server for good give a waiver that lasts.
  *
  * Giving the waiver again with ALTER SYSTEM lifts the first rule until the next
- * start, and deletes the file.
+ * start, deletes the first file, and names the present boot in the second.
  *
- * Neither rule covers a setting that is turned off in another file, or on the
+ * No rule covers a setting that is turned off in another file, or on the
  * command line.  "tidemark init" refuses such a server.
  */
 #include "postgres.h"
@@ -30,9 +33,15 @@
 #include "utils/builtins.h"
 #include "utils/guc_tables.h"
 
+#include "gate/gate.h"
 #include "node/node.h"
 
 #define SETTING "tidemark.require_enrolment"
+
+/* In the data directory.  It holds one line: the kernel's id of a boot, or LASTING. */
+#define BOOT_FILE	"tidemark_waiver"
+#define LASTING		"lasting\n"
+#define LINE_SIZE	64
 
 struct config_generic *
 tm_find_setting(const char *name)
@@ -112,11 +121,78 @@ tm_show_missing_waiver_note(void)
 	return tm_require_enrolment || access(folder, W_OK) != 0 ? path : "";
 }
 
+/* Says whether the file exists.  The line is empty if it cannot be read. */
+static bool
+read_line(const char *path, char line[LINE_SIZE])
+{
+	int			file = BasicOpenFile(path, O_RDONLY);
+
+	memset(line, 0, LINE_SIZE);
+	if (file < 0)
+		return errno != ENOENT;
+	if (read(file, line, LINE_SIZE - 1) < 0)
+		line[0] = '\0';
+	close(file);
+	return true;
+}
+
+/* Where the system does not tell, all boots look alike. */
+static void
+read_boot(char line[LINE_SIZE])
+{
+	if (!read_line("/proc/sys/kernel/random/boot_id", line) || line[0] == '\0')
+		strlcpy(line, "unknown\n", LINE_SIZE);
+}
+
+static void
+write_boot_file(const char *line, int level)
+{
+	char		draft[MAXPGPATH];
+	int			file;
+
+	snprintf(draft, sizeof(draft), BOOT_FILE ".%d", (int) getpid());
+	file = BasicOpenFile(draft, O_WRONLY | O_CREAT | O_TRUNC);
+	if (file >= 0 && write(file, line, strlen(line)) == strlen(line))
+	{
+		close(file);
+		(void) durable_rename(draft, BOOT_FILE, level);
+		return;
+	}
+	if (file >= 0)
+	{
+		close(file);
+		unlink(draft);
+	}
+	ereport(level, (errcode_for_file_access(), errmsg("could not write file \"%s\": %m", BOOT_FILE)));
+}
+
+/* A waiver that was given before the library was loaded belongs to the first boot that has the library. */
+static bool
+is_of_another_boot(void)
+{
+	char		given[LINE_SIZE];
+	char		boot[LINE_SIZE];
+
+	read_boot(boot);
+	if (!read_line(BOOT_FILE, given))
+	{
+		write_boot_file(boot, WARNING);
+		return false;
+	}
+	if (strcmp(given, boot) == 0 || strcmp(given, LASTING) == 0)
+		return false;
+	ereport(WARNING,
+			(errmsg("\"%s\" was turned off before this machine started, so it counts as on", SETTING),
+			 errhint("If Tidemark is only being installed here, turn it off again with ALTER SYSTEM, and reload.")));
+	return true;
+}
+
 /* After ALTER SYSTEM has succeeded. */
 void
 tm_waiver_follow(VariableSetStmt *change)
 {
 	char		path[MAXPGPATH];
+	char		line[LINE_SIZE];
 	char	   *value;
 	bool		required;
 
@@ -126,7 +202,16 @@ tm_waiver_follow(VariableSetStmt *change)
 	if (value == NULL || !parse_bool(value, &required) || required)
 	{
 		note_end_of_waiver();
+		if (access(BOOT_FILE, F_OK) == 0)
+			durable_unlink(BOOT_FILE, WARNING);
 		return;
+	}
+	if (tm_internal)
+		write_boot_file(LASTING, ERROR);
+	else if (!read_line(BOOT_FILE, line) || strcmp(line, LASTING) != 0)
+	{
+		read_boot(line);
+		write_boot_file(line, ERROR);
 	}
 	tm_shared->started_enrolled = false;
 	path_of_note(path);
@@ -153,7 +238,7 @@ tm_waiver_share(void)
 	if (on_disk && tm_require_enrolment && !ended)
 		note_end_of_waiver();
 	tm_shared->waiver_on_disk = on_disk;
-	pg_atomic_exchange_u32(&tm_shared->enrolment_required, tm_require_enrolment || (on_disk && ended));
+	pg_atomic_exchange_u32(&tm_shared->enrolment_required, tm_require_enrolment || (on_disk && (ended || is_of_another_boot())));
 }
 
 /* May a server in this mode write, although it has never had a lease? */

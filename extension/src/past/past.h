@@ -115,10 +115,21 @@ extern int64 tm_family_digest(List *relids);
 extern bool tm_is_call_of_at(Node *node);
 
 /* readers.c */
+typedef enum TmReadLease
+{
+	TM_READ_LEASE_HELD,
+	TM_READ_LEASE_DUE,			/* not held, but worth waiting for */
+	TM_READ_LEASE_NONE
+} TmReadLease;
 
-/* May the node have published a sync point above the U that this snapshot reaches? */
-extern bool tm_may_be_behind_ledger(Snapshot snapshot, int64 reached);
-extern bool tm_comparison_has_lapsed(void);
+extern void tm_readers_init(void);
+
+/* For a leader that is not on the standby side. */
+extern TmReadLease tm_leaders_read_lease(void);
+
+/* Any other server needs a lease from its agent while its node is a member.  The rows that it shows must reach a timestamp. */
+extern bool tm_follows_agent(Snapshot snapshot, bool on_standby);
+extern TmReadLease tm_followers_read_lease(int64 *must_reach);
 
 /* rewrites.c */
 extern void tm_rewrites_init(void);
@@ -141,7 +152,18 @@ extern bool tm_rights_may_have_lapsed(Oid relid, int64 u);
 extern void tm_note_rights_before(Node *tree, int64 u);
 extern void tm_note_rights_after(Node *tree, int64 u);
 
+/* sequences.c */
+extern void tm_sequences_init(void);
+extern void tm_redirect_sequence_call(FuncExpr *call);
+
 /* whole.c */
+
+/* For whoever reads a relation without the executor.  It may move the snapshot on. */
+extern void tm_before_reading(Oid relid, Snapshot snapshot);
+
+/* Are the snapshot's rows those of a standby's newest batch, and not a primary's own? */
+extern bool tm_shows_applied_rows(Snapshot snapshot);
+
 extern void tm_whole_init(void);
 
 /* young.c */

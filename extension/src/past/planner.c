@@ -269,6 +269,8 @@ replace_calls(Node *node, int *sites)
 
 	if (node == NULL)
 		return false;
+	if (IsA(node, FuncExpr))
+		tm_redirect_sequence_call((FuncExpr *) node);
 	if (!IsA(node, Query))
 		return expression_tree_walker(node, replace_calls, sites);
 

@@ -1,8 +1,8 @@
 /*
  * whole.c
- *		Lets an ordinary query on the standby see only whole transactions.
+ *		Lets an ordinary query see only whole transactions, and no stale rows.
  *
- * A large batch is applied on several connections, in several commits, and an
+ * On the standby a large batch is applied on several connections, in several commits, and an
  * undo takes several too.  A snapshot from between them holds a part of a
  * batch, and so perhaps half of one of the primary's transactions.  Such a
  * snapshot is "torn", and it can tell that by itself: each delta commits with
@@ -28,6 +28,10 @@
  * A transaction can outlive a handoff.  So a snapshot that has been read with is noted
  * on either side, and one from another reign is looked at on a primary too.
  *
+ * A snapshot is "stale" if its server lacks the lease of readers.c, or if it is older than
+ * that lease demands.  It is moved on in the same way, on either side.  A transaction's one
+ * snapshot is judged only until it has passed: what was current then may be read to the end.
+ *
  * journal/bugs/Y1-whole-transactions-on-the-standby.md has the other designs.
  */
 #include "postgres.h"
@@ -39,6 +43,7 @@
 #include "access/xact.h"
 #include "access/xlog.h"
 #include "catalog/namespace.h"
+#include "catalog/objectaccess.h"
 #include "catalog/pg_inherits.h"
 #include "catalog/pg_proc.h"
 #include "executor/executor.h"
@@ -49,6 +54,7 @@
 #include "storage/proc.h"
 #include "tcop/utility.h"
 #include "utils/builtins.h"
+#include "utils/fmgroids.h"
 #include "utils/inval.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
@@ -70,9 +76,13 @@
 
 static ExecutorStart_hook_type next_executor_start;
 static ProcessUtility_hook_type next_process_utility;
+static object_access_hook_type next_object_access;
 
 /* The transaction whose one snapshot has been read with, or was imported. */
 static LocalTransactionId settled_in = InvalidLocalTransactionId;
+
+/* The transaction whose one snapshot was found not to be stale. */
+static LocalTransactionId current_in = InvalidLocalTransactionId;
 
 /* The snapshot of a running query that reads at a sync point.  It is in that query's memory. */
 typedef struct Pin
@@ -134,11 +144,14 @@ may_move(Snapshot snapshot)
 	return snapshot->speculativeToken == 0 && !is_pinned(snapshot);
 }
 
-/* Tidemark's own sessions know what they read, and a parallel worker has its leader's snapshot. */
+/*
+ * Tidemark's own sessions know what they read, and a parallel worker has its leader's snapshot.
+ * A WAL sender is a reader when it runs its client's SQL, as for a subscription's first copy.
+ */
 static bool
 is_reader(void)
 {
-	return !tm_internal && !tm_in_gate() && !IsParallelWorker() && !am_walsender;
+	return !tm_internal && !tm_in_gate() && !IsParallelWorker() && !(am_walsender && HistoricSnapshotActive());
 }
 
 static bool
@@ -188,7 +201,7 @@ newest_u(const char *table, const char *index_name, Snapshot snapshot)
 /*
  * A rejoin saves a former primary's lost writes as history, and changes no row
  * before its stage "rewind".  If it stops to ask instead, the tables may be the
- * only record of those writes, and the operator is told to dump them.
+ * only record of those writes, and the operator is told to dump them with stale reads.
  */
 static bool
 keeps_lost_writes(Snapshot snapshot)
@@ -197,6 +210,20 @@ keeps_lost_writes(Snapshot snapshot)
 	const char *stage = newest_value("reigns", "reigns_pkey", "todo", snapshot, &todo) ? TextDatumGetCString(todo) : "";
 
 	return strcmp(stage, "save") == 0 || strcmp(stage, "compare") == 0 || strcmp(stage, "ask") == 0;
+}
+
+static bool
+is_rejoining(Snapshot snapshot)
+{
+	Datum		todo;
+
+	return newest_value("reigns", "reigns_pkey", "todo", snapshot, &todo);
+}
+
+bool
+tm_shows_applied_rows(Snapshot snapshot)
+{
+	return is_standby() && shows_standby(snapshot) && !is_rejoining(snapshot);
 }
 
 static int64
@@ -233,22 +260,77 @@ is_being_filled(Snapshot snapshot)
 		 tm_only_row_column_in(snapshot, "copy", "ready_at", &ready_at) && DatumGetInt64(batch) < DatumGetInt64(ready_at));
 }
 
+/* A server that is being filled has an error of its own. */
 static bool
-may_be_behind(Snapshot snapshot, int64 reached)
+is_behind_ledger(Snapshot snapshot, int64 reached)
 {
-	return tm_may_be_behind_ledger(snapshot, reached) && !keeps_lost_writes(snapshot) && !is_being_filled(snapshot);
+	int64		head;
+	bool		behind = tm_followers_read_lease(&head) != TM_READ_LEASE_HELD || reached < head;
+
+	return ((behind && tm_follows_agent(snapshot, true)) || is_rejoining(snapshot)) && !is_being_filled(snapshot);
+}
+
+/* For a replica of the primary.  It has the clock's ceiling from its leader's log, and etcd has that of the last renewal. */
+static bool
+is_behind_leader(Snapshot snapshot)
+{
+	int64		renewed;
+	Datum		value;
+
+	if (!OidIsValid(tm_own_schema()))
+		return false;
+	if (tm_followers_read_lease(&renewed) == TM_READ_LEASE_HELD &&
+		tm_only_row_column_in(snapshot, "clock_ceiling", "vouched", &value) && DatumGetInt64(value) >= renewed)
+		return false;
+	return tm_node_column("armed", &value) && DatumGetBool(value) && tm_follows_agent(NULL, false);
 }
 
 static bool
-lacks_batches(Snapshot snapshot)
+reads_under_own_lease(void)
 {
-	return may_be_behind(snapshot, newest_batch(snapshot));
+	return !RecoveryInProgress() && tm_node_here() && tm_mode() != TM_STANDBY;
+}
+
+static TmReadLease
+read_lease(void)
+{
+	int64		must_reach;
+
+	if (reads_under_own_lease())
+		return tm_leaders_read_lease();
+	if (is_standby() && keeps_lost_writes(NULL))
+		return TM_READ_LEASE_NONE;
+	return tm_follows_agent(NULL, is_standby()) ? tm_followers_read_lease(&must_reach) : TM_READ_LEASE_HELD;
+}
+
+/* The target of a restore may stay fenced.  It belongs to no deployment, and its rows are those of the point that it names. */
+static bool
+is_restored(void)
+{
+	Datum		finished;
+
+	return tm_node_is_loaded() && tm_mode() == TM_UNENROLLED && OidIsValid(tm_own_table("restore")) &&
+		tm_only_row_column("restore", "finished", &finished);
+}
+
+/* A leader's lease says nothing of a snapshot from its time as a replica or as a standby. */
+static bool
+is_stale(Snapshot snapshot)
+{
+	if (tm_wants_stale_reads() || current_in == tm_local_xid(MyProc))
+		return false;
+	if (reads_under_own_lease())
+		return (tm_leaders_read_lease() != TM_READ_LEASE_HELD && !is_restored()) ||
+			(snapshot->takenDuringRecovery && tm_mode() == TM_ARMED) || tm_is_from_another_reign(snapshot);
+	if (is_standby())
+		return is_behind_ledger(snapshot, newest_batch(snapshot));
+	return RecoveryInProgress() && is_behind_leader(snapshot);
 }
 
 static bool
 lacks_markers(Snapshot snapshot)
 {
-	return may_be_behind(snapshot, newest_u("markers", "markers_pkey", snapshot));
+	return !tm_wants_stale_reads() && is_standby() && is_behind_ledger(snapshot, newest_u("markers", "markers_pkey", snapshot));
 }
 
 static TransactionId *
@@ -355,7 +437,8 @@ get_past(Snapshot snapshot, List *tables, Flaw has_flaw, int patience_ms)
 	{
 		Snapshot	first = GetTransactionSnapshot();
 
-		if (settled_in != tm_local_xid(MyProc) && has_flaw(first))
+		/* A WAL sender's may be that of a new slot. */
+		if (settled_in != tm_local_xid(MyProc) && !am_walsender && has_flaw(first))
 			await_sound(first, tables, has_flaw, patience_ms);
 		/* This one may have been copied from it before it was moved on. */
 		if (has_flaw(snapshot) && !TransactionIdPrecedes(first->xmax, snapshot->xmax))
@@ -363,30 +446,66 @@ get_past(Snapshot snapshot, List *tables, Flaw has_flaw, int patience_ms)
 	}
 }
 
-/* "relid" is what the error names, or InvalidOid for whatever a function in a parallel worker may read. */
+/* A client that gets 25006 looks for the primary, and one that gets 40001 tries again where it is. */
 static void
-require_caught_up(Snapshot snapshot, List *tables, Flaw is_behind, Oid relid)
+refuse_stale(Oid relid, TmReadLease lease)
+{
+	const char *what = OidIsValid(relid) ? psprintf("\"%s\"", get_rel_name(relid)) : "replicated tables";
+	const char *anyway = "To read it all the same, set tidemark.stale_reads to on; for pg_dump, in PGOPTIONS.";
+
+	if (lease == TM_READ_LEASE_NONE || (lease == TM_READ_LEASE_DUE && reads_under_own_lease()))
+		ereport(ERROR,
+				(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
+				 errmsg("cannot read %s: this server is fenced", what),
+				 errdetail("It holds no lease, so its rows may be out of date, or may be writes that a failover has given up."),
+				 errhint("Retry on the primary; \"tidemark status\" shows which cluster that is. %s", anyway)));
+	ereport(ERROR,
+			(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
+			 is_standby() ?
+			 errmsg("could not read %s, because this server has yet to apply any sync points that it had missed", what) :
+			 errmsg("could not read %s, because this server may lack commits of its node's leader", what),
+			 errdetail("A replica, or a server of the standby, is read only while its agent confirms through etcd that it is not behind. "
+					   "A snapshot from before that cannot be used."),
+			 errhint("Try the transaction again. If this lasts, \"tidemark status\" shows what the server's agent waits for. %s", anyway)));
+}
+
+/* "relid" is what the error names, or InvalidOid if any table may be read. */
+static void
+require_current(Snapshot snapshot, List *tables, Flaw is_behind, Oid relid)
 {
 	int64		deadline;
+	TmReadLease lease;
 
 	if (!is_behind(snapshot))
 		return;
 
-	/* A late agent is worth waiting for even with a snapshot that cannot be moved on. */
+	/* A late lease is worth waiting for even with a snapshot that cannot be moved on. */
 	deadline = tm_monotonic() + CATCH_UP_PATIENCE_MS * INT64CONST(1000);
-	while (tm_comparison_has_lapsed() && tm_monotonic() < deadline && !is_in_the_way(tables))
+	while ((lease = read_lease()) == TM_READ_LEASE_DUE && is_behind(snapshot) && tm_monotonic() < deadline && !is_in_the_way(tables))
 		pause_briefly();
-	get_past(snapshot, tables, is_behind, (deadline - tm_monotonic()) / 1000);
+	if (lease == TM_READ_LEASE_HELD)
+		get_past(snapshot, tables, is_behind, (deadline - tm_monotonic()) / 1000);
 	if (is_behind(snapshot))
-		ereport(ERROR,
-				(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
-				 OidIsValid(relid) ?
-				 errmsg("could not read \"%s\", because this server has yet to apply any sync points that it had missed", get_rel_name(relid)) :
-				 errmsg("could not run a function in parallel, because this server has yet to apply any sync points that it had missed"),
-				 errdetail("After each start and each promotion, a server of the standby waits for its agent to compare it with the ledger. "
-						   "If its node has another server, it also does so once that comparison is out of date."),
-				 errhint("Try the transaction again. If this lasts, \"tidemark status\" shows what the server's agent waits for. "
-						 "To read it with no agent or no etcd, see follows_ledger in docs/reference/sql.md.")));
+		refuse_stale(relid, read_lease());
+}
+
+/*
+ * Judges a transaction's one snapshot at each statement until it passes.  The first table may be
+ * read much later, as by pg_dump, and by then a replica's lease demands a newer one.
+ */
+static void
+judge_early(Snapshot snapshot)
+{
+	if (!IsolationUsesXactSnapshot() || tm_wants_stale_reads() || IsInParallelMode())
+		return;
+	if (is_stale(snapshot))
+	{
+		if (read_lease() != TM_READ_LEASE_HELD)
+			return;
+		get_past(snapshot, NIL, is_stale, BRIEF_PATIENCE_MS);
+	}
+	if (!is_stale(snapshot))
+		current_in = tm_local_xid(MyProc);
 }
 
 static int64
@@ -406,12 +525,9 @@ newest_published(void)
 static void
 note_for_finding(Snapshot snapshot)
 {
-	Datum		todo;
-	bool		rejoins = newest_value("reigns", "reigns_pkey", "todo", snapshot, &todo);
-
-	tm_finding_note_batch(rejoins ? TM_NEVER_PUBLISHED : newest_batch(snapshot), newest_published);
-	if (tm_finding_is_bounded())
-		tm_finding_note_published(newest_u("markers", "markers_pkey", snapshot));
+	tm_finding_note_read();
+	tm_finding_note_batch(is_rejoining(snapshot) ? TM_NEVER_PUBLISHED : newest_batch(snapshot), newest_published);
+	tm_finding_note_published(newest_u("markers", "markers_pkey", snapshot));
 }
 
 /* "tables" are the replicated ones that are about to be read with this snapshot. */
@@ -419,10 +535,7 @@ static void
 make_whole(Snapshot snapshot, List *tables)
 {
 	if (tables != NIL)
-	{
-		require_caught_up(snapshot, tables, lacks_batches, linitial_oid(tables));
 		get_past(snapshot, tables, is_torn, PATIENCE_MS);
-	}
 	else if (IsolationUsesXactSnapshot())
 		get_past(snapshot, NIL, is_torn, BRIEF_PATIENCE_MS);
 	settle(snapshot, tables != NIL);
@@ -447,7 +560,8 @@ is_replicated_table(Oid relid)
 {
 	char		kind = get_rel_relkind(relid);
 
-	return kind == RELKIND_PARTITIONED_TABLE ? tm_schema_in_scope(get_rel_namespace(relid)) : kind == RELKIND_RELATION && tm_in_scope(relid);
+	return kind == RELKIND_PARTITIONED_TABLE ? tm_schema_in_scope(get_rel_namespace(relid)) :
+		(kind == RELKIND_RELATION || kind == RELKIND_SEQUENCE) && tm_in_scope(relid);
 }
 
 /* A plan knows the functions that are not built in only by their hashes in the catalog cache. */
@@ -457,6 +571,8 @@ calls_foreign_function(PlannedStmt *plan)
 	static List *own;
 	ListCell   *cell;
 
+	if (plan->invalItems == NIL || (own == NIL && !OidIsValid(tm_own_schema())))
+		return plan->invalItems != NIL;
 	if (own == NIL)
 	{
 		Relation	rel = table_open(ProcedureRelationId, AccessShareLock);
@@ -537,7 +653,7 @@ reads_of(PlannedStmt *plan)
 static void
 check_carried(Snapshot snapshot)
 {
-	if (is_being_filled(snapshot) || is_torn(snapshot) || (shows_standby(snapshot) && lacks_batches(snapshot)))
+	if (is_being_filled(snapshot) || is_torn(snapshot))
 		ereport(ERROR,
 				(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
 				 errmsg("could not read with a snapshot from before this server became the primary"),
@@ -545,50 +661,110 @@ check_carried(Snapshot snapshot)
 				 errhint("Try the transaction again.")));
 }
 
-/* Gives whether the query's snapshot is to be pinned. */
+/* Does a relation hold rows of an application that outlast its session?  Every read on a primary asks, so this opens no table. */
+static bool
+holds_lasting_rows(Oid relid, char kind)
+{
+	Oid			schema;
+
+	if (relid < FirstNormalObjectId || kind == RELKIND_VIEW || kind == RELKIND_FOREIGN_TABLE)
+		return false;
+	schema = get_rel_namespace(relid);
+	return schema != get_namespace_oid("tidemark", true) && !isTempNamespace(schema);
+}
+
+static List *
+lasting_relations(PlannedStmt *plan)
+{
+	List	   *relids = NIL;
+	ListCell   *cell;
+
+	foreach(cell, plan->rtable)
+	{
+		RangeTblEntry *entry = lfirst(cell);
+
+		if (entry->rtekind == RTE_RELATION && holds_lasting_rows(entry->relid, entry->relkind))
+			relids = lappend_oid(relids, entry->relid);
+	}
+	return relids;
+}
+
+/* Off the standby.  A server that has lost its enrolment does not know which schemas are excluded. */
+static void
+require_primarys_lease(Snapshot snapshot, List *relids, bool may_read_any)
+{
+	ListCell   *cell;
+
+	if (relids == NIL && !may_read_any)
+		return;
+	if (is_stale(snapshot))
+	{
+		foreach(cell, relids)
+			if (!(RecoveryInProgress() || tm_is_enrolled()) || tm_schema_in_scope(get_rel_namespace(lfirst_oid(cell))))
+				require_current(snapshot, relids, is_stale, lfirst_oid(cell));
+		if (may_read_any)
+			require_current(snapshot, relids, is_stale, InvalidOid);
+	}
+	tm_finding_note_read();
+}
+
+/* A parallel worker checks nothing, and its functions may read any table. */
+static bool
+workers_may_read(PlannedStmt *plan)
+{
+	return plan->parallelModeNeeded && calls_foreign_function(plan);
+}
+
+/* Gives whether the query's snapshot is to be pinned.  The server may change its side while the query waits for a lease. */
 static bool
 before_query(QueryDesc *query)
 {
 	PlannedStmt *plan = query->plannedstmt;
-	Reads		reads;
+	Reads		reads = {NIL};
 
+	/* A transaction that has written is spared the look at its plan while the lease holds. */
+	if (!is_standby() && (!tm_writes().fenced || is_stale(query->snapshot)))
+		require_primarys_lease(query->snapshot, lasting_relations(plan), workers_may_read(plan));
+	if (is_standby())
+	{
+		reads = reads_of(plan);
+		if (OidIsValid(reads.listing))
+			require_current(query->snapshot, reads.tables, lacks_markers, reads.listing);
+		if (reads.tables != NIL || workers_may_read(plan))
+			require_current(query->snapshot, reads.tables, is_stale, reads.tables != NIL ? linitial_oid(reads.tables) : InvalidOid);
+	}
+	judge_early(query->snapshot);
 	if (!is_standby())
 	{
 		settle(query->snapshot, true);
-		if (tm_is_from_another_reign(query->snapshot) &&
-			(reads_of(plan).tables != NIL || (plan->parallelModeNeeded && calls_foreign_function(plan))))
+		if (tm_is_from_another_reign(query->snapshot) && (reads_of(plan).tables != NIL || workers_may_read(plan)))
 			check_carried(query->snapshot);
 		return false;
 	}
-	reads = reads_of(plan);
-	if (OidIsValid(reads.listing))
-		require_caught_up(query->snapshot, reads.tables, lacks_markers, reads.listing);
-	/* A parallel worker checks nothing, and its functions may read any table. */
-	if (reads.tables == NIL && plan->parallelModeNeeded && calls_foreign_function(plan))
-		require_caught_up(query->snapshot, NIL, lacks_batches, InvalidOid);
 	make_whole(query->snapshot, reads.tables);
 	if (reads.tables == NIL && (reads.past || plan->parallelModeNeeded) && calls_foreign_function(plan))
 		make_whole_for_functions(query);
 	return reads.past;
 }
 
-static void
-before_copy(RangeVar *table, Snapshot snapshot)
+void
+tm_before_reading(Oid relid, Snapshot snapshot)
 {
-	bool		on_standby = is_standby();
-	Oid			relid;
-
-	if (!on_standby)
+	if (!is_reader())
+		return;
+	if (!is_standby() && holds_lasting_rows(relid, get_rel_relkind(relid)))
+		require_primarys_lease(snapshot, list_make1_oid(relid), false);
+	if (is_standby() && is_replicated_table(relid))
+		require_current(snapshot, list_make1_oid(relid), is_stale, relid);
+	judge_early(snapshot);
+	if (!is_standby())
+	{
 		settle(snapshot, true);
-	if (!on_standby && !tm_is_from_another_reign(snapshot))
-		return;
-	relid = RangeVarGetRelid(table, AccessShareLock, true);
-	if (!is_replicated_table(relid))
-		return;
-	if (on_standby)
+		if (tm_is_from_another_reign(snapshot) && is_replicated_table(relid))
+			check_carried(snapshot);
+	}
+	else if (is_replicated_table(relid))
 		make_whole(snapshot, list_make1_oid(relid));
-	else
-		check_carried(snapshot);
 }
 
 static void
@@ -603,15 +779,35 @@ on_executor_start(QueryDesc *query, int flags)
 		pin_snapshot(query);
 }
 
+/*
+ * On a leader an imported snapshot is judged like any other.  A replica's lease soon demands a newer one.  So there
+ * it passes if the replica is current now.  pg_export_snapshot() has refused one that was stale when it was taken.
+ */
+static void
+judge_import(void)
+{
+	Snapshot	now;
+
+	if (!RecoveryInProgress() || tm_wants_stale_reads())
+		return;
+	now = RegisterSnapshot(GetLatestSnapshot());
+	if (is_stale(now))
+		await_sound(now, NIL, is_stale, BRIEF_PATIENCE_MS);
+	if (!is_stale(now))
+		current_in = tm_local_xid(MyProc);
+	UnregisterSnapshot(now);
+}
+
 static void
 on_process_utility(PlannedStmt *statement, const char *sql, bool read_only_tree, ProcessUtilityContext context,
 				   ParamListInfo params, QueryEnvironment *environment, DestReceiver *dest, QueryCompletion *completion)
 {
 	Node	   *tree = statement->utilityStmt;
+	bool		imports = IsA(tree, VariableSetStmt) && ((VariableSetStmt *) tree)->kind == VAR_SET_MULTI &&
+		strcmp(((VariableSetStmt *) tree)->name, "TRANSACTION SNAPSHOT") == 0;
 
 	/* Whoever imports a snapshot wants that very one. */
-	if (IsA(tree, VariableSetStmt) && ((VariableSetStmt *) tree)->kind == VAR_SET_MULTI &&
-		strcmp(((VariableSetStmt *) tree)->name, "TRANSACTION SNAPSHOT") == 0)
+	if (imports)
 	{
 		settled_in = tm_local_xid(MyProc);
 		tm_note_imported_snapshot();
@@ -619,14 +815,28 @@ on_process_utility(PlannedStmt *statement, const char *sql, bool read_only_tree,
 
 	/* COPY reads a table without the executor. */
 	if (IsA(tree, CopyStmt) && !((CopyStmt *) tree)->is_from && ((CopyStmt *) tree)->relation != NULL && is_reader())
-		before_copy(((CopyStmt *) tree)->relation, GetActiveSnapshot());
+		tm_before_reading(RangeVarGetRelid(((CopyStmt *) tree)->relation, AccessShareLock, true), GetActiveSnapshot());
 	(next_process_utility ? next_process_utility : standard_ProcessUtility)
 		(statement, sql, read_only_tree, context, params, environment, dest, completion);
+	if (imports && is_reader())
+		judge_import();
+}
+
+/* See judge_import(). */
+static void
+on_object_access(ObjectAccessType access, Oid class, Oid object, int sub_id, void *arg)
+{
+	if (access == OAT_FUNCTION_EXECUTE && object == F_PG_EXPORT_SNAPSHOT && is_reader() && ActiveSnapshotSet())
+		require_current(GetActiveSnapshot(), NIL, is_stale, InvalidOid);
+	if (next_object_access)
+		next_object_access(access, class, object, sub_id, arg);
 }
 
 void
 tm_whole_init(void)
 {
+	next_object_access = object_access_hook;
+	object_access_hook = on_object_access;
 	next_executor_start = ExecutorStart_hook;
 	ExecutorStart_hook = on_executor_start;
 	next_process_utility = ProcessUtility_hook;

@@ -44,8 +44,7 @@ tm_clear_publications_for(Node *tree)
 		RangeVar   *table = ((AlterTableStmt *) tree)->relation;
 		TmArgument	args[] = {{OIDOID, ObjectIdGetDatum(RangeVarGetRelid(table, NoLock, true))}};
 
-		if (tm_catalog_updated())
-			tm_query("SELECT tidemark.retire_publications(ARRAY[$1])", false, lengthof(args), args);
+		tm_query("SELECT tidemark.retire_publications(ARRAY[$1])", false, lengthof(args), args);
 		unpublish("SELECT ARRAY(SELECT oid FROM pg_publication_rel WHERE prrelid = $1)", table);
 	}
 	if (tm_has_subcommand(tree, AT_AlterColumnType))
@@ -60,6 +59,5 @@ tm_clear_publications_for(Node *tree)
 void
 tm_review_publications(void)
 {
-	if (tm_catalog_updated())
-		tm_query("SELECT tidemark.retire_publications()", false, 0, NULL);
+	tm_query("SELECT tidemark.retire_publications()", false, 0, NULL);
 }

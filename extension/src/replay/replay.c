@@ -554,8 +554,7 @@ replay_with_loan(Jsonb *change, JsonbContainer *record)
 			{BOOLOID, BoolGetDatum(tree != NULL && is_about_roles(tree))},
 		};
 
-		take_back = tm_query(tm_catalog_updated() ? "SELECT tidemark.lend_rights($1->'local_roles', $2, $3, $4, $5)" :
-							 "SELECT tidemark.lend_rights($1->'local_roles', $2, $3, $4)", false, lengthof(args), args);
+		take_back = tm_query("SELECT tidemark.lend_rights($1->'local_roles', $2, $3, $4, $5)", false, lengthof(args), args);
 	}
 	created = replay(record);
 	if (take_back != 0)
@@ -681,7 +680,8 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	Jsonb	   *change;
 	TmArgument	args[2];
 	Datum		history = 0;
-	List	   *created;
+	bool		is_only_stored;
+	List	   *created = NIL;
 	ListCell   *cell;
 
 	if (PG_ARGISNULL(0) || PG_ARGISNULL(3) || (!PG_ARGISNULL(1) && PG_ARGISNULL(2)))
@@ -695,7 +695,13 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	change = DatumGetJsonbP(DirectFunctionCall1(jsonb_in, CStringGetDatum(pg_any_to_server(json, strlen(json), PG_UTF8))));
 
 	require_known_format(&change->root);
-	if (!restoring)
+
+	/* See copy/by_hand.c.  A restore's agent has taken what it needs from a dump. */
+	is_only_stored = member(&change->root, "schema_dump") != NULL || (!restoring && member(&change->root, "by_hand") != NULL);
+	if (!restoring && is_only_stored)
+		tm_query("WITH noted AS (INSERT INTO tidemark.hand_changes SELECT pg_current_xact_id(), true"
+				 " WHERE NOT EXISTS (SELECT FROM tidemark.hand_changes)) SELECT NULL::text", false, 0, NULL);
+	else if (!restoring)
 	{
 		tm_shed_locks();
 		clear_spares(&change->root);
@@ -733,9 +739,10 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 
 	/* What event triggers did on the primary is in the log. */
 	set_locally("session_replication_role", "replica", PGC_SUSET);
-	if (member(&change->root, "local_roles") != NULL)
+	if (!is_only_stored && member(&change->root, "local_roles") != NULL)
 		tm_query("SELECT tidemark.supply_local_roles($2->'local_roles', $2->>'role', $1 = 0)::text", false, lengthof(args), args);
-	created = member(&change->root, "skipped") == NULL && member(&change->root, "truncates") == NULL ? replay_with_loan(change, &change->root) : NIL;
+	if (!is_only_stored && member(&change->root, "skipped") == NULL && member(&change->root, "truncates") == NULL)
+		created = replay_with_loan(change, &change->root);
 	foreach(cell, elements(&change->root, "then"))
 		replay_with_loan(change, container_of(lfirst(cell), "then"));
 	if (elements(&change->root, "then") != NIL)

@@ -36,6 +36,12 @@ tm_is_small_table(Oid relid)
 	return bytes < (uint64) small_table_size * 1024;
 }
 
+bool
+tm_nothing_is_small(void)
+{
+	return small_table_size == 0;
+}
+
 void
 tm_size_init(void)
 {

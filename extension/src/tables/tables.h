@@ -133,6 +133,7 @@ extern void tm_setval_init(void);
 /* size.c */
 extern void tm_size_init(void);
 extern bool tm_is_small_table(Oid relid);
+extern bool tm_nothing_is_small(void);
 
 /* touched.c */
 extern void tm_touched_init(void);

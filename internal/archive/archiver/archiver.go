@@ -8,6 +8,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,8 +71,6 @@ type Archiver struct {
 	Transport *transport.Transport
 	// Suspect is told of each table that a base snapshot could not read, or that did not give its checksum. It must not wait.
 	Suspect func(change.TableID)
-	// Twins must be set before Run.
-	Twins Twins
 
 	config *config.Config
 	server config.Server
@@ -86,9 +85,6 @@ type Archiver struct {
 	progress  Progress
 	prunable  fleet.Timestamp
 	hurriedAt time.Time
-	// See RequireHandChangesKept.
-	handSeen       []uint64
-	handDumpWanted bool
 
 	flushes []chan struct{} // at most one for each session that is waiting
 }
@@ -105,6 +101,7 @@ type Progress struct {
 	Err error
 
 	segmentErr, choreErr error
+	dumpErr              error           // see tendPrimary
 	restorable           fleet.Timestamp // see Copies
 	restore              time.Duration
 	oldest               fleet.Timestamp // the U of the oldest sync point in live history
@@ -244,7 +241,7 @@ func (a *Archiver) Progress() Progress {
 
 	p.AwaitsBase = p.gapFrom > p.unlistedBase
 	if p.Err = p.segmentErr; p.Err == nil {
-		p.Err = p.choreErr
+		p.Err = cmp.Or(p.choreErr, p.dumpErr)
 	}
 	needed := max(prunable, p.oldest)
 	lag := p.Newest.U.Sub(needed)
@@ -281,6 +278,9 @@ func (a *Archiver) Run(ctx context.Context, role fleet.Role) error {
 	// Apart from the archiving, which may hang on the store.
 	keeping.Go(func() {
 		_ = supervise.Retry(ctx, a.log, "keeping the history", func(ctx context.Context) error { return a.keepBooks(ctx, role) })
+	})
+	keeping.Go(func() {
+		_ = supervise.Retry(ctx, a.log, "keeping what the archive needs of the primary", func(ctx context.Context) error { return a.tendPrimary(ctx, role) })
 	})
 	if !a.Enabled() {
 		keeping.Wait()

@@ -22,6 +22,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/internal/sealing"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -53,10 +54,8 @@ type baseTaker struct {
 	// attempt is nil if nothing is noted for a restart. resumed are the shares that were stored before one.
 	attempt *attempt
 	resumed []share
-	// covers are the changes by hand that its schema has. After a restart that is not known, and another snapshot follows.
-	covers []uint64
-	// owesDump says that an upgrade had asked for a dump when it began, and dumped that it has one. A restart forgets both likewise.
-	owesDump, dumped bool
+	// paysDump is what dumpOwedAfter gave, if the snapshot has a new dump. After a restart that is not known, and another snapshot follows.
+	paysDump fleet.Timestamp
 }
 
 // takeBase stores a base snapshot at the first stop from earliest on whose schema is known.
@@ -99,7 +98,7 @@ func (s *shift) takeBase(ctx context.Context, earliest archive.Point, waitsForTw
 	})
 	inBooks := noteBased(ctx, t.conn, t.base.At.U)
 	inEtcd := s.ledger.NoteBase(ctx, s.server.Cluster, s.server.Node, store.BaseNote{Reign: s.role.Reign, Stored: t.base.At.U})
-	if err := errors.Join(inBooks, inEtcd, noteArchived(ctx, t.conn, t.covers), t.noteDumped(ctx)); err != nil {
+	if err := errors.Join(inBooks, inEtcd, t.noteDumped(ctx)); err != nil {
 		s.log.Warn("could not note a base snapshot, so a failover may ask for it while the archive is away", "error", err)
 	}
 	s.log.Info("stored a base snapshot", "point", t.base.At.Number, "parts", len(t.manifest.Parts), "took", time.Since(started).Round(time.Millisecond))
@@ -112,22 +111,31 @@ func (t *baseTaker) describe(ctx context.Context, earliest fleet.Timestamp) erro
 	if err != nil {
 		return err
 	}
-	hand, err := history.ReadHandChanges(ctx, t.conn)
+	differs, err := mayDiffer(ctx, t.conn)
 	if err != nil {
 		return err
 	}
-	t.owesDump = owedAfter != 0
-	var described bool
-	// The copy's schema lacks what was done by hand, but nothing else serves for the sync points before that.
-	if !hand.Ever || t.closesGap {
-		described, err = t.describeByCopy(ctx, earliest)
-	} else {
-		described, err = t.describeByHandDump(ctx, earliest, hand)
+	// The copy's schema may lack what was done by hand before format 4, but nothing else serves for the sync points before that.
+	if !differs || t.closesGap {
+		if described, err := t.describeByCopy(ctx, earliest); err != nil || described {
+			return err
+		}
 	}
-	if err != nil || described {
+	updated, err := database.Updated(ctx, t.conn)
+	if err != nil {
 		return err
 	}
-	if err = t.describeByDump(ctx, earliest, hand); err == nil || len(hand.Pending) > 0 || t.owesDump || t.closesGap || ctx.Err() != nil {
+	if differs && updated {
+		// The primary's next dump spares the next snapshot the statements up to now. It also sets right a dump of the standby.
+		defer func() { _ = wantDump(ctx, t.conn) }() // the next snapshot asks again
+	}
+	if differs && updated && !t.closesGap && owedAfter == 0 {
+		if err = t.describeByArchive(ctx, earliest); err == nil || problem.Has(err, archive.Unavailable) || ctx.Err() != nil {
+			return err
+		}
+		t.log.Warn("the archive's schema cannot be used, so the base snapshot has the standby's until the primary has logged its own", "error", err)
+	}
+	if err = t.describeByDump(ctx, earliest, differs, owedAfter); err == nil || differs || owedAfter != 0 || t.closesGap || ctx.Err() != nil {
 		return err
 	}
 	// Every schema change ends a dump, and they may never pause for long enough.
@@ -170,39 +178,37 @@ func lastSchemaChange(ctx context.Context, q database.Querier, u fleet.Timestamp
 
 // describeByDump shows the present, so it serves for any sync point since the last schema change. A schema change must not wait
 // for it, so the dump is checked afterwards.
-func (t *baseTaker) describeByDump(ctx context.Context, earliest fleet.Timestamp, hand history.HandChanges) error {
+func (t *baseTaker) describeByDump(ctx context.Context, earliest fleet.Timestamp, differed bool, owedAfter fleet.Timestamp) error {
 	before, err := lastSchemaChange(ctx, t.conn, earliest)
 	if err != nil {
 		return err
 	}
-	if before != earliest {
+	if before != earliest || differed {
 		if described, err := t.describeFork(ctx, earliest); err != nil || described {
 			return err
 		}
 	}
-	schema, err := initcopy.Describe(ctx, t.server)
+	dump, err := schema.Describe(ctx, t.server)
 	if err != nil {
 		return err
 	}
-	t.covers, t.dumped = hand.Pending, true
+	t.paysDump = owedAfter
 	return readHistory(ctx, t.conn, func(tx pgx.Tx) error {
+		differs, err := mayDiffer(ctx, tx)
+		if err != nil {
+			return err
+		}
 		if after, err := lastSchemaChange(ctx, tx, before); err != nil {
 			return err
-		} else if after != before {
+		} else if after != before || differs != differed {
 			return problem.New(problem.Superseded, "the schema changed while it was dumped").WithHint("It is tried again by itself.")
 		}
-		if err := t.settleOn(ctx, tx, before, schema); err != nil {
+		if err := t.settleOn(ctx, tx, before, dump); err != nil {
 			return err
 		}
-		addDefinitions(schema, t.contents)
-		return t.seal(ctx, tx, schema)
+		archive.AddDefinitions(dump, t.contents)
+		return t.seal(ctx, tx, dump)
 	})
-}
-
-func addDefinitions(schema *wire.CopySchema, contents history.Contents) {
-	for _, id := range slices.Sorted(maps.Keys(contents.Definitions)) {
-		schema.Definitions = append(schema.Definitions, contents.Definitions[id].JSON)
-	}
 }
 
 // mostInheritedBytes bounds the statements that a manifest takes over from the archive, since it is one block in memory. Beyond that a
@@ -309,16 +315,16 @@ func (t *baseTaker) readBooks(ctx context.Context, tx database.Querier, point fl
 }
 
 // seal keeps a dump's secrets from the auditors who read the archive.
-func (t *baseTaker) seal(ctx context.Context, tx database.Querier, schema *wire.CopySchema) error {
-	keys, err := identity.NodeKeys(t.config, t.server)
+func (a *Archiver) seal(ctx context.Context, tx database.Querier, dump *wire.CopySchema) error {
+	keys, err := identity.NodeKeys(a.config, a.server)
 	if err != nil {
 		return err
 	}
-	open, err := initcopy.OpenForms(ctx, tx, schema.Steps)
+	open, err := schema.OpenForms(ctx, tx, dump.Steps)
 	if err != nil {
 		return err
 	}
-	return archive.SealSchema(schema, open, keys)
+	return archive.SealSchema(dump, open, keys)
 }
 
 // storeRows reads the tables in rounds. One that a schema change disturbs is left for the next round, with those that shared its scan.

@@ -6,11 +6,10 @@ import (
 	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/history"
 )
 
 // OwedBase is for a node that has settled at the base of role's reign, and is about to open as its primary. If published sync points
-// need base snapshots of it, after a copy or a change by hand, the result takes those. Otherwise it is nil.
+// need a base snapshot of it, after a copy, the result takes that. Otherwise it is nil.
 // It does not ask the archive, which may hang.
 func (a *Archiver) OwedBase(ctx context.Context, role fleet.Role) (take func(context.Context) error, err error) {
 	if !a.Enabled() {
@@ -22,11 +21,7 @@ func (a *Archiver) OwedBase(ctx context.Context, role fleet.Role) (take func(con
 	}
 	defer database.Close(conn)
 	first, err := a.unbasedCopy(ctx, conn, role)
-	if err != nil {
-		return nil, err
-	}
-	dumps, err := owedDumps(ctx, conn)
-	if err != nil || first.Number == 0 && len(dumps) == 0 {
+	if err != nil || first.Number == 0 {
 		return nil, err
 	}
 	return func(ctx context.Context) error {
@@ -38,17 +33,7 @@ func (a *Archiver) OwedBase(ctx context.Context, role fleet.Role) (take func(con
 			return err
 		}
 		defer a.relist.Store(true)
-		if first.Number != 0 {
-			if err := s.takeBase(ctx, first, false, true); err != nil {
-				return err
-			}
-		}
-		for _, dump := range dumps {
-			if err := s.takeBase(ctx, archive.Point{U: dump.u + 1}, false, false); err != nil {
-				return err
-			}
-		}
-		return nil
+		return s.takeBase(ctx, first, false, true)
 	}, nil
 }
 
@@ -62,28 +47,4 @@ func (a *Archiver) unbasedCopy(ctx context.Context, q database.Querier, role fle
 		return archive.Point{}, err
 	}
 	return first, nil
-}
-
-// owedDumps gives the waiting dumps from which the node's history leads to a later sync point.
-func owedDumps(ctx context.Context, q database.Querier) (owed []handDump, err error) {
-	hand, err := history.ReadHandChanges(ctx, q)
-	if err != nil {
-		return nil, err
-	}
-	waiting, err := waitingDumps(ctx, q, hand)
-	if err != nil || len(waiting) == 0 {
-		return nil, err
-	}
-	last, err := LastStop(ctx, q)
-	if err != nil {
-		return nil, err
-	}
-	for _, dump := range waiting {
-		if intact, err := historyLeadsFrom(ctx, q, dump.u); err != nil {
-			return nil, err
-		} else if intact && dump.u < last.U {
-			owed = append(owed, dump)
-		}
-	}
-	return owed, nil
 }

@@ -50,5 +50,8 @@ func (a *Archiver) RestoreOutline(ctx context.Context, conn *pgx.Conn, term hist
 	for _, c := range outline.SchemaChanges {
 		it.SchemaChanges = append(it.SchemaChanges, c.Delta)
 	}
+	if err := it.StartAtLastDump(); err != nil {
+		return err
+	}
 	return restore.SalvageBy(ctx, a.config, a.server, conn, term, t.archive, it, at, a.log)
 }

@@ -2,33 +2,29 @@ package archiver
 
 import (
 	"context"
-	"errors"
-
-	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 )
 
-// A dump that an earlier release has made may not restore, and that release noted no change by hand. So the update of the extension leaves
-// a row in tidemark.dump_owed. While that is there a base snapshot is due, and only one with a new dump removes it. The update also leaves
-// a row in tidemark.hand_changes, so that the schema of the node's copy is not used again.
+// While tidemark.dump_owed has a row a base snapshot is due, and only one with a new dump of the standby removes that. An update of the
+// extension leaves such a row if the former release's dumps may not restore. So does a change by hand before format 4.
 
-// dumpOwedAfter gives the node's newest batch at the time of the update, or 0 if no dump is owed.
+// dumpOwedAfter gives the node's newest batch at the time when a dump last became owed, or 0 if no dump is owed.
 func dumpOwedAfter(ctx context.Context, q database.Querier) (u fleet.Timestamp, err error) {
-	if updated, err := database.Updated(ctx, q); err != nil || !updated {
-		return 0, err
-	}
-	if err = q.QueryRow(ctx, `SELECT after FROM tidemark.dump_owed`).Scan(&u); errors.Is(err, pgx.ErrNoRows) {
-		return 0, nil
-	}
+	err = q.QueryRow(ctx, `SELECT coalesce(max(after), 0) FROM tidemark.dump_owed`).Scan(&u)
 	return u, err
+}
+
+func oweDump(ctx context.Context, q database.Querier) error {
+	_, err := q.Exec(ctx, `INSERT INTO tidemark.dump_owed SELECT greatest(1, max(u)) FROM tidemark.batches`)
+	return err
 }
 
 // noteDumped is for a base snapshot that has been stored.
 func (t *baseTaker) noteDumped(ctx context.Context) (err error) {
-	if t.owesDump && t.dumped {
-		_, err = t.conn.Exec(ctx, `DELETE FROM tidemark.dump_owed`)
+	if t.paysDump != 0 {
+		_, err = t.conn.Exec(ctx, `DELETE FROM tidemark.dump_owed WHERE after <= $1`, int64(t.paysDump))
 	}
 	return err
 }

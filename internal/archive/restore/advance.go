@@ -27,6 +27,8 @@ type Advance struct {
 	Contents history.Contents
 	// The chain leads from FirstLink to Link through so many Commits.
 	FirstLink fleet.Digest
+	// FirstIDs is the checksum.TableIDs that the earlier marker covers. It is zero before format 4, and where the chain starts again.
+	FirstIDs fleet.Digest
 	checksum.ChainEnd
 
 	at            fleet.Timestamp

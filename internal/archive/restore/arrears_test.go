@@ -150,6 +150,25 @@ func TestSyncPointsWithNoBaseSnapshotOutliveMigrationsAndTheirDisk(t *testing.T)
 	}).run(nil, "archive check")
 }
 
+func TestThePrimaryLogsTheRowsThatItDestroysUntilItsTwinHasABaseSnapshot(t *testing.T) {
+	s := loseDiskBeforeBase(t, func(s *site) []moment {
+		s.write(`INSERT INTO shard_0000.notes (note, body) SELECT n, repeat(md5(n::text), 15) FROM generate_series(1, 3000) n`,
+			`INSERT INTO shard_0000.staging TABLE shard_0000.notes`, `INSERT INTO shard_0000.drafts TABLE shard_0000.notes`)
+		first := s.note("before the rows are destroyed")
+		s.write(`TRUNCATE shard_0000.staging`, `ALTER TABLE shard_0000.notes DROP body`, `ALTER TABLE shard_0000.drafts ALTER body TYPE int USING length(body)`)
+		return []moment{first}
+	})
+	pgtest.Eventually(t, "the primary has heard of the base snapshot", func() bool {
+		return ask[bool](s, s.Leaders("east")[0], `SELECT NOT EXISTS (SELECT FROM tidemark.unbased_twin)`)
+	})
+	s.write(`INSERT INTO shard_0000.staging SELECT n, repeat(md5(n::text), 15) FROM generate_series(1, 3000) n`)
+	before := s.fresh()
+	s.write(`TRUNCATE shard_0000.staging`)
+	if s.fresh(); !ask[bool](s, s.Leaders("west")[0], `SELECT EXISTS (SELECT FROM tidemark.discarded_tables WHERE u > $1)`, int64(before.U)) {
+		t.Error("a large table's rows are still logged")
+	}
+}
+
 func TestATruncateCostsOnlyTheSyncPointsBeforeItThatHaveNoBaseSnapshot(t *testing.T) {
 	loseDiskBeforeBase(t, func(s *site) []moment {
 		s.fresh()

@@ -53,7 +53,7 @@ func (s *site) programSays(words string, command []string) {
 
 func TestTheVerifierDoesNotTakeTheSignersWordForAnInstant(t *testing.T) {
 	// The rows make several of the verifier's pieces.
-	s := startSite(t, rig.Options{Tune: func(c *config.Config) { c.Archive.MergeAfter = time.Second }}, createOdd,
+	s := startSite(t, rig.Options{Tune: func(c *config.Config) { c.Archive.MergeAfter = time.Second }}, createOdd, `CREATE TABLE public.decoy ()`,
 		`INSERT INTO odd.t (n, doc) SELECT i, repeat(md5(i::text), 10) FROM generate_series(1, 20000) i`)
 	pgtest.Must(t, s.load.Abort())
 	s.archived()
@@ -124,6 +124,16 @@ func TestTheVerifierDoesNotTakeTheSignersWordForAnInstant(t *testing.T) {
 	s.auditorsPythonSays("which its books lack", renumberBoth+`sys.exit(instant.main())`)
 	// Nothing else stops that forgery.
 	s.auditorsPythonSays(verified, renumberBoth+`instant.check_ids = lambda *books: None; sys.exit(instant.main())`)
+
+	t.Log("or swaps its id with another table's, which an agent's key could sign")
+	s.auditorsPythonSays("other ids than the marker", `
+		books_at = instant.books_at
+		def swapped(*where):
+		    books = books_at(*where)
+		    a, b = (id for id, d in books.definitions.items() if (d["schema"], d["name"]) in (("odd", "t"), ("public", "decoy")))
+		    return instant.Books(*({{a: b, b: a}.get(id, id): x for id, x in part.items()} for part in books))
+		instant.books_at = swapped
+		sys.exit(instant.main())`)
 
 	t.Log("a key comes twice, far apart")
 	pgtest.Must(t, trial.Exec(t.Context(), s.target().AdminConninfo, `ALTER TABLE odd.t DROP CONSTRAINT t_pkey`, `INSERT INTO odd.t (id) VALUES (2)`))

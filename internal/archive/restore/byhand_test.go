@@ -2,11 +2,13 @@ package restore_test
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -33,133 +35,203 @@ func (s *site) awaitBaseAfter(number uint64) {
 	})
 }
 
-func TestWhatAnOperatorSuppliesToAFailedStatementIsRestored(t *testing.T) {
-	s := startSite(t, rig.Options{}, createNotes)
-	before := s.archived()
-	const function = `CREATE FUNCTION public.reference() RETURNS text RETURN 'x'`
-	s.locally("east", function)
-	s.write(`CREATE TABLE shard_0000.refunds (reference text DEFAULT public.reference())`)
-	s.awaitStatus("schema_change_failed")
-	pgtest.Must(t, trial.Exec(t.Context(), s.Leaders("west")[0].AdminConninfo, `SET tidemark.internal = on`, function))
-	first := s.note("just after the statement")
-	s.write(`ALTER TABLE shard_0000.notes ADD amount int DEFAULT 7`)
-	second := s.note("after the next one")
-	s.awaitBaseAfter(before.Number)
-	s.expect(first, second)
-}
-
 func (s *site) byHand(cluster, sql string) {
 	s.Helper()
 	pgtest.Must(s.T, trial.Exec(s.Context(), s.Leaders(cluster)[0].AdminConninfo, `SET tidemark.internal = on`, sql))
 }
 
-func TestEachOfTwoChangesByHandIsKeptWhileNoBaseSnapshotCanBeStored(t *testing.T) {
-	s := startSite(t, rig.Options{}, createNotes)
-	s.archived()
-	folder := filepath.Join(s.Dir, "archive")
-	pgtest.Must(t, os.Rename(folder, folder+"-away"))
-	var moments []moment
-	for _, name := range []string{"first", "second"} {
-		function := `CREATE FUNCTION public.` + name + `() RETURNS text RETURN 'x'`
-		s.byHand("east", function)
-		s.byHand("west", function)
-		s.write(`ALTER TABLE shard_0000.notes ALTER note SET DEFAULT public.` + name + `()`)
-		moments = append(moments, s.note(name))
-	}
-	s.write(`ALTER TABLE shard_0000.notes ADD amount int`)
-	s.fresh()
-	pgtest.Must(t, os.Rename(folder+"-away", folder))
-	pgtest.Eventually(t, "base snapshots have both changes", func() bool {
-		return ask[bool](s, s.Leaders("west")[0], `SELECT bool_and(archived) FROM tidemark.hand_changes`)
-	})
-	s.expect(moments...)
+// holdDumps keeps the primary from logging its schema, so that restores depend on the statements alone.
+func (s *site) holdDumps() (release func()) {
+	s.Helper()
+	conn, err := pgx.Connect(s.Context(), s.Leaders(s.primary)[0].AdminConninfo)
+	pgtest.Must(s.T, err)
+	// Each attempt waits a moment for this table, and gives up.
+	_, err = conn.Exec(s.Context(), `SET tidemark.internal = on; BEGIN; LOCK shard_0000.obstacle`)
+	pgtest.Must(s.T, err)
+	release = func() { _ = conn.Close(context.Background()) }
+	s.Cleanup(release)
+	return release
 }
 
-// changeByHandUnarchived takes the archive away, and gives a sync point whose schema no new dump can show.
-func (s *site) changeByHandUnarchived() (between moment, bringArchiveBack func()) {
+const createObstacle = `CREATE TABLE shard_0000.obstacle ()`
+
+// awaitDump waits until the primary has logged every dump that is wanted.
+func (s *site) awaitDump(clusters ...string) {
+	s.Helper()
+	for _, cluster := range append(clusters, s.primary) {
+		pgtest.Eventually(s.T, "no dump is wanted on "+cluster, func() bool {
+			return ask[bool](s, s.Leaders(cluster)[0], `SELECT count(*) > 0 AND bool_and(archived) FROM tidemark.hand_changes`)
+		})
+	}
+}
+
+// restoreHas says which of some relations the last restore must have, and which it must not.
+func (s *site) restoreHas(relations map[string]bool) {
+	s.Helper()
+	for name, want := range relations {
+		if has := ask[bool](s, s.target(), `SELECT to_regclass($1) IS NOT NULL`, name); has != want {
+			s.Errorf("whether the restore has %s is %v", name, has)
+		}
+	}
+}
+
+func (s *site) takeArchiveAway() (bringBack func()) {
 	s.Helper()
 	s.archived()
 	folder := filepath.Join(s.Dir, "archive")
 	pgtest.Must(s.T, os.Rename(folder, folder+"-away"))
-	const function = `CREATE FUNCTION public.reference() RETURNS text RETURN 'x'`
-	s.byHand("east", function)
-	s.byHand("west", function)
-	s.write(`ALTER TABLE shard_0000.notes ALTER note SET DEFAULT public.reference()`)
-	between = s.note("between two statements")
-	s.write(`ALTER TABLE shard_0000.notes ADD amount int`)
-	s.fresh()
-	return between, func() { pgtest.Must(s.T, os.Rename(folder+"-away", folder)) }
+	return func() { pgtest.Must(s.T, os.Rename(folder+"-away", folder)) }
 }
 
-func TestTheDumpOfAChangeByHandOutlastsItsAgent(t *testing.T) {
-	s := startSite(t, rig.Options{}, createNotes)
-	between, bringArchiveBack := s.changeByHandUnarchived()
-	west := s.Leaders("west")[0]
-	pgtest.Must(t, s.Kill(t.Context(), "agent:"+west.Name))
-	bringArchiveBack()
-	pgtest.Must(t, s.Start(t.Context(), "agent:"+west.Name))
-	pgtest.Eventually(t, "a base snapshot has the change", func() bool {
-		return ask[bool](s, west, `SELECT bool_and(archived) FROM tidemark.hand_changes`)
-	})
-	s.expect(between)
-	if ask[bool](s, west, `SELECT EXISTS (SELECT FROM tidemark.hand_dumps)`) {
-		t.Error("the dump is kept after its base snapshot")
+const createReference = `CREATE FUNCTION public.reference() RETURNS text RETURN 'x'`
+
+// The primary has got the function while nothing was logged.
+func TestWhatAnOperatorSuppliesToAFailedStatementIsRestored(t *testing.T) {
+	s := startSite(t, rig.Options{}, createNotes, createObstacle)
+	s.archived()
+	allowDumps := s.holdDumps()
+	s.locally("east", createReference)
+	s.write(`CREATE TABLE shard_0000.refunds (reference text DEFAULT public.reference())`)
+	s.awaitStatus("schema_change_failed")
+	s.byHand("west", createReference)
+	s.byHand("west", `CREATE VIEW public.stray AS SELECT`)
+	first := s.note("just after the statement")
+	s.write(`ALTER TABLE shard_0000.notes ADD amount int DEFAULT 7`)
+	second := s.note("after the next one")
+	s.expect(first, second)
+
+	t.Log("the primary's dump makes the standby's statements needless")
+	allowDumps()
+	s.awaitDump("west")
+	s.expect(s.note("after the dump"))
+	s.restoreHas(map[string]bool{"shard_0000.refunds": true, "public.stray": false})
+
+	t.Log("a refill and its rehearsal run them too")
+	s.run(nil, "failover --yes --to west --accept-loss --point", first.Number, "--deadline", trial.Patience)
+	if s.digest(s.Leaders("west")[0], "shard_0000.notes") != first.notes {
+		t.Error("the node is not at the sync point")
 	}
 }
 
-func TestAFailoverStoresTheBaseSnapshotOfAChangeByHand(t *testing.T) {
+func TestManyChangesByHandAreKeptWhileTheArchiveIsAwayAndTheAgentRestarts(t *testing.T) {
 	s := startSite(t, rig.Options{}, createNotes)
-	between, bringArchiveBack := s.changeByHandUnarchived()
+	bringArchiveBack := s.takeArchiveAway()
+	var moments []moment
+	for i := range 18 {
+		name := fmt.Sprintf("public.f%d()", i)
+		s.byHand("east", `CREATE FUNCTION `+name+` RETURNS text RETURN 'x'`)
+		s.byHand("west", `CREATE FUNCTION `+name+` RETURNS text RETURN 'x'`)
+		s.write(`ALTER TABLE shard_0000.notes ALTER note SET DEFAULT ` + name)
+		moments = append(moments, s.note(name))
+	}
+	s.write(`ALTER TABLE shard_0000.notes ADD amount int`)
+	s.fresh()
+	west := "agent:" + s.Leaders("west")[0].Name
+	pgtest.Must(t, s.Kill(t.Context(), west))
+	bringArchiveBack()
+	pgtest.Must(t, s.Start(t.Context(), west))
+	s.expect(moments[0], moments[1], moments[16], moments[17])
+}
+
+func TestAFailoverJustAfterAChangeByHandWaitsForNothingAndLosesNoSyncPoint(t *testing.T) {
+	s := startSite(t, rig.Options{}, createNotes)
+	bringArchiveBack := s.takeArchiveAway()
+	s.byHand("east", createReference)
+	s.byHand("west", createReference)
+	s.byHand("west", `CREATE VIEW public.of_west AS SELECT`)
+	s.byHand("east", `CREATE VIEW public.of_east AS SELECT`)
+	s.write(`ALTER TABLE shard_0000.notes ALTER note SET DEFAULT public.reference()`)
+	between := s.note("between two statements")
+	s.write(`ALTER TABLE shard_0000.notes ADD amount int`)
+	s.fresh()
 	_ = s.load.Abort()
 	pgtest.Must(t, s.Kill(t.Context(), "east"))
-	const failover = "failover --yes --to west --accept-loss"
-	pgtest.Eventually(t, "the node stays closed, and the command says why", func() bool {
-		code, said := s.try(nil, failover, "--deadline 10s")
-		if code == 0 {
-			t.Fatal("the failover has given up sync points unasked")
-		}
-		return strings.Contains(said, "before it has stored a base snapshot")
-	})
+	s.run(nil, "failover --yes --to west --accept-loss")
+	s.primary = "west"
 	bringArchiveBack()
-	pgtest.Eventually(t, "the failover ends", func() bool {
-		code, _ := s.try(nil, failover)
-		return code == 0
-	})
 	s.expect(between)
+	s.restoreHas(map[string]bool{"public.of_east": true, "public.of_west": false})
+
+	t.Log("the later sync points have the new primary's schema")
+	pgtest.Must(t, s.Start(t.Context(), "east"))
+	s.run(nil, "rejoin --yes")
+	s.awaitDump()
+	s.expect(s.note("in the next reign"))
+	s.restoreHas(map[string]bool{"public.of_east": false, "public.of_west": true})
 }
 
 func TestRowsThatRestOnAChangeByHandOnBothSidesAreRestored(t *testing.T) {
-	s := startSite(t, rig.Options{}, createNotes, `CREATE UNIQUE INDEX once ON shard_0000.notes (note)`)
+	s := startSite(t, rig.Options{}, createNotes, createObstacle, `CREATE UNIQUE INDEX once ON shard_0000.notes (note)`)
 	s.note("twice")
-	before := s.archived()
+	s.archived()
+	allowDumps := s.holdDumps()
 	s.byHand("west", `DROP INDEX shard_0000.once`)
-	s.byHand("east", `DROP INDEX shard_0000.once`)
+	s.byHand("east", `DROP INDEX CONCURRENTLY shard_0000.once`)
+	s.locally("east", `CREATE COLLATION pg_catalog.unknown FROM "C"`)
+	s.byHand("east", `COMMENT ON COLLATION pg_catalog.unknown IS 'no restore can run this'`)
 	again := s.note("twice")
-	s.awaitBaseAfter(before.Number)
 	s.expect(again)
+	allowDumps()
 
-	// While the twins differ no base snapshot is taken, and a switchover would end all hope of one.
-	s.byHand("east", `COMMENT ON TABLE shard_0000.notes IS 'one'`)
-	s.byHand("west", `COMMENT ON TABLE shard_0000.notes IS 'another'`)
-	pgtest.Eventually(t, "a switchover is refused", func() bool {
-		code, said := s.try(nil, "switchover --to west --dry-run --deadline 2s")
-		return code == refused && strings.Contains(said, "changed by hand")
-	})
+	t.Log("a switchover need not wait, although the twins differ")
+	s.byHand("east", `CREATE VIEW public.of_east AS SELECT`)
+	before := s.note("before the switchover")
+	s.switchToWest()
+	s.awaitDump()
+	after := s.note("after the switchover")
+	s.expect(before)
+	s.restoreHas(map[string]bool{"public.of_east": true})
+	s.expect(after)
+	s.restoreHas(map[string]bool{"public.of_east": false})
 }
 
-// A base snapshot falls between the two halves of the change.
-func TestARestoreHasWhatTheStandbyGotByHandBeforeThePrimary(t *testing.T) {
-	s := startSite(t, rig.Options{}, createNotes)
-	before := s.archived()
+func TestARestoreHasThePrimarysSchemaWhateverTheStandbyHas(t *testing.T) {
+	s := startSite(t, rig.Options{Tune: func(c *config.Config) { c.Archive.BaseEvery = 3 * time.Second }},
+		createNotes, `CREATE INDEX by_note ON shard_0000.notes (note)`, `CREATE TYPE public.mood AS ENUM ('calm')`,
+		`CREATE TABLE public.parted (id int GENERATED ALWAYS AS IDENTITY, mood public.mood) PARTITION BY LIST (id)`,
+		`CREATE TABLE public.part PARTITION OF public.parted DEFAULT`, `CREATE UNLOGGED TABLE public.scratch (id serial)`)
+	s.archived()
 	const index = `CREATE UNIQUE INDEX once ON shard_0000.notes (note)`
 	s.byHand("west", index)
-	s.write(`ALTER TABLE shard_0000.notes ADD amount int`)
-	s.note("after a migration")
-	s.awaitBaseAfter(before.Number)
+	s.byHand("west", `DROP INDEX shard_0000.by_note`)
+	s.byHand("west", `CREATE TABLE public.stray ()`)
+	s.write(`ALTER TABLE shard_0000.notes ADD amount int DEFAULT 7`, `ALTER TYPE public.mood RENAME TO temper`, `ALTER TABLE public.parted RENAME TO split`,
+		`SET tidemark.small_table_size = 0`, `TRUNCATE shard_0000.notes`)
+	s.awaitBaseAfter(s.note("after a migration").Number)
+	s.expect(s.note("after a base snapshot"))
+	s.restoreHas(map[string]bool{"shard_0000.by_note": true, "shard_0000.once": false, "public.stray": false})
+
+	t.Log("the primary's half of a change comes after that base snapshot")
 	s.byHand("east", index)
 	s.expect(s.note("after both have the index"))
-	if !ask[bool](s, s.target(), `SELECT to_regclass('shard_0000.once') IS NOT NULL`) {
-		t.Fatal("the restore lacks an index that both sides had")
+	s.restoreHas(map[string]bool{"shard_0000.once": true})
+
+	t.Log("only a dump of the primary can have what it got while nothing was logged")
+	s.locally("east", `CREATE VIEW public.unlogged AS SELECT`)
+	s.byHand("west", `COMMENT ON TABLE public.stray IS 'this asks for one'`)
+	s.awaitDump("west")
+	s.awaitBaseAfter(s.fresh().Number)
+	s.expect(s.note("after a dump and a base snapshot"))
+	s.restoreHas(map[string]bool{"public.unlogged": true, "shard_0000.by_note": true, "public.stray": false})
+}
+
+func TestAnObjectThatOnlyThePrimaryCanHaveIsNamedAndCostsNoRows(t *testing.T) {
+	s := startSite(t, rig.Options{}, createNotes, `CREATE TABLE public.doomed ()`)
+	s.archived()
+	s.locally("east", `CREATE COLLATION pg_catalog.unknown FROM "C"`)
+	s.byHand("east", `CREATE VIEW public.of_east AS SELECT 'a' COLLATE pg_catalog.unknown AS a; GRANT SELECT ON public.of_east TO PUBLIC`)
+	s.awaitDump()
+	after := s.note("after the dump")
+	s.fails(refused, "view public.of_east", "restore --point", after.Number, s.into())
+	if s.restore(after.Marker, "--accept-schema-differences"); s.digest(s.target(), "shard_0000.notes") != after.notes {
+		t.Error("the restore has other notes than the primary had")
+	}
+
+	t.Log("a refill and its rehearsal do without it too")
+	point := s.pointThatNeedsARefill()
+	s.run(nil, "failover --yes --to west --accept-loss --accept-schema-differences --point", point.Number, "--deadline", trial.Patience)
+	if s.digest(s.Leaders("west")[0], "shard_0000.notes") != after.notes {
+		t.Error("the node is not at the sync point")
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/archive"
-	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
@@ -41,7 +40,7 @@ func Drill(ctx context.Context, o Options) (r Result, published bool, err error)
 	}
 	// No history leads to the record of a fork.
 	if o.Point = cmp.Or(head.BackTo, head.Number); o.Point == 0 {
-		if o.Point, err = newestArchived(ctx, o.Archive, o.Members); err != nil {
+		if o.Point, err = newestArchived(ctx, o.Archive); err != nil {
 			return r, false, err
 		}
 	}
@@ -61,18 +60,16 @@ func insist(ctx context.Context, patience time.Duration, mayPass func(error) boo
 }
 
 // newestArchived gives the newest sync point that the archive has for every node that it covers.
-func newestArchived(ctx context.Context, a *archive.Archive, members []config.Server) (uint64, error) {
-	var nodes []fleet.NodeName
-	for _, server := range members {
-		nodes = append(nodes, server.Node)
-	}
+func newestArchived(ctx context.Context, a *archive.Archive) (uint64, error) {
 	// One node's newest base snapshot may lie beyond the end of another.
 	for _, list := range []func(context.Context) (*archive.View, error){a.Recent, a.View} {
 		view, err := list(ctx)
 		if err != nil {
 			return 0, err
 		}
-		if runs := view.Whole(ctx, view.Restorable(nodes)); len(runs) > 0 {
+		if runs, err := view.Restorable(ctx, nil); err != nil {
+			return 0, err
+		} else if len(runs) > 0 {
 			return runs[len(runs)-1].To.Number, nil
 		}
 	}

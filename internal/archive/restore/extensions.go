@@ -8,7 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/change"
-	"github.com/tidemark-db/tidemark/internal/initcopy"
+	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -29,7 +29,7 @@ func (n *node) extensionTables(ctx context.Context) (map[change.TableID]bool, er
 	}
 	tables := map[change.TableID]bool{}
 	var id change.TableID
-	rows, _ := n.conn.Query(ctx, initcopy.ExtensionTables)
+	rows, _ := n.conn.Query(ctx, schema.ExtensionTables)
 	_, err := pgx.ForEachRow(rows, []any{&id}, func() error {
 		if n.wanted[id] && n.Contents.Tables[id].Rows > 0 {
 			tables[id] = true

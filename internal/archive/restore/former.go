@@ -10,10 +10,13 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// Version 1.0 let an application's view or function name any of Tidemark's own tables and functions, and later versions lack some of those.
-// An archive of format 1 must still restore. So each such object that it names gets an empty stand-in while the schema is built.
+// An application's view or function may name any of Tidemark's own tables and functions, and later versions lack some of those.
+// An archive from before must still restore. So each such object that it names gets an empty stand-in while the schema is built.
 
-// formerTables and formerFunctions are those of version 1.0 that are gone, as they were declared.
+// tablesOf3 are those of version 3.0 that are gone, as they were declared.
+var tablesOf3 = []string{"hand_dumps (u bigint, covers xid8[], sealed bytea)"}
+
+// formerTables and formerFunctions are the same for version 1.0.
 var (
 	formerTables = []string{
 		"announcements (gid text, speakers text[], expires bigint)",
@@ -48,14 +51,11 @@ var (
 type standIn struct{ create, drop string }
 
 func (n *node) standIns() (all []standIn) {
+	all = n.tableStandIns(tablesOf3)
 	if n.KeepsSecrets() { // as everything does that version 2.0 or a later one has written
-		return nil
+		return all
 	}
-	for _, table := range formerTables {
-		if name := strings.Fields(table)[0]; n.mayName(name) {
-			all = append(all, standIn{"CREATE TABLE tidemark." + table, "DROP TABLE tidemark." + name})
-		}
-	}
+	all = append(all, n.tableStandIns(formerTables)...)
 	for _, function := range formerFunctions {
 		if name := strings.Fields(function)[0]; n.mayName(name) {
 			const body = ` LANGUAGE plpgsql AS $f$BEGIN RAISE 'this function was part of Tidemark 1.0, and is gone'; END$f$`
@@ -74,6 +74,16 @@ func (n *node) standIns() (all []standIn) {
 				ALTER TABLE tidemark.decisions RENAME TO former_decisions;
 			END;
 			ALTER TABLE tidemark.present_decisions RENAME TO decisions`})
+	}
+	return all
+}
+
+// tableStandIns is harmless on a server that still has such a table, since one of the extension's can be neither created nor dropped.
+func (n *node) tableStandIns(tables []string) (all []standIn) {
+	for _, table := range tables {
+		if name := strings.Fields(table)[0]; n.mayName(name) {
+			all = append(all, standIn{"CREATE TABLE tidemark." + table, "DROP TABLE tidemark." + name})
+		}
 	}
 	return all
 }

@@ -69,7 +69,7 @@ func (in *Instant) link() error {
 	if slices.ContainsFunc(in.Nodes, strays) {
 		start = archive.Continued
 	}
-	var starts []checksum.Part
+	var starts []checksum.NodeChain
 	committed := false // since the chains started
 	for _, n := range in.Nodes {
 		if start == archive.Continued {
@@ -80,10 +80,14 @@ func (in *Instant) link() error {
 				WithDetail("A commit has been changed, moved, added or left out. They are in %s.", n.Interval.Key())
 		}
 		n.ChainEnd = n.ends[start]
-		starts = append(starts, checksum.Part{Name: string(n.Interval.Node), Digest: n.FirstLink})
+		starts = append(starts, checksum.NodeChain{Node: n.Interval.Node, Link: n.FirstLink, IDs: checksum.TableIDs(n.From.Contents.Definitions)})
 		committed = committed || n.Link != fleet.Digest{}
 	}
-	if start == archive.Continued && checksum.RollUp(checksum.Chain, starts) != in.Before.Commits {
+	fit, coversIDs := checksum.FitChains(starts, in.Before.Commits)
+	for i := 0; coversIDs && i < len(starts); i++ {
+		in.Nodes[i].FirstIDs = starts[i].IDs
+	}
+	if start == archive.Continued && !fit {
 		if i := slices.IndexFunc(in.Nodes, func(n *Advance) bool { return n.Interval.FirstInDoubt }); i >= 0 {
 			return archive.Inexact(in.Before, in.After, archive.Unvouched, in.Nodes[i].Interval.Node)
 		}

@@ -36,7 +36,7 @@ func lineagesOf(it *archive.Itinerary) (map[change.TableID]*lineage, error) {
 	for _, d := range it.Manifest.Contents.Definitions {
 		see(d)
 	}
-	for _, text := range it.SchemaChanges[len(it.Manifest.SchemaChanges):] { // the manifest's come before its rows
+	for _, text := range it.ChangesSinceBase() {
 		s, err := change.ParseSchemaChange(text)
 		if err != nil {
 			return nil, err

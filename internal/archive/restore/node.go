@@ -19,7 +19,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
-	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/internal/sealing"
 )
 
@@ -99,14 +99,18 @@ type node struct {
 	wanted  map[change.TableID]bool
 	result  Result
 	keys    sealing.Ring
+	// remedies have come with the schema changes so far, and have not been run. See replay.
+	remedies [][]byte
 	// leavesSecretsOut is set if a key is lacking. Otherwise the itinerary has its secrets.
 	leavesSecretsOut bool
 	forAgent         bool // the server is one of the deployment's
+	// acceptsDifferences lets a restore go on though an object is not built as it was dumped.
+	acceptsDifferences bool
 	// drill is nil for an ordinary restore. replacesDrill says that the target holds an earlier one.
 	drill         *drill
 	replacesDrill bool
 	// rehearsal is set if conn is inside its transaction, and is the only worker.
-	rehearsal *initcopy.Rehearsal
+	rehearsal *schema.Rehearsal
 
 	mu       sync.Mutex
 	progress Progress
@@ -206,12 +210,29 @@ func (n *node) moveTo(ctx context.Context, statements *pgx.Batch, stage string) 
 }
 
 func (n *node) seedEnv() initcopy.Env {
-	return initcopy.Env{
+	env := initcopy.Env{
 		Server: n.server, Conn: n.conn, Term: n.term, Log: slog.New(slog.DiscardHandler),
 		Progress: func(copied initcopy.Progress) {
 			n.report(func(p *Progress) { p.Done, p.Total = copied.Done, copied.Total })
 		},
 	}
+	// A node of the deployment must get its rows back whatever its schema lacks, and records the differences.
+	if n.forAgent {
+		env.Log = n.log
+	} else {
+		env.Judge = n.judgeSchema
+	}
+	// An operator may have made an object by hand on the primary just because no other server can have it. That must not cost the rows.
+	if n.Manifest.GetSchema().GetLogged() {
+		env.LeaveOut = func(kind, name string, cause error) bool {
+			if n.forAgent && (kind == "INDEX" || kind == "CONSTRAINT") {
+				return false // a node that is to take writes cannot do without its keys
+			}
+			n.log.Warn("left out an object of the primary that this server cannot have", "node", n.Base.Node, "object", kind+" "+name, "error", cause)
+			return true
+		}
+	}
+	return env
 }
 
 // createSchema leaves the indexes until the rows are in. A schema change may name them, however, and so may the statements
@@ -236,6 +257,7 @@ func (n *node) createSchema(ctx context.Context) error {
 	if _, err := conn.Exec(ctx, `SET session_replication_role = replica`); err != nil {
 		return err
 	}
+	n.recallRemedies(n.schemaChanges)
 	for i := n.schemaChanges; i < len(n.SchemaChanges); i++ {
 		if err := n.replay(ctx, conn, i); err != nil {
 			return err
@@ -250,26 +272,7 @@ func (n *node) createSchema(ctx context.Context) error {
 
 // needsWholeSchema reports whether the indexes must be created before the rows. See createSchema.
 func (n *node) needsWholeSchema() bool {
-	return len(n.SchemaChanges) > 0 || n.shard != "" || initcopy.RowsMayConflict(n.Manifest.Schema) || n.mayLackSetting()
-}
-
-// replay runs one of the itinerary's schema changes, and notes that it has.
-func (n *node) replay(ctx context.Context, q database.Querier, i int) error {
-	statements := &pgx.Batch{}
-	statements.Queue(`SELECT tidemark.restore_schema_change($1, $2)`, int64(n.term), n.SchemaChanges[i])
-	statements.Queue(`UPDATE tidemark.restore SET schema_changes = $1`, i+1)
-	if err := q.SendBatch(ctx, statements).Close(); err != nil {
-		s, _ := change.ParseSchemaChange(n.SchemaChanges[i])
-		// A role that the target has already is taken over by the statement that creates it, but no role can be renamed to it.
-		const duplicateObject = "42710"
-		if e := database.ServerError(err); e.Code == duplicateObject && e.Routine == "RenameRole" {
-			return problem.New(problem.Refused, "cannot replay %q on server %q: %w", s.SQL, n.server.Name, err).
-				WithDetail("Roles outlive the database of an earlier restore.").
-				WithHint(`Drop that role there, after "SET tidemark.internal = on". Then run the command again, and it goes on.`)
-		}
-		return fmt.Errorf("could not replay %q: %w", s.SQL, err)
-	}
-	return nil
+	return len(n.SchemaChanges) > 0 || n.shard != "" || schema.RowsMayConflict(n.Manifest.Schema) || n.mayLackSetting()
 }
 
 // chooseTables wants all, or else those of the shard and of the schemas that are no shards, which it may refer to.

@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/schema"
 )
 
 // Refill restores the origin of a reign into a node of the new primary that lacks it, and opens the node's books there.
@@ -61,7 +62,7 @@ func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn 
 		statements.Queue(`DELETE FROM tidemark.refilled`)
 		statements.Queue(`INSERT INTO tidemark.refilled (u, resume) VALUES ($1, $2)`, int64(role.Origin().U), int64(resume))
 		n.queueEndOfSecrets(statements)
-		initcopy.QueuePruneMadeTables(statements)
+		schema.QueuePruneMadeTables(statements)
 		if err := tx.SendBatch(ctx, statements).Close(); err != nil {
 			return err
 		}
@@ -118,7 +119,7 @@ func salvage(ctx context.Context, cfg *config.Config, server config.Server, conn
 		}
 		statements := &pgx.Batch{}
 		n.queueEndOfSecrets(statements)
-		initcopy.QueuePruneMadeTables(statements)
+		schema.QueuePruneMadeTables(statements)
 		initcopy.QueueSalvaging(statements, at.U, n.hasSecrets())
 		statements.Queue(`DELETE FROM tidemark.restore`)
 		statements.Queue(`DELETE FROM tidemark.restore_loads`)
@@ -136,7 +137,7 @@ func (n *node) replaceTables(ctx context.Context, cfg *config.Config) (sums chec
 		return nil, err
 	}
 	if n.stage == StageDone || !n.continues(n.record, "") {
-		if err := initcopy.MayRefill(ctx, n.conn, n.server); err != nil {
+		if err := schema.MayRefill(ctx, n.conn, n.server); err != nil {
 			return nil, err
 		}
 		if err := prove(ctx, n.archive, n.Itinerary, n.scratch); err != nil {
@@ -150,7 +151,7 @@ func (n *node) replaceTables(ctx context.Context, cfg *config.Config) (sums chec
 			return nil, err
 		}
 		// The rehearsal takes as long as a restore, and an operator may have made a table meanwhile.
-		if err := initcopy.MayRefill(ctx, n.conn, n.server); err != nil {
+		if err := schema.MayRefill(ctx, n.conn, n.server); err != nil {
 			return nil, err
 		}
 		statements := n.term.Statements()

@@ -13,8 +13,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/history"
-	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/schema"
 )
 
 // outOfMemory is also what PostgreSQL says when its table of locks is full.
@@ -55,7 +55,7 @@ func (n *node) runRehearsal(ctx context.Context, cfg *config.Config) error {
 	if err != nil {
 		return err
 	}
-	r, err := initcopy.BeginRehearsal(ctx, n.seedEnv(), it.Manifest.Schema)
+	r, err := n.seedEnv().Loader().BeginRehearsal(ctx, it.Manifest.Schema)
 	if err != nil {
 		return err
 	}
@@ -79,6 +79,7 @@ func (n *node) rehearseStatements(ctx context.Context) error {
 			return err
 		}
 	}
+	n.recallRemedies(0)
 	for i := range n.SchemaChanges {
 		if err := n.replay(ctx, n.conn, i); err != nil {
 			return err
@@ -145,7 +146,7 @@ func (n *node) rehearseRefill(ctx context.Context, cfg *config.Config) error {
 	}
 	n.log.Info("rehearsing the refill", "point", n.Point)
 	err := n.understudy(cfg).runRehearsal(ctx, cfg)
-	if err == nil || problem.Has(err, initcopy.LocalData) {
+	if err == nil || problem.Has(err, schema.LocalData) {
 		return err
 	}
 	var detail string

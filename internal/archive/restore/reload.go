@@ -17,8 +17,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
-	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
@@ -116,7 +116,7 @@ func (r *Reload) tidy(ctx context.Context) error {
 	statements.Queue(`SELECT tidemark.finish_interrupted_changes()`) // or an index whose build failed would be built
 	statements.Queue(`DELETE FROM tidemark.restore_loads`)
 	statements.Queue(`DELETE FROM tidemark.copy_steps`)
-	initcopy.QueuePruneMadeTables(statements)
+	schema.QueuePruneMadeTables(statements)
 	return r.node.conn.SendBatch(ctx, statements).Close()
 }
 
@@ -125,7 +125,7 @@ func (r *Reload) remakeSchemas(ctx context.Context) error {
 		return nil
 	}
 	n := r.node
-	if err := initcopy.Reinstall(ctx, n.seedEnv(), n.workers, n.Manifest.Schema, r.Schemas); err != nil {
+	if err := n.seedEnv().Loader(n.workers...).Reinstall(ctx, n.Manifest.Schema, r.Schemas); err != nil {
 		return err
 	}
 	changed, renamed := []string{}, []string{}

@@ -39,6 +39,8 @@ type Options struct {
 	Memory int64 // for the sieves of all nodes
 	// Keys gives what the caller has of a node's keys. If it is nil, or lacks one, the node's secrets are left out.
 	Keys func(node fleet.NodeName, needed []string) sealing.Ring
+	// AcceptDifferences lists the objects that are not built as they were dumped in the result, where they would fail the restore.
+	AcceptDifferences bool
 
 	// Chosen, if set, is told the sync point, the time and the nodes before any is claimed. Progress is called from many goroutines.
 	Chosen   func(fleet.Marker, fleet.Timestamp, []fleet.NodeName)
@@ -74,6 +76,9 @@ type Result struct {
 	WithoutSecrets []fleet.NodeName `json:"without_secrets,omitempty"`
 	// Fenced names the nodes whose targets still refuse writes, since they may belong to the deployment.
 	Fenced []fleet.NodeName `json:"fenced,omitempty"`
+	// SchemaDifferences are the objects that this run has accepted. SchemaNotCompared is a sentence on what it could not compare.
+	SchemaDifferences []string `json:"schema_differences,omitempty"`
+	SchemaNotCompared string   `json:"schema_not_compared,omitempty"`
 }
 
 // Run restores a sync point or an instant, or goes on with a restore of it.
@@ -116,6 +121,8 @@ func Run(ctx context.Context, o Options) (Result, error) {
 		r.ArchiveBytes, r.ResumedLoads = r.ArchiveBytes+n.result.ArchiveBytes, r.ResumedLoads+n.result.ResumedLoads
 		r.NodesDoneBefore += n.result.NodesDoneBefore
 		r.Fenced = append(r.Fenced, n.result.Fenced...)
+		r.SchemaDifferences = append(r.SchemaDifferences, n.result.SchemaDifferences...)
+		r.SchemaNotCompared = cmp.Or(r.SchemaNotCompared, n.result.SchemaNotCompared)
 		if !n.hasSecrets() {
 			r.WithoutSecrets = append(r.WithoutSecrets, n.Base.Node)
 		}
@@ -123,6 +130,7 @@ func Run(ctx context.Context, o Options) (Result, error) {
 	r.describe(instant)
 	slices.Sort(r.WithoutSecrets)
 	slices.Sort(r.Fenced)
+	slices.Sort(r.SchemaDifferences)
 	r.ElapsedMS = time.Since(started).Milliseconds()
 	return r, nil
 }
@@ -167,7 +175,7 @@ func (o Options) assign(itineraries []*archive.Itinerary, instant *Instant) (map
 				WithHint("Give the target a node for each of the %d that sync point %d needs.", len(itineraries), point)
 		}
 		nodes[name] = &node{Itinerary: it, advance: instant.of(it.Base.Node), archive: o.Archive, log: o.Log, jobs: o.Jobs, ahead: loadsAhead * o.Jobs, watcher: o.Progress}
-		nodes[name].drill = o.drill
+		nodes[name].drill, nodes[name].acceptsDifferences = o.drill, o.AcceptDifferences
 		var keys sealing.Ring
 		if o.Keys != nil {
 			keys = o.Keys(it.Base.Node, it.KeysNeeded())

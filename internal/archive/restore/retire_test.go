@@ -338,3 +338,15 @@ func TestTheListLeavesOutWhatARetiredNodeDidNotArchive(t *testing.T) {
 		}
 	}
 }
+
+func TestADrillWithoutEtcdGoesBeyondARetiredNodeThatIsStillConfigured(t *testing.T) {
+	r := startRetiring(t, rig.Options{})
+	r.run(nil, "retire --node n2 --yes")
+	later := r.note("after the retirement")
+	r.awaitRestorable(later)
+	pgtest.Must(t, r.Kill(t.Context(), "etcd:all"))
+	var drilled struct{ Point uint64 }
+	if r.run(&drilled, "drill", r.into(), "--wait 1s"); drilled.Point < later.Number {
+		t.Errorf("the archive has sync point %d, and the drill passes on %d", later.Number, drilled.Point)
+	}
+}

@@ -13,8 +13,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/database"
-	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/schema"
 )
 
 // loadBytes of images make a transaction. A restore cannot be resumed across a change of it, so it is part of the plan.
@@ -121,7 +121,7 @@ func (n *node) loadTables(ctx context.Context, scanner *scanner, counts map[chan
 
 // indexChores gives the indexes that have yet to be created, and those that are switched off.
 func (n *node) indexChores(ctx context.Context) (chores []chore, err error) {
-	indexes, err := initcopy.EarlyIndexes(ctx, n.seedEnv())
+	indexes, err := n.seedEnv().Loader().EarlyIndexes(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -169,12 +169,12 @@ func (n *node) reindex(ctx context.Context, conn *pgx.Conn, i index) error {
 		return conn.SendBatch(ctx, statements).Close()
 	}
 	err := build(true)
-	if i.CallsFunctions && initcopy.IsConflict(err) {
+	if i.CallsFunctions && schema.IsConflict(err) {
 		n.log.Warn("rows conflict in an index, and are all restored; REINDEX will fail until they are mended",
 			"node", n.Base.Node, "index", i.Name, "first", database.ServerError(err).Detail)
 		err = build(false)
 	}
-	if i.CallsFunctions && initcopy.MayComeFromCode(err) && n.mayLackSetting() {
+	if i.CallsFunctions && schema.MayComeFromCode(err) && n.mayLackSetting() {
 		n.log.Warn("an index is left invalid, since its function may need a custom setting that was left out; set that, and run REINDEX",
 			"node", n.Base.Node, "index", i.Name, "error", err)
 		return nil
@@ -293,7 +293,7 @@ func (n *node) connectWorkers(ctx context.Context) error {
 	var group errgroup.Group
 	for i := range n.workers {
 		group.Go(func() (err error) {
-			n.workers[i], err = initcopy.ConnectWorker(ctx, n.server, "restore")
+			n.workers[i], err = schema.ConnectWorker(ctx, n.server, "restore")
 			return err
 		})
 	}

@@ -7,8 +7,8 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/database"
-	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/schema"
 )
 
 // selectKeptSchemas gives the schemas that the restore of the shard $1 must keep, as the text of an array.
@@ -96,14 +96,14 @@ func (n *node) dropOtherShards(ctx context.Context, conn *pgx.Conn) error {
 	rows, _ := conn.Query(ctx, `SELECT n.oid, name FROM tidemark.shards JOIN pg_namespace n ON nspname = name WHERE name <> $1 ORDER BY name`, n.shard)
 	others, err := pgx.CollectRows(rows, pgx.RowToStructByPos[shard])
 	for i := 0; err == nil && i < len(others); i++ {
-		err = initcopy.Drop(ctx, n.seedEnv(), conn, fmt.Sprintf(dropShard, others[i].OID, kept))
+		err = n.seedEnv().Loader().Drop(ctx, conn, fmt.Sprintf(dropShard, others[i].OID, kept))
 		if failure := database.ServerError(err); failure.Code == needsOtherShard {
 			return problem.New(problem.Refused, "cannot restore shard %q alone: it needs a table of shard %q", n.shard, others[i].Name).
 				WithDetail("The column %s cannot exist without that table, which is its parent or its type.", failure.Message).
 				WithHint("Restore the sync point without --shard, into another empty database.")
 		}
 	}
-	if p := problem.From(err); p != nil && (p.Code == problem.Refused || p.Code == initcopy.LocalData) {
+	if p := problem.From(err); p != nil && (p.Code == problem.Refused || p.Code == schema.LocalData) {
 		p.WithHint("With tidemark.internal on, save and drop what is named. Then run the restore again.")
 	}
 	return err

@@ -13,9 +13,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
-	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/release"
+	"github.com/tidemark-db/tidemark/internal/schema"
 )
 
 // enrolledAs stands for the deployment of a target. No real one can have this name, so no agent accepts the server.
@@ -113,10 +113,10 @@ func (n *node) inspect(ctx context.Context, shard string) error {
 func (n *node) requireNoHarm(ctx context.Context, refusal *problem.Error) (err error) {
 	var why string
 	if !n.replacesDrill {
-		why, err = initcopy.InstallWouldDrop(ctx, n.conn, n.Manifest.ExcludedSchemas)
+		why, err = schema.InstallWouldDrop(ctx, n.conn, n.Manifest.ExcludedSchemas)
 	}
 	if err == nil && why == "" {
-		why, err = initcopy.RestoreWouldAlterRole(ctx, n.conn, n.Manifest.Schema, n.SchemaChanges, n.replacesDrill)
+		why, err = schema.RestoreWouldAlterRole(ctx, n.conn, n.Manifest.Schema, n.SchemaChanges, n.replacesDrill)
 	}
 	if err != nil || why == "" {
 		return err

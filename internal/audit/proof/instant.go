@@ -28,6 +28,14 @@ type Passage struct {
 type End struct {
 	Digest fleet.Digest `json:"digest"`
 	Link   fleet.Digest `json:"link"`
+	// IDs says which table has which id in the commits. It is absent if the marker does not cover that.
+	IDs fleet.Digest `json:"ids,omitzero"`
+}
+
+func (e End) chainPart() fleet.Digest { return checksum.ChainPart(e.Link, e.IDs) }
+
+func (in *Instant) coversIDs() bool {
+	return slices.ContainsFunc(in.Nodes, func(p Passage) bool { return p.Before.IDs != fleet.Digest{} || p.After.IDs != fleet.Digest{} })
 }
 
 // SetInstant makes the statement of a sync point that of a proved instant after it.
@@ -40,7 +48,7 @@ func (s *Statement) SetInstant(in *restore.Instant) {
 		s.Nodes = append(s.Nodes, NewNode(n.Interval.Node, n.Contents))
 		s.Instant.Nodes = append(s.Instant.Nodes, Passage{
 			Name: string(n.Interval.Node), Commits: n.Commits, Link: n.Link,
-			Before: End{n.From.Contents.Digest(), n.FirstLink}, After: End{n.Interval.Contents.Digest(), n.Interval.LastLink},
+			Before: End{n.From.Contents.Digest(), n.FirstLink, n.FirstIDs}, After: End{n.Interval.Contents.Digest(), n.Interval.LastLink, n.Interval.LastIDs},
 		})
 	}
 }
@@ -82,11 +90,11 @@ func (s Statement) checkInstant() error {
 	}
 	goesOn := slices.ContainsFunc(in.Nodes, func(p Passage) bool { return p.Before.Link != fleet.Digest{} })
 	if rollUp(checksum.Fleet, func(p Passage) fleet.Digest { return p.Before.Digest }) != s.Marker.Checksum ||
-		goesOn && rollUp(checksum.Chain, func(p Passage) fleet.Digest { return p.Before.Link }) != s.Marker.Commits {
+		goesOn && rollUp(checksum.Chain, func(p Passage) fleet.Digest { return p.Before.chainPart() }) != s.Marker.Commits {
 		return invalid("Its commits do not start from sync point %d.", s.Marker.Number)
 	}
 	if rollUp(checksum.Fleet, func(p Passage) fleet.Digest { return p.After.Digest }) != s.Chain[0].Checksum ||
-		rollUp(checksum.Chain, func(p Passage) fleet.Digest { return p.After.Link }) != s.Chain[0].Commits {
+		rollUp(checksum.Chain, func(p Passage) fleet.Digest { return p.After.chainPart() }) != s.Chain[0].Commits {
 		return invalid("Its commits do not end at sync point %d.", s.Chain[0].Number)
 	}
 	return nil

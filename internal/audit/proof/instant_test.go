@@ -11,7 +11,7 @@ import (
 func testInstant() Statement {
 	s := testStatement()
 	node := s.Nodes[0]
-	p := Passage{Name: node.Name, Before: End{fleet.Digest{1}, fleet.Digest{2}}, Commits: 1, Link: fleet.Digest{3}, After: End{fleet.Digest{4}, fleet.Digest{5}}}
+	p := Passage{Name: node.Name, Before: End{Digest: fleet.Digest{1}, Link: fleet.Digest{2}}, Commits: 1, Link: fleet.Digest{3}, After: End{Digest: fleet.Digest{4}, Link: fleet.Digest{5}}}
 	after := func(previous fleet.Marker, u fleet.Timestamp, end End) fleet.Marker {
 		return fleet.Role{Epoch: 1}.MarkerAfter(previous, u, 1, checksum.RollUp(checksum.Fleet, []checksum.Part{{Name: p.Name, Digest: end.Digest}}),
 			checksum.RollUp(checksum.Chain, []checksum.Part{{Name: p.Name, Digest: end.Link}}), u.Time())
@@ -36,6 +36,7 @@ func TestAnInstantMustFitTheSyncPointsOnBothSides(t *testing.T) {
 		"other rows before":      func(_ *Statement, p *Passage) { p.Before.Digest[1]++ },
 		"other commits before":   func(_ *Statement, p *Passage) { p.Before.Link[1]++ },
 		"other rows after":       func(_ *Statement, p *Passage) { p.After.Digest[1]++ },
+		"ids that no marker has": func(_ *Statement, p *Passage) { p.After.IDs[1]++ },
 		"other commits after":    func(_ *Statement, p *Passage) { p.After.Link[1]++ },
 		"changes with no commit": func(_ *Statement, p *Passage) { p.Commits, p.Link = 0, p.Before.Link },
 	} {

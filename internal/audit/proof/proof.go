@@ -69,10 +69,13 @@ func (s Statement) heading(t Table) checksum.Heading {
 }
 
 // format is the first thing in every statement, so a signature cannot be taken for one on anything else. Its number is the
-// highest version among the tables' entries, or 3 for an instant, so a checker that does not know that version refuses the statement.
+// highest version among the tables' entries, or 3 for an instant, or 4 if that has the tables' ids. So a checker that does not know
+// that version refuses the statement.
 func (s Statement) format() string {
 	version := 1
-	if s.Instant != nil {
+	if s.Instant != nil && s.Instant.coversIDs() {
+		version = 4
+	} else if s.Instant != nil {
 		version = 3
 	}
 	for _, node := range s.Nodes {

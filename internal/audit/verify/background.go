@@ -191,6 +191,8 @@ func (s *Service) forgive(ctx context.Context, a *audit, tables []int64) error {
 }
 
 func (s *Service) load(ctx context.Context, conn *pgx.Conn, reign fleet.Epoch) error {
+	s.loading.Lock()
+	defer s.loading.Unlock()
 	var scans Scans
 	var at *time.Time
 	err := conn.QueryRow(ctx, `SELECT good_point, good_at, mismatches, finished FROM tidemark.scans WHERE reign = $1`, int64(reign)).

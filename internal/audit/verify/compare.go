@@ -282,6 +282,11 @@ func (a *audit) locate(ctx context.Context, id change.TableID) (d difference, er
 			d.Unreadable = true
 			return d, nil
 		}
+		if fleet.DigestFrom(c.primary.Digests[0]) == (fleet.Digest{}) {
+			d.Mismatch = inTable(c.contents.Definitions[id], c.place(0, id), "The primary's rows cannot all be read, because a page is damaged. Its log names the page.")
+			d.Unreadable = true
+			return d, nil
+		}
 		lacking := sketch(c.primary.Sketch)
 		lacking.subtract(c.standby.sketch)
 		if counts, complete = lacking.list(); complete {

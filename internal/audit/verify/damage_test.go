@@ -100,7 +100,7 @@ func TestPublicationResumesOnceTheRowThatStoppedItIsMended(t *testing.T) {
 }
 
 func TestRotOnThePrimaryIsBlamedOnItAndFollowedOnlyIfAllowed(t *testing.T) {
-	s := startSite(t, rig.Options{})
+	s := startSite(t, rig.Options{NoPageChecksums: true})
 	before := s.fresh()
 	wasRead := s.readAt("shard_0000.cold", before)
 	primary := s.Leaders("east")[0]

@@ -40,6 +40,21 @@ func TestFilesThatAreSetAsideAreVerifiedAndQuarantined(t *testing.T) {
 	}
 }
 
+// The table's former id is then in no checkpoint and in no later batch's summary, so a walk through history first meets it at the damage.
+func TestDamagedHistoryInTheBatchOfATruncateIsNotBlamedOnTheCheckpoint(t *testing.T) {
+	s := startSite(t, rig.Options{})
+	s.fresh()
+	s.write(`BEGIN; SET tidemark.small_table_size = 0; UPDATE shard_0000.cold SET note = 'first' WHERE id = 9; TRUNCATE shard_0000.cold; COMMIT`)
+	after := s.fresh()
+	pgtest.Eventually(t, "the checkpoint passes", func() bool {
+		return ask[bool](s, "west", `SELECT min(u) > $1 FROM tidemark.sums WHERE table_id = 0`, int64(after.U))
+	})
+	s.expect("--deep")
+	s.tamper(`UPDATE tidemark.history SET delta = set_bit(delta, 8 * length(delta) - 8, 1 - get_bit(delta, 8 * length(delta) - 8))
+		WHERE table_id = (SELECT table_id FROM tidemark.discarded_tables)`)
+	s.expect("--deep", "history shard_0000.cold")
+}
+
 func TestDamageThatNoScanFoundBeforeATruncateIsFoundAfterIt(t *testing.T) {
 	s := startSite(t, rig.Options{})
 	before := s.fresh()

@@ -76,8 +76,28 @@ func TestABadPageOfTheStandbyIsNeverPromoted(t *testing.T) {
 	s.refuses("failover", "--dry-run")
 }
 
-func TestDamageOnThePrimaryIsRememberedAfterASwitchover(t *testing.T) {
+func TestABadPageOfThePrimaryIsAFindingAndIsNotFollowed(t *testing.T) {
 	s := startSite(t, rig.Options{})
+	s.damagePrimary()
+	if found := s.expect("--deep", "primary shard_0000.cold"); !found[0].Unreadable || !strings.Contains(found[0].Hint(), "switch over") {
+		t.Errorf("it found %+v", found[0])
+	}
+	var repaired struct{ OK bool }
+	if s.run(&repaired, "repair", "--yes"); repaired.OK || ask[int](s, "west", `SELECT count(*) FROM shard_0000.cold`) != 20000 {
+		t.Fatal("a repair followed a primary that cannot read its rows")
+	}
+
+	t.Log("the hint's way out works")
+	s.must("switchover", "--yes", "--deadline", "10m")
+	s.must("recopy", "--node", "n0", "--yes")
+	pgtest.Eventually(t, "the former primary has the row again", func() bool {
+		note, _ := trial.Ask[string](t.Context(), s.Leaders("east")[0].AdminConninfo, `SELECT note FROM shard_0000.cold WHERE id = 12345`)
+		return note == "note-12345"
+	})
+}
+
+func TestDamageOnThePrimaryIsRememberedAfterASwitchover(t *testing.T) {
+	s := startSite(t, rig.Options{NoPageChecksums: true})
 	s.fresh()
 	s.spoilCold("east", func(heap []byte) { heap[bytes.Index(heap, []byte("note-12345"))] = 'N' })
 	s.expect("--deep", "primary shard_0000.cold")

@@ -157,6 +157,10 @@ func (w *walk) back(ctx context.Context, conn *pgx.Conn, batches []history.Batch
 		if err := seeFrom(u); err != nil {
 			return err
 		}
+		// A table that the walk has not met was gone by the end of this batch. It had no sum then, which is what was recorded.
+		if _, met := w.last[id]; !met {
+			w.last[id] = sighting{u, true}
+		}
 		after := w.sums.Of(id, nil)
 		if isTurn {
 			w.sums[id], err = history.TurnBack(after, delta.Head)

@@ -45,6 +45,10 @@ func (s *Service) watchLibraries(ctx context.Context, newAudit func() *audit) er
 		a.patience = 0
 		// The agent's other work reports a server that does not answer.
 		_ = a.connected(ctx, func(conn *pgx.Conn) error {
+			// A copy or a refill records what it could not rebuild, and the status should show that soon.
+			if err := s.load(ctx, conn, a.role.Reign); err != nil {
+				return err
+			}
 			versions, err := keyCollations(ctx, conn)
 			if err != nil {
 				return err

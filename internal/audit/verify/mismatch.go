@@ -6,6 +6,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/schema"
 )
 
 // Place says what is damaged.
@@ -38,7 +39,7 @@ type Mismatch struct {
 	// First and Last are the markers that are wrong or missing, or the sync point whose history is.
 	First uint64 `json:"first_point,omitempty"`
 	Last  uint64 `json:"last_point,omitempty"`
-	// Unreadable says that the standby cannot read some page of the table, so its rows can be neither listed nor mended.
+	// Unreadable says that a twin cannot read some page of the table, so its rows can be neither listed nor mended.
 	Unreadable bool `json:"unreadable,omitempty"`
 	// Differing counts the rows that differ. Rows has the first few.
 	Differing int            `json:"differing_rows,omitempty"`
@@ -79,6 +80,8 @@ func (m Mismatch) Hint() string {
 	switch {
 	case m.Node == "":
 		return `Keep etcd and the standby as evidence. "tidemark verify --deep" says more, and "tidemark repair" mends a node's markers.`
+	case m.Unreadable && m.In == InPrimary:
+		return `Look at that server's disk, and move the node's leader to a replica. If it has none, the standby has the only good copy: switch over, and then run ` + recopy + `.`
 	case m.Unreadable:
 		return `Look at that server's disk. Move the node's leader to a replica if it has one, or else run ` + recopy + `.`
 	case m.In == InStandby && m.Differing == 0:
@@ -94,6 +97,9 @@ func (m Mismatch) Hint() string {
 		return "This concerns the standby. " + database.RebuildIndexes
 	case m.isOfKeyCollation():
 		return `A partition key sorts by it. Give both twins the same C library or ICU, unless "tidemark verify --deep" finds no row in the wrong partition.`
+	case schema.BlamesDump(m.Detail):
+		return `A copy may be unable to rebuild it. Create it again on the primary, or the column, check or policy of it that is older than a ` +
+			`function, cast or column that it uses. Then run "tidemark verify --schemas".`
 	case m.In == InRoles:
 		return `Make the standby's like the primary's, in a session with tidemark.internal on. If the role is meant to differ, add it to tidemark.local_roles.`
 	case m.Object != "":

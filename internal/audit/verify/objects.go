@@ -14,8 +14,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -36,11 +36,11 @@ func objectOf(step *wire.CopyStep) object {
 // inventory is what one server has besides rows. Each agent describes its own server, and during an upgrade the two are of different
 // releases. So an object's text may depart from the former release's only once the extension is updated.
 type inventory struct {
-	digests  map[object]fleet.Digest
-	ownRoles []string // which are left out, with the privileges that they have
+	digests     map[object]fleet.Digest
+	fingerprint *wire.Fingerprint // nil from a peer that knows none
+	ownRoles    []string          // which are left out, with the privileges that they have
 	// Every schema change up to from is in it, and none after through.
 	from, through fleet.Timestamp
-	handChanges   int64 // only if nothing else was asked for
 }
 
 // readRoles describes the roles and what else pg_dump leaves out, apart from the roles named in $1.
@@ -73,19 +73,19 @@ const readRoles = `
 	UNION ALL
 	SELECT 'OWNER', 'of the database', pg_get_userbyid(datdba) FROM here`
 
-// readSQLUsers says who may use the language sql, whose OID is 14, unless everybody may. A peer from before format 3 would not, so it needs $2.
+// readSQLUsers says who may use the language sql, whose OID is 14, unless everybody may.
 const readSQLUsers = `
 	SELECT 'PRIVILEGE', 'USAGE on the language sql', ARRAY(
 		SELECT DISTINCT rolname FROM aclexplode(lanacl) JOIN pg_authid r ON r.oid = grantee WHERE rolname <> ALL ($1) ORDER BY 1)::text
-	FROM pg_language WHERE $2 AND oid = 14 AND NOT has_language_privilege('public', oid, 'USAGE')`
+	FROM pg_language WHERE oid = 14 AND NOT has_language_privilege('public', oid, 'USAGE')`
 
 // readMembers describes the objects of the replicated extensions, which pg_dump leaves to their scripts. A
 // superuser may have changed one before enrolment, or the twins' packages may differ. The same goes for text search in
-// pg_catalog, and for functions that were put there. Nor does pg_dump show the triggers of foreign keys. $2 says that the extension is updated.
+// pg_catalog, and for functions that were put there. Nor does pg_dump show the triggers of foreign keys.
 const readMembers = `
-	WITH portable AS (SELECT $2::bool), members AS (
+	WITH members AS (
 		SELECT classid, objid FROM pg_depend JOIN pg_extension e ON e.oid = refobjid JOIN pg_namespace n ON n.oid = extnamespace
-		WHERE refclassid = e.tableoid AND deptype = 'e' AND NOT ` + initcopy.LocalExtension + ` AND NOT ($2 AND ` + initcopy.ImpliedMember + `))` + describeMembers + `
+		WHERE refclassid = e.tableoid AND deptype = 'e' AND NOT ` + schema.LocalExtension + ` AND NOT ` + schema.ImpliedMember + `)` + describeMembers + `
 	UNION ALL
 	SELECT 'CATALOG FUNCTION', oid::regprocedure::text, pg_get_functiondef(oid) FROM pg_proc p
 	WHERE pronamespace = 'pg_catalog'::regnamespace AND oid >= 16384 AND prokind <> 'a'
@@ -102,8 +102,8 @@ const readMembers = `
 	WHERE contype = 'f' AND tgenabled <> 'O' AND nspname !~ '^pg_' AND nspname <> ALL ((SELECT excluded_schemas FROM tidemark.node)::name[])
 	GROUP BY tgrelid`
 
-// describeMembers gives the kind, name and definition of each object in a relation members (classid, objid). If the one value of
-// the relation portable is true, it leaves out the constraints that only later versions of PostgreSQL make for a NOT NULL.
+// describeMembers gives the kind, name and definition of each object in a relation members (classid, objid).
+// It leaves out the constraints that only later versions of PostgreSQL make for a NOT NULL.
 const describeMembers = `
 	SELECT 'EXTENSION FUNCTION', oid::regprocedure::text, pg_get_functiondef(oid)
 	FROM members JOIN pg_proc p ON (p.tableoid, oid) = (classid, objid) WHERE prokind <> 'a'
@@ -127,13 +127,13 @@ const describeMembers = `
 	SELECT 'EXTENSION TYPE', t.oid::regtype::text, (typnotnull, pg_get_expr(typdefaultbin, 0), typreceive, typsend, typsubscript,
 		ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
 		ARRAY(SELECT attname || ' ' || format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
-		ARRAY(SELECT conname || ' ' || pg_get_constraintdef(k.oid) FROM pg_constraint k WHERE contypid = t.oid AND NOT (contype = 'n' AND (TABLE portable)) ORDER BY 1))::text
+		ARRAY(SELECT conname || ' ' || pg_get_constraintdef(k.oid) FROM pg_constraint k WHERE contypid = t.oid AND contype <> 'n' ORDER BY 1))::text
 	FROM members JOIN pg_type t ON (t.tableoid, t.oid) = (classid, objid)
 	UNION ALL
 	SELECT 'EXTENSION TABLE', c.oid::regclass::text, (
 		ARRAY(SELECT (attname, attnotnull, attidentity, attgenerated, pg_get_expr(adbin, adrelid))::text
 		      FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
-		ARRAY(SELECT conname || ' ' || pg_get_constraintdef(k.oid) FROM pg_constraint k WHERE conrelid = c.oid AND conparentid = 0 AND NOT (contype = 'n' AND (TABLE portable)) ORDER BY 1),
+		ARRAY(SELECT conname || ' ' || pg_get_constraintdef(k.oid) FROM pg_constraint k WHERE conrelid = c.oid AND conparentid = 0 AND contype <> 'n' ORDER BY 1),
 		ARRAY(SELECT (ev_enabled, pg_get_ruledef(r.oid))::text FROM pg_rewrite r WHERE ev_class = c.oid ORDER BY 1),
 		ARRAY(SELECT inhparent::regclass FROM pg_inherits WHERE inhrelid = c.oid ORDER BY inhseqno))::text
 	FROM members JOIN pg_class c ON (c.tableoid, c.oid) = (classid, objid) WHERE relkind IN ('r', 'p', 'f')
@@ -217,11 +217,7 @@ func readInventory(ctx context.Context, server config.Server, conn *pgx.Conn, ow
 		}
 		var o object
 		var text string
-		updated, err := database.Updated(ctx, tx)
-		if err != nil {
-			return err
-		}
-		rows, _ := tx.Query(ctx, readRoles+` UNION ALL `+readSQLUsers+` UNION ALL (`+readMembers+`)`, found.ownRoles, updated)
+		rows, _ := tx.Query(ctx, readRoles+` UNION ALL `+readSQLUsers+` UNION ALL (`+readMembers+`)`, found.ownRoles)
 		if _, err := pgx.ForEachRow(rows, []any{&o.kind, &o.name, &text}, func() error {
 			texts[o] = []string{text}
 			return nil
@@ -235,7 +231,10 @@ func readInventory(ctx context.Context, server config.Server, conn *pgx.Conn, ow
 		for name, version := range versions {
 			texts[object{kind: kindKeyCollation, name: name}] = []string{version}
 		}
-		steps, err := initcopy.PlainDump(ctx, server, tx, export, dumpPurpose)
+		if found.fingerprint, err = schema.Fingerprint(ctx, tx, found.ownRoles); err != nil {
+			return err
+		}
+		steps, err := schema.PlainDump(ctx, server, tx, export, dumpPurpose)
 		for _, step := range steps {
 			o := objectOf(step)
 			if comparable := comparableTexts(step, quotedRoles); len(comparable) > 0 {
@@ -269,12 +268,12 @@ func comparableTexts(step *wire.CopyStep, quotedOwnRoles []string) []string {
 	switch {
 	case step.Kind == "DEFAULT" && strings.HasSuffix(strings.TrimSpace(step.Sql), " SET DEFAULT NULL;"):
 		return nil
-	case step.Kind == initcopy.KindTraits:
+	case step.Kind == schema.KindTraits:
 		return []string{step.Sql}
 	case step.Kind == "TABLE" || step.Kind == "FOREIGN TABLE":
-		return []string{initcopy.Canonical(noDefault.ReplaceAllString(step.Sql, "$1$2"))}
+		return []string{schema.Canonical(noDefault.ReplaceAllString(step.Sql, "$1$2"))}
 	case step.Kind != "ACL" && step.Kind != "DEFAULT ACL":
-		return []string{initcopy.Canonical(step.Sql)}
+		return []string{schema.Canonical(step.Sql)}
 	}
 	// Privileges are listed in the order in which they were granted, which a copy does not keep.
 	return slices.DeleteFunc(strings.Split(step.Sql, "\n"), func(line string) bool {

@@ -55,8 +55,8 @@ func TestImplicitCastsToTextDoNotStopAComparison(t *testing.T) {
 	pgtest.Must(t, err)
 }
 
-// In step 1 of an upgrade the twin's agent may still be of format 2. These are the texts that it hashes.
-func TestObjectsAreDescribedAsByTheFormerReleaseUntilTheUpdate(t *testing.T) {
+// In step 1 of an upgrade the twin's agent may still be of format 3. These are the texts that it hashes.
+func TestObjectsAreDescribedAsByTheFormerRelease(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
 	server.Exec(`CREATE ROLE readers; CREATE ROLE clerk IN ROLE readers;
@@ -65,21 +65,18 @@ func TestObjectsAreDescribedAsByTheFormerReleaseUntilTheUpdate(t *testing.T) {
 	conn := server.Connect(pgserver.Superuser)
 	var major int
 	pgtest.Must(t, conn.QueryRow(t.Context(), `SELECT current_setting('server_version_num')::int / 10000`).Scan(&major))
-	membership, arrays, notNull := "(f,,)", "", ""
+	membership := "(f,,)"
 	if major >= 16 {
 		membership = "(f,t,t)"
 	}
-	if major >= 17 {
-		arrays, notNull = "type public.citext[]", "needed_not_null"
-	}
 	for _, c := range []struct{ what, want string }{
 		{`min(text) FILTER (WHERE name = 'clerk in readers')`, membership},
-		{`min(name) FILTER (WHERE name = 'type public.citext[]')`, arrays},
-		{`min(substring(text FROM 'needed_not_null'))`, notNull},
+		{`min(name) FILTER (WHERE name = 'type public.citext[]')`, ""},
+		{`min(substring(text FROM 'needed_not_null'))`, ""},
 	} {
 		var got string
 		pgtest.Must(t, conn.QueryRow(t.Context(), `SELECT coalesce(`+c.what+`, '') FROM (`+readRoles+` UNION ALL (`+readMembers+`)) o (kind, name, text)`,
-			[]string{}, false).Scan(&got))
+			[]string{}).Scan(&got))
 		if got != c.want {
 			t.Errorf("%s is %q, and the former release has %q", c.what, got, c.want)
 		}

@@ -153,9 +153,7 @@ func DoubtedPlacement(ctx context.Context, q database.Querier) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	var found []Mismatch
-	err = q.QueryRow(ctx, `
-		SELECT coalesce((SELECT mismatches FROM tidemark.scans JOIN tidemark.node USING (reign) WHERE side = 'standby'), '[]')`).Scan(&found)
+	found, err := recordedFindings(ctx, q)
 	for _, m := range slices.Concat(found, noted) {
 		switch {
 		case m.In == InPartitions:
@@ -165,6 +163,12 @@ func DoubtedPlacement(ctx context.Context, q database.Querier) (string, error) {
 		}
 	}
 	return "", err
+}
+
+func recordedFindings(ctx context.Context, q database.Querier) (found []Mismatch, err error) {
+	err = q.QueryRow(ctx, `
+		SELECT coalesce((SELECT mismatches FROM tidemark.scans JOIN tidemark.node USING (reign) WHERE side = 'standby'), '[]')`).Scan(&found)
+	return found, err
 }
 
 func (m Mismatch) isOfKeyCollation() bool {

@@ -21,6 +21,9 @@ import (
 // markPatience is how long the log may be silent before a scan stops waiting for a mark.
 const markPatience = time.Minute
 
+// badPage is the SQLSTATE for a page that fails its checksum. Any other error ends the scan, since a finding on the primary holds back a copy.
+const badPage = "XX001"
+
 // Scan implements wire.AuditServer.
 //
 // A short scan names its U in the first reply. One that has to renew its snapshot sends an empty reply instead, so that its twin can begin.
@@ -54,7 +57,12 @@ func (s *Service) Scan(request *wire.ScanRequest, stream grpc.ServerStreamingSer
 	}
 	defer r.close()
 	for _, id := range request.Tables {
-		if err := r.countStored(ctx, change.TableID(id), func(error) bool { return false }); err != nil {
+		if err := r.countStored(ctx, change.TableID(id), func(err error) bool {
+			if e := database.ServerError(err); e.Code == badPage {
+				t.unreadable[change.TableID(id)] = e.Message
+			}
+			return t.unreadable[change.TableID(id)] != ""
+		}); err != nil {
 			return err
 		}
 	}
@@ -101,6 +109,9 @@ func (s *Service) Scan(request *wire.ScanRequest, stream grpc.ServerStreamingSer
 	}
 	for _, id := range request.Tables {
 		digest := t.sums[change.TableID(id)].Digest()
+		if t.unreadable[change.TableID(id)] != "" {
+			digest = fleet.Digest{}
+		}
 		reply.Digests = append(reply.Digests, digest[:])
 	}
 	for key, image := range t.images {

@@ -358,9 +358,9 @@ func (a *audit) amendQuarantine(ctx context.Context, queue func(*pgx.Batch)) err
 	statements.Queue(`SELECT $1::text, shard, name, found, false, 0::bigint FROM tidemark.quarantine WHERE damaged = $2 ORDER BY 2, 3`, a.Server.Node, InStandby).
 		Query(collect(&tables))
 	statements.Queue(`
-		SELECT $1::text, m ->> 'shard', m ->> 'table', finished, true, CASE WHEN $5 THEN coalesce((m ->> 'table_id')::bigint, 0) ELSE 0 END
+		SELECT $1::text, m ->> 'shard', m ->> 'table', finished, true, coalesce((m ->> 'table_id')::bigint, 0)
 		FROM tidemark.scans, jsonb_array_elements(mismatches) m
-		WHERE reign = $2 AND m ->> 'in' IN ($3, $4) ORDER BY 2, 3`, a.Server.Node, int64(a.role.Reign), InPrimary, InBoth, a.role.Upgraded()).
+		WHERE reign = $2 AND m ->> 'in' IN ($3, $4) ORDER BY 2, 3`, a.Server.Node, int64(a.role.Reign), InPrimary, InBoth).
 		Query(collect(&onPrimary))
 	err := once.connected(ctx, func(conn *pgx.Conn) error {
 		// Nobody would see the entry while its commit waited for a replica that is down.

@@ -191,7 +191,7 @@ func (s site) damagePrimary() {
 }
 
 func TestDamageOnThePrimaryIsRememberedFromOneShardAndAcrossARename(t *testing.T) {
-	s := startSite(t, rig.Options{})
+	s := startSite(t, rig.Options{NoPageChecksums: true})
 	s.damagePrimary()
 	s.write(`ALTER TABLE shard_0000.cold RENAME TO renamed`)
 	s.must("switchover", "--yes", "--deadline", "10m")
@@ -201,7 +201,7 @@ func TestDamageOnThePrimaryIsRememberedFromOneShardAndAcrossARename(t *testing.T
 }
 
 func TestKnownDamageOnThePrimaryIsNotCopiedUnasked(t *testing.T) {
-	s := startSite(t, rig.Options{})
+	s := startSite(t, rig.Options{NoPageChecksums: true})
 	s.damagePrimary()
 	pgtest.Must(t, s.Kill(t.Context(), "agent:east-n0"))
 	pgtest.Must(t, s.DropSlot(t.Context(), "server:east-n0"))

@@ -9,15 +9,16 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -45,9 +46,6 @@ func (s *Service) Inventory(request *wire.InventoryRequest, stream grpc.ServerSt
 	if request.KeyCollationsOnly {
 		return s.sendKeyCollations(stream)
 	}
-	if request.HandChangesOnly {
-		return s.sendHandChanges(stream)
-	}
 	select {
 	case s.dumping <- struct{}{}:
 		defer func() { <-s.dumping }()
@@ -56,6 +54,9 @@ func (s *Service) Inventory(request *wire.InventoryRequest, stream grpc.ServerSt
 	}
 	found, err := takeInventory(stream.Context(), s.Server, request.OwnRoles)
 	if err != nil {
+		return err
+	}
+	if err := sendFingerprint(stream, found); err != nil {
 		return err
 	}
 	reply := &wire.InventoryReply{OwnRoles: found.ownRoles, From: int64(found.from), Through: int64(found.through)}
@@ -75,8 +76,7 @@ func (s *Service) Inventory(request *wire.InventoryRequest, stream grpc.ServerSt
 func (a *audit) checkSchemas(ctx context.Context) error {
 	suspects, obstacle := a.lastingDifferences(ctx)
 	names := slices.SortedFunc(maps.Keys(suspects), func(x, y object) int {
-		// Tables and roles first, since the list is cut short.
-		return cmp.Or(cmp.Compare(kindRank(x.kind), kindRank(y.kind)), cmp.Compare(x.schema, y.schema), cmp.Compare(x.name, y.name), cmp.Compare(x.kind, y.kind))
+		return cmp.Or(cmp.Compare(rank(x, suspects[x]), rank(y, suspects[y])), cmp.Compare(x.schema, y.schema), cmp.Compare(x.name, y.name), cmp.Compare(x.kind, y.kind))
 	})
 	if obstacle != nil {
 		a.uncompared = obstacle.Error()
@@ -129,18 +129,19 @@ func (a *audit) lastingDifferences(ctx context.Context) (map[object]string, erro
 	return suspects, nil
 }
 
-func kindRank(kind string) int {
-	if kind == "TABLE" || kind == kindRole {
+// rank orders a list that may be cut short. First comes what a failover objects to, and then tables and roles.
+func rank(o object, detail string) int {
+	switch {
+	case schema.BlamesDump(detail):
 		return 0
+	case o.kind == "TABLE" || o.kind == kindRole:
+		return 1
 	}
-	return 1
+	return 2
 }
 
 func (o object) String() string {
-	if o.schema == "" {
-		return strings.ToLower(o.kind) + " " + o.name
-	}
-	return fmt.Sprintf("%s %s.%s", strings.ToLower(o.kind), o.schema, o.name)
+	return schema.Object{Kind: o.kind, Schema: o.schema, Name: o.name}.String()
 }
 
 func (o object) mismatch(detail string) Mismatch {
@@ -230,8 +231,11 @@ func (a *audit) primaryInventory(ctx context.Context, request *wire.InventoryReq
 			break
 		}
 		found.from, found.through = fleet.Timestamp(reply.From), fleet.Timestamp(reply.Through)
-		found.handChanges = reply.HandChanges
 		found.ownRoles = append(found.ownRoles, reply.OwnRoles...)
+		if reply.Fingerprint != nil {
+			found.fingerprint = cmp.Or(found.fingerprint, &wire.Fingerprint{})
+			proto.Merge(found.fingerprint, reply.Fingerprint)
+		}
 		for _, o := range reply.Objects {
 			found.digests[object{o.Kind, o.Schema, o.Name}] = fleet.DigestFrom(o.Digest)
 		}
@@ -239,24 +243,23 @@ func (a *audit) primaryInventory(ctx context.Context, request *wire.InventoryReq
 	return found, wire.FromStatus(err)
 }
 
-const onStandbyOnly = "The standby has it, and the primary does not."
-
 // differences says of each object that the two do not agree on what is wrong with it.
 func (primary inventory) differences(standby inventory) map[object]string {
 	ours, theirs := primary.withGroupsThat(standby), standby.withGroupsThat(primary)
 	differences := map[object]string{}
 	for o, digest := range ours {
 		if other, found := theirs[o]; !found {
-			differences[o] = "The primary has it, and the standby does not."
+			differences[o] = schema.OnPrimaryOnly
 		} else if other != digest {
 			differences[o] = "The standby has it otherwise than the primary."
 		}
 	}
 	for o := range theirs {
 		if _, found := ours[o]; !found {
-			differences[o] = onStandbyOnly
+			differences[o] = schema.OnStandbyOnly
 		}
 	}
+	addCatalogDifferences(differences, primary.fingerprint, standby.fingerprint)
 	return differences
 }
 

@@ -10,7 +10,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
-	"github.com/tidemark-db/tidemark/internal/initcopy"
+	"github.com/tidemark-db/tidemark/internal/schema"
 )
 
 // listExtensions gives the extensions outside the schemas in $1, each after all that it requires.
@@ -25,9 +25,9 @@ const listExtensions = `
 
 // readScripted describes the objects of the extensions that are named in $1.
 const readScripted = `
-	WITH portable AS (SELECT true), members AS (
+	WITH members AS (
 		SELECT classid, objid FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
-		WHERE refclassid = e.tableoid AND deptype = 'e' AND extname = ANY ($1) AND NOT ` + initcopy.ImpliedMember + `)` + describeMembers + `
+		WHERE refclassid = e.tableoid AND deptype = 'e' AND extname = ANY ($1) AND NOT ` + schema.ImpliedMember + `)` + describeMembers + `
 	UNION ALL
 	SELECT 'EXTENSION SEARCH CONFIGURATION', objid::regconfig::text, string_agg(maptokentype::text || ' ' || mapdict::regdictionary::text, ',' ORDER BY maptokentype, mapseqno)
 	FROM members JOIN pg_ts_config_map ON ('pg_ts_config'::regclass, mapcfg) = (classid, objid) GROUP BY objid`

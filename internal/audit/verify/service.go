@@ -47,6 +47,7 @@ type Service struct {
 	Env
 	mending chan struct{} // holds a token during a Mend
 	dumping chan struct{} // and during an Inventory
+	loading sync.Mutex    // keeps an older reading of tidemark.scans from replacing a newer one
 
 	quarantine *quarantine
 

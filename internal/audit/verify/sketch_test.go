@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
 func TestTheDifferenceOfTwoSketchesListsTheRowsThatDiffer(t *testing.T) {
@@ -41,8 +42,9 @@ func TestTheDifferenceOfTwoSketchesListsTheRowsThatDiffer(t *testing.T) {
 func TestAnOverfullSketchSaysSoAndInventsNothing(t *testing.T) {
 	t.Parallel()
 	s, keys := newSketch(smallSketch), map[uint64]int64{}
+	random := pgtest.Random(t)
 	for range smallSketch {
-		key := rand.Uint64N(prime)
+		key := random.Uint64N(prime)
 		s.add(key, 1)
 		keys[key] = 1
 	}

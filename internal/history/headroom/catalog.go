@@ -115,13 +115,13 @@ const columnsSQL = `
 			SELECT indexprs, true, 0, relispartition FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = class AND indislive AND indexprs IS NOT NULL
 			UNION ALL
 			SELECT adbin, false, adnum, attinhcount > 0 FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum WHERE adrelid = class AND attgenerated <> ''
-		) expressions (tree, indexed, generates, inherited) WHERE strpos(tree::text, ':varattno ' || number || ' ') + strpos(tree::text, ':varattno 0 ') > 0
+		) expressions (tree, indexed, generates, inherited) WHERE strpos(tree::text, ':varattno ' || number::text || ' ') + strpos(tree::text, ':varattno 0 ') > 0
 	) r LEFT JOIN LATERAL (
 		SELECT json_build_object('Key', partattrs::smallint[], 'Expression', pg_get_expr(partexprs, class), 'List', partstrat = 'l',
 		       'Columns', ARRAY(SELECT DISTINCT found[1]::int FROM regexp_matches(partexprs::text, ':varattno (-?\d+)', 'g') found ORDER BY 1),
 		       'Bounds', ARRAY(SELECT pg_get_expr(relpartbound, 0) FROM pg_inherits JOIN pg_class ON oid = inhrelid WHERE inhparent = class ORDER BY oid)) AS partitioning
 		FROM pg_partitioned_table WHERE partrelid = class AND partstrat <> 'h' AND partdefid = 0
-		  AND (number = ANY (partattrs) OR strpos(partexprs::text, ':varattno ' || number || ' ') > 0)
+		  AND (number = ANY (partattrs) OR strpos(partexprs::text, ':varattno ' || number::text || ' ') > 0)
 	) p ON true`
 
 // catalog holds the columns that have been read so far. One that was dropped meanwhile is nil.

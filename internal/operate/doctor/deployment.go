@@ -67,6 +67,13 @@ func (r *Report) checkEtcd(cfg *config.Config, all *facts) {
 		r.Unchecked = append(r.Unchecked, Processes)
 		return
 	}
+	if all.unguarded && !cfg.TLS.Disabled {
+		level := Failure
+		if cfg.Waives(config.GuardedEtcd) || all.fleet.Role.Epoch != 0 { // only "tidemark init" demands it
+			level = Warning
+		}
+		r.add(Security, level, "etcd", store.UnguardedFact, store.UnguardedFix)
+	}
 	if all.fleet.Contradiction != "" {
 		r.add(Etcd, Failure, "etcd", all.fleet.Contradiction, `Run "tidemark rebuild". See docs/runbooks/lost-etcd.md.`)
 	}

@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -23,10 +24,7 @@ func (c serverCheck) checkEnrolment(all *facts) {
 // checkSafeguards reports what "tidemark init" would refuse. What could be waived is only a warning once it is, or once init is past.
 func (c serverCheck) checkSafeguards() {
 	for _, s := range c.shortfalls {
-		area := Settings
-		if s.Waiver == config.NarrowRoles {
-			area = Privileges
-		}
+		area := cmp.Or(map[config.Waiver]Area{config.NarrowRoles: Privileges, config.VerifiedServers: Security}[s.Waiver], Settings)
 		if c.cfg.Waives(s.Waiver) || s.Waiver != "" && !c.unenrolled() {
 			c.warn(area, s.Fact, s.Fix)
 		} else {

@@ -55,6 +55,7 @@ func (r *Report) checkServers(cfg *config.Config, all *facts) {
 	if len(reached) == 0 {
 		r.Unchecked = append(r.Unchecked, Extension, Settings, Tables, Clocks, Disks)
 	}
+	r.checkNames(cfg, reached)
 	for _, c := range reached {
 		c.checkExtension()
 		c.checkSettings()
@@ -63,9 +64,6 @@ func (r *Report) checkServers(cfg *config.Config, all *facts) {
 		c.checkReplicas()
 		c.checkClock(reached)
 		c.checkDisks(all)
-		if !c.Encrypted && !c.Local {
-			c.warn(Security, "the connection to PostgreSQL is not encrypted", "Turn on ssl in PostgreSQL, and add sslmode=verify-full to the conninfo.")
-		}
 		if c.Replica {
 			continue
 		}

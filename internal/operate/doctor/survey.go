@@ -29,6 +29,8 @@ type facts struct {
 	servers map[fleet.ServerName]*serverFacts
 	// fleet is what etcd, the agents and the coordinators said. It is nil if the caller has no certificate.
 	fleet *status.Survey
+	// unguarded says that etcd has answered, and is not that of "tidemark witness".
+	unguarded bool
 }
 
 type serverFacts struct {
@@ -39,7 +41,6 @@ type serverFacts struct {
 	User          string            `json:"user"`
 	Superuser     bool              `json:"superuser"`
 	Replica       bool              `json:"replica"`
-	Encrypted     bool              `json:"encrypted"` // or on this machine
 	Local         bool              `json:"local"`
 	Locale        database.Locale   `json:"locale"`
 	Available     bool              `json:"available"`
@@ -68,6 +69,7 @@ type serverFacts struct {
 	Patroni   bool       `json:"patroni"`
 	Rewinders []rewinder `json:"rewinders"`
 
+	schemas   []string
 	obstacles []database.Obstacle
 	// identity is nil for a server that is enrolled as the node that the configuration takes it for.
 	identity error
@@ -113,7 +115,6 @@ SELECT json_build_object(
     'user', current_user,
     'superuser', current_setting('is_superuser')::boolean,
     'replica', pg_is_in_recovery(),
-    'encrypted', (SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()),
     'local', coalesce(inet_server_addr() << '127.0.0.0/8' OR inet_server_addr() = '::1', true),
     'locale', ` + database.LocaleSQL + `,
     'available', EXISTS (SELECT FROM pg_available_extensions WHERE name = 'tidemark'),
@@ -133,7 +134,7 @@ SELECT json_build_object(
     'transactions', ARRAY(SELECT format('%s.%I', c.oid::regclass, attname) FROM replicated c JOIN pg_attribute ON attrelid = c.oid
                           WHERE relkind = 'r' AND attnum > 0 AND atttypid = 'xid'::regtype ORDER BY 1),
     'asynchronous', ARRAY(SELECT DISTINCT place FROM (
-                              SELECT coalesce('role ' || nullif(setrole, 0)::regrole, 'the database'), split_part(line, '=', 2)
+                              SELECT coalesce('role ' || nullif(setrole, 0)::regrole::text, 'the database'), split_part(line, '=', 2)
                               FROM pg_db_role_setting, unnest(setconfig) line
                               WHERE starts_with(line, 'synchronous_commit=') AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
                               UNION ALL SELECT 'the server', setting FROM pg_file_settings WHERE lower(name) = 'synchronous_commit' AND applied
@@ -171,6 +172,12 @@ func survey(ctx context.Context, cfg *config.Config, t *transport.Transport) *fa
 	if t != nil {
 		if s, err := store.Open(cfg, "", t); err == nil {
 			defer s.Close()
+			wg.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, askPatience)
+				defer cancel()
+				guarded, err := s.Guarded(ctx) // a silent etcd is a failure of its own
+				all.unguarded = err == nil && !guarded
+			})
 			all.fleet = status.Take(ctx, status.Sources{Config: cfg, Store: s, Transport: t}, askPatience)
 		}
 	}
@@ -206,7 +213,10 @@ func (f *serverFacts) gather(ctx context.Context, cfg *config.Config, server con
 		if err := f.gatherLibrary(ctx, conn); err != nil {
 			return cmp.Or(database.RequireFormats(ctx, conn, server), err) // the library runs nothing on a catalog that it does not know
 		}
-		if f.shortfalls, err = database.Shortfalls(ctx, conn, cfg.Cluster(server.Cluster).Node(server.Node)); err != nil {
+		if f.shortfalls, err = database.Shortfalls(ctx, conn, server, cfg.Cluster(server.Cluster).Node(server.Node)); err != nil {
+			return err
+		}
+		if f.schemas, err = database.Schemas(ctx, conn); err != nil {
 			return err
 		}
 		if f.obstacles, err = database.Obstacles(ctx, conn, cfg.ExcludeSchemas); err != nil {

@@ -30,7 +30,7 @@ func checkTwins(standby, primary serverFacts) *Report {
 }
 
 func TestOnlyAServerThatIsKnownToLackAnEnrolmentIsToldToBeEmptied(t *testing.T) {
-	for identity, lacks := range map[error]bool{problem.Older("it"): false, problem.New(database.NotEnrolled, "it"): true} {
+	for identity, lacks := range map[error]bool{problem.Older("it", 3): false, problem.New(database.NotEnrolled, "it"): true} {
 		server := serverFacts{identity: identity, Tables: 1, Settings: map[string]string{"tidemark.require_enrolment": "on"}}
 		r := checkTwins(server, server)
 		expectFinding(t, r, "must start empty", lacks)

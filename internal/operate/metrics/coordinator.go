@@ -15,19 +15,22 @@ import (
 // maxHoldups bounds the series that name a node or a shard.
 const maxHoldups = 10
 
+var ageDescription = prometheus.NewDesc("tidemark_age_seconds", "The age of the newest sync point, with one sample for each millisecond. A stall is counted when it ends.", nil, nil)
+
 // MountCoordinator adds a coordinator's metrics to its handlers. It gives a function to call with each marker that the
-// coordinator publishes.
+// coordinator publishes, and the one before it.
 //
 // The standby's coordinators speak for the whole deployment, elected or not, so that an alert can name the cause even
 // when that is the loss of the elected one. The primary's speak while none of those answers. That is so after every failover
 // from a lost region, when nobody else could report a node that cannot open.
-func MountCoordinator(mux *http.ServeMux, from status.Sources, coordinator config.Coordinator, self *probe.Service) func(fleet.Marker) {
+func MountCoordinator(mux *http.ServeMux, from status.Sources, coordinator config.Coordinator, self *probe.Service) func(previous, m fleet.Marker) {
 	ages := prometheus.NewHistogram(prometheus.HistogramOpts{
-		Name: "tidemark_published_age_seconds", Help: "How old each sync point's U was when it was published.",
-		Buckets: []float64{.05, .075, .1, .15, .2, .3, .5, 1, 2, 5, 15, 60, 300},
+		Name: "tidemark_published_age_seconds", Help: "How old each sync point's U was when it was published. A stall hardly counts in it.",
+		Buckets: ageBuckets,
 	})
+	overTime := newAgeOverTime()
 	labels := prometheus.Labels{"deployment": from.Config.Deployment, "cluster": string(coordinator.Cluster), "coordinator": coordinator.Name}
-	mount(mux, labels, ages, collector(func(s scrape) {
+	mount(mux, labels, ages, overTime, collector(func(s scrape) {
 		p, _ := self.Describe(context.Background(), nil)
 		s.process(p)
 		s.flag("tidemark_coordinator_publishing", "Whether this coordinator is running the barrier.", p.Publishing)
@@ -41,7 +44,10 @@ func MountCoordinator(mux *http.ServeMux, from status.Sources, coordinator confi
 			s.deployment(report)
 		}
 	}))
-	return func(m fleet.Marker) { ages.Observe(m.Time.Sub(m.TrueU()).Seconds()) }
+	return func(previous, m fleet.Marker) {
+		ages.Observe(m.Time.Sub(m.TrueU()).Seconds())
+		overTime.observe(previous, m)
+	}
 }
 
 func (s scrape) deployment(r *status.Report) {
@@ -100,7 +106,7 @@ func (s scrape) failover(r *status.Report) {
 		s.gauge("tidemark_failover_objection", "1 for each reason why it would not.", 1, "code", o.Code)
 	}
 	if r.CostMillis != nil {
-		s.gauge("tidemark_failover_cost_seconds", "How far the secured watermark lies before the primary's last renewal of a lease.", float64(*r.CostMillis)/1000)
+		s.gauge("tidemark_failover_cost_seconds", "The span of commits that a failover would lose, up to the primary's last renewal of a lease.", float64(*r.CostMillis)/1000)
 	}
 	s.flag("tidemark_automatic_failover", "Whether the automatic failover is on.", r.Automatic.Enabled)
 	for _, o := range r.Automatic.Withheld {

@@ -14,10 +14,12 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/redact"
 	"github.com/tidemark-db/tidemark/internal/release"
 	"github.com/tidemark-db/tidemark/internal/standby/apply"
 	"github.com/tidemark-db/tidemark/internal/store"
@@ -69,7 +71,7 @@ func (s *Service) Role() fleet.Role { return *s.role.Load() }
 func (s *Service) Describe(ctx context.Context, request *wire.StatusRequest) (*wire.ProcessStatus, error) {
 	role := s.Role()
 	text, err := json.Marshal(role)
-	status := &wire.ProcessStatus{Release: release.Version(), Format: release.Format, Role: text, RoleRevision: role.Revision}
+	status := &wire.ProcessStatus{Release: release.Version, Format: release.Format, Role: text, RoleRevision: role.Revision}
 	if expires := s.transport.Expires(); !expires.IsZero() {
 		status.CertificateExpiresUnix = expires.Unix()
 	}
@@ -79,6 +81,10 @@ func (s *Service) Describe(ctx context.Context, request *wire.StatusRequest) (*w
 	}
 	status.UptimeMs = time.Since(s.started).Milliseconds()
 	s.describe(ctx, status)
+	if !s.transport.MayReadRows(ctx) {
+		status = proto.CloneOf(status) // the process goes on using its parts
+		redact.All(status)
+	}
 	return status, err
 }
 

@@ -44,12 +44,16 @@ func (d *diagnosis) describeFailover() {
 	if d.Pulse != nil {
 		last = &d.Pulse.Last
 	}
+	kept, age := r.Secured, r.SecuredAgeMillis
+	if len(r.Away) > 0 { // nothing can apply what that node has secured
+		kept, age = d.Head.U, r.AgeMillis
+	}
 	switch {
 	case d.Head.Number == 0:
 	case r.PrimaryState == PrimaryAlive: // its last renewal is now
-		r.CostMillis = new(r.SecuredAgeMillis)
+		r.CostMillis = new(age)
 	case last != nil:
-		if cost, known := handoff.Cost(*last, r.Secured); known {
+		if cost, known := handoff.Cost(*last, kept); known {
 			r.CostMillis = new(cost.Milliseconds())
 		}
 	}

@@ -73,6 +73,16 @@ func TestStatusForetellsEachObjectionWithItsFlag(t *testing.T) {
 	}
 }
 
+// With no archive nothing can stand in for a node that is away, so what it has secured does not count.
+func TestTheCostOfAFailoverCountsFromTheSyncPointWhileANodeIsAway(t *testing.T) {
+	s := inspected(20 * time.Second)
+	s.Config.Archive.URL, s.Secured = "", fleet.Timestamp(ago(100*time.Millisecond))
+	s.Agents["west-n3"].Status.Database = &wire.Database{Failure: &wire.Failure{Code: "unreachable"}}
+	if r := Diagnose(s); r.CostMillis == nil || *r.CostMillis != 20_000 || !slices.Equal(r.Away, []fleet.NodeName{"n3"}) {
+		t.Errorf("the cost is %d ms, and these are away: %v", *r.CostMillis, r.Away)
+	}
+}
+
 func TestTheCostOfAFailoverEndsAtThePrimarysLastRenewal(t *testing.T) {
 	s := inspected(40 * time.Second)
 	s.Secured = fleet.Timestamp(ago(39 * time.Second))

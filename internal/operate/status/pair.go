@@ -11,11 +11,11 @@ import (
 	"github.com/tidemark-db/tidemark/internal/archive/archiver"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/operate/probe"
 	"github.com/tidemark-db/tidemark/internal/pace"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/internal/standby/apply"
 	"github.com/tidemark-db/tidemark/internal/standby/session"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -134,7 +134,7 @@ func (p pair) broken() (Holdup, bool) {
 		return h, true
 	}
 	// After a copy has failed, the primary puts off the next snapshot, and most of the time is spent waiting for it.
-	if f := a.GetFailure(); a.GetCopy().GetStage() == "snapshot" && f.GetCode() == string(initcopy.DumpFailed) {
+	if f := a.GetFailure(); a.GetCopy().GetStage() == "snapshot" && f.GetCode() == string(schema.DumpFailed) {
 		return p.failed(p.standby, StageCopy, f), true
 	}
 	if h, waits := p.copyWaits(a.GetCopy()); waits {

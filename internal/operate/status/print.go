@@ -71,6 +71,9 @@ func (r *Report) printFacts(w io.Writer) {
 	} else if r.Point != 0 {
 		fmt.Fprintf(w, ", secured up to %s ago", span(r.SecuredAge()))
 	}
+	if len(r.Away) > 0 && r.SecuredAgeMillis < r.AgeMillis {
+		fmt.Fprintf(w, ", but only if node %s returns", r.Away[0])
+	}
 	if alone := slices.Sorted(maps.Keys(r.SecuredAlone)); len(alone) > 0 {
 		fmt.Fprintf(w, "\nOnly one machine has what is secured for %s (%s: %s)", english.Plural(len(alone), "node", ""), alone[0], r.SecuredAlone[alone[0]])
 	}

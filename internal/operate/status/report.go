@@ -81,6 +81,8 @@ type Report struct {
 	// CatchUpMillis is about how long a failover would spend applying what is in the spools, or on the longest of the Refills.
 	CatchUpMillis int64    `json:"catch_up_ms"`
 	Refills       []Refill `json:"refills,omitempty"`
+	// Away lists the standby's nodes that do not answer and cannot be refilled. CostMillis then counts from the newest sync point.
+	Away []fleet.NodeName `json:"away,omitempty"`
 	// stopped is a node that cannot pass some change, with the code for why. HoldingBack leaves it out when a region is lost.
 	stopped Holdup
 	// Hearsay says that etcd did not answer, so the fields above are what the processes last heard.

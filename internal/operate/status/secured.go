@@ -41,9 +41,8 @@ func (d *diagnosis) describeSecured() {
 			}
 			r.SecuredAlone[p.name] = why
 		}
-		if kept, needed := d.refillOf(p); needed {
-			r.Refills = append(r.Refills, Refill{Node: p.name, Partner: kept.Name, Millis: kept.Refill.Milliseconds()})
-			r.CatchUpMillis = max(r.CatchUpMillis, kept.Refill.Milliseconds())
+		if d.isAway(p) {
+			d.describeAway(p)
 		}
 		if f := a.GetFailure(); apply.Stops(problem.Code(f.GetCode())) {
 			r.stopped = p.failed(p.standby, StageApply, f)
@@ -61,15 +60,31 @@ func (d *diagnosis) describeSecured() {
 	}
 }
 
-// refillOf gives the second spool from which a node would be refilled, if none of its servers answers with tables.
-func (d *diagnosis) refillOf(p pair) (best second.Source, needed bool) {
+func (d *diagnosis) describeAway(p pair) {
+	r := d.report
+	kept, possible := d.refillOf(p)
+	if !possible {
+		r.Away = append(r.Away, p.name)
+		return
+	}
+	r.Refills = append(r.Refills, Refill{Node: p.name, Partner: kept.Name, Millis: kept.Refill.Milliseconds()})
+	r.CatchUpMillis = max(r.CatchUpMillis, kept.Refill.Milliseconds())
+}
+
+// isAway reports whether none of a standby node's servers answers with tables.
+func (d *diagnosis) isAway(p pair) bool {
 	for _, server := range d.Config.Cluster(d.Role.Standby).Node(p.name).Servers {
 		agent := d.Agents[server.Name].Status
 		if db := agent.GetDatabase(); db != nil && db.GetFailure().GetCode() != string(problem.Unreachable) &&
 			agent.GetApplying().GetCopy().GetStage() != initcopy.StageSalvage {
-			return best, false
+			return false
 		}
 	}
+	return true
+}
+
+// refillOf gives the second spool from which a node could be refilled.
+func (d *diagnosis) refillOf(p pair) (best second.Source, possible bool) {
 	for _, keeper := range partner.Keepers(d.Config, d.Role, d.Role.Standby, p.name) {
 		for _, message := range cmp.Or(d.Agents[fleet.ServerName(keeper.Name)].Status, d.Coordinators[keeper.Name].Status).GetSecondSpools() {
 			if kept := second.KeptOf(message); kept.Node == p.name && kept.Reign == d.Role.Reign && kept.Grounded && kept.Received > best.Received {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"slices"
 	"time"
 
@@ -22,35 +21,34 @@ import (
 // Admitted gives the leader that etcd has on record for a node of the cluster. Its Term is 0 if there is none.
 type Admitted func(context.Context, fleet.NodeName) (store.Leader, error)
 
-// FinishDeposed ends every prepared transaction on a server of a former primary, as its home decided.
+// ErrNeedsGuess says that a home may have lost its decision, and that waiting will not bring it back.
+var ErrNeedsGuess = errors.New("its home shows no commit, but its disk may lack one")
+
+// FinishDeposed ends every prepared transaction on a server of a former primary, as its home decided. It gathers the evidence, and
+// lookUp says what follows from it.
 //
 // No home there has a lease any more to show that it speaks for its node. So only the server that was last admitted as the
-// home's leader is asked, which admitted names.
-// A member's refusal counts only once its agent has called VouchForDecisions, since its disk may be an old one.
-// With discard, a transaction whose home does not answer is rolled back.
+// home's leader is asked, which admitted names. discard is the operator's consent to a guess.
 func FinishDeposed(ctx context.Context, local *pgx.Conn, cluster config.Cluster, role fleet.Role, admitted Admitted, discard bool, log *slog.Logger) error {
 	listed, err := list(ctx, local)
-	if err != nil {
+	if err != nil || len(listed) == 0 {
 		return err
 	}
-	giveUp := time.Now().Add(vouchPatience)
+	h := formerHomes{cluster: cluster, role: role, admitted: admitted, consent: discard, giveUp: time.Now().Add(vouchPatience)}
+	if err := local.QueryRow(ctx, `SELECT reign FROM tidemark.node`).Scan(&h.reign); err != nil {
+		return err
+	}
 	for _, p := range listed {
-		d, known, err := lookUp(ctx, cluster, role, admitted, p.GID)
-		for errors.Is(err, errUnvouched) && time.Now().Before(giveUp) {
-			if err := supervise.Pause(ctx, askAgainAfter); err != nil {
+		d, v, err := h.awaitVerdict(ctx, p.GID)
+		if err != nil {
+			return err
+		}
+		if v == guess {
+			// The home may end up with the other outcome. The note comes first, so that no crash can leave a guess unrecorded.
+			if _, err := local.Exec(ctx, `UPDATE tidemark.node SET guessed_in = reign`); err != nil {
 				return err
 			}
-			d, known, err = lookUp(ctx, cluster, role, admitted, p.GID)
-		}
-		if err != nil && !discard {
-			return problem.New(problem.Unreachable, "could not learn the outcome of %q from its home: %w", p.GID, err).
-				WithHint(`Start that node with its own disk, its agent, and its replica if it has one. If it is gone for good, run "tidemark rejoin --discard-unreported".`)
-		}
-		// A commit that the home could not make durable may yet be lost with its leader.
-		if d.Timestamp == nil || err != nil {
-			if err := noteGuess(ctx, local, p.GID, known, log); err != nil {
-				return err
-			}
+			log.Warn("ending a prepared transaction whose outcome is unknown; the report of lost writes may have half of it", "gid", p.GID)
 		}
 		if _, err := finish(ctx, local, d, log); err != nil {
 			return err
@@ -77,16 +75,6 @@ func HasGuessed(ctx context.Context, q database.Querier) (guessed bool, err erro
 	return guessed, err
 }
 
-// noteGuess comes before the end of a transaction whose home can speak only for the reigns through known. If ours is not among them,
-// the home may end up with the other outcome. So the node notes that its tables and its report of lost writes may have half of it.
-func noteGuess(ctx context.Context, local *pgx.Conn, gid string, known int64, log *slog.Logger) error {
-	noted, err := local.Exec(ctx, `UPDATE tidemark.node SET guessed_in = reign WHERE reign > $1`, known)
-	if noted.RowsAffected() > 0 {
-		log.Warn("ending a prepared transaction whose outcome is unknown; the report of lost writes may have half of it", "gid", gid)
-	}
-	return err
-}
-
 const (
 	// settleTimeout is how long a home may take to make its answer durable. One whose replica is down never does.
 	settleTimeout = 20 * time.Second
@@ -95,32 +83,79 @@ const (
 	askAgainAfter = 100 * time.Millisecond
 )
 
-var errUnvouched = errors.New("it shows no commit, but its agent has not found its disk to be complete")
+// formerHomes are the nodes of a former primary, as one of them sees the others.
+type formerHomes struct {
+	cluster  config.Cluster
+	role     fleet.Role
+	admitted Admitted
+	consent  bool
+	reign    fleet.Epoch // in which our transactions were prepared
+	giveUp   time.Time   // on agents that have not vouched for their disks
+}
 
-// lookUp has the home settle a transaction, since a plain read would miss a commit that still waits for the home's replica, and
-// believe one that the replica lacks. Beside an error it gives what the home shows, or else a refusal.
-// known is the last reign of which the home has all decisions.
-func lookUp(ctx context.Context, cluster config.Cluster, role fleet.Role, admitted Admitted, gid string) (d decision, known int64, err error) {
-	refusal := decision{GID: gid}
+// awaitVerdict gives what the home shows, and the verdict by which the transaction may end so. It fails if it has to stay prepared.
+func (h formerHomes) awaitVerdict(ctx context.Context, gid string) (decision, verdict, error) {
+	for {
+		e, d, failure := h.gather(ctx, gid)
+		v := lookUp(e)
+		switch {
+		case v == askOperator:
+			return d, v, fmt.Errorf("could not learn the outcome of %q: %w", gid, ErrNeedsGuess)
+		case v != wait:
+			return d, v, nil
+		case failure == nil && e.patient:
+			if err := supervise.Pause(ctx, askAgainAfter); err != nil {
+				return d, v, err
+			}
+			continue
+		case failure == nil:
+			failure = errors.New("it shows no commit, but its agent has not found its disk to be complete")
+		}
+		return d, v, problem.New(problem.Unreachable, "could not learn the outcome of %q from its home: %w", gid, failure).
+			WithHint(`Start that node with its own disk, its agent, and its replica if it has one. If it is gone for good, run "tidemark rejoin --discard-unreported".`)
+	}
+}
+
+// gather finds out what can be known of a transaction. d is what its home shows, or else a refusal. failure says why the home
+// has not settled it.
+func (h formerHomes) gather(ctx context.Context, gid string) (e evidence, d decision, failure error) {
+	d = decision{GID: gid}
+	e = evidence{consent: h.consent, patient: time.Now().Before(h.giveUp)}
 	name, ours := homeOf(gid)
-	node := cluster.Node(name)
-	member := slices.Contains(role.Nodes, name)
-	dropped := slices.Contains(role.Dropped, name) || slices.Contains(role.EarlierLoss.Dropped, name)
-	if ours && len(node.Servers) == 0 && (member || dropped) {
-		return refusal, 0, fmt.Errorf("the configuration does not list node %q: put it back", name)
+	node := h.cluster.Node(name)
+	// "tidemark retire" lets a node go only once a sync point has passed its last commit, and so every part that it has decided has ended.
+	_, retired := h.role.Keepers[name]
+	switch {
+	case !ours || retired:
+		return e, d, nil
+	case slices.Contains(h.role.Nodes, name):
+		e.home = member
+	case len(node.Servers) > 0 || slices.Contains(h.role.Dropped, name) || slices.Contains(h.role.EarlierLoss.Dropped, name):
+		e.home = outsider
+	default:
+		return e, d, nil
 	}
-	if !ours || len(node.Servers) == 0 {
-		return refusal, math.MaxInt64, nil
+	if len(node.Servers) == 0 {
+		return e, d, fmt.Errorf("the configuration does not list node %q: put it back", name)
 	}
+	d, known, failure := settleAtHome(ctx, node, h.admitted, gid)
+	e.showsCommit, e.settled, e.disk = d.Timestamp != nil, failure == nil, diskStateOf(known, h.reign)
+	return e, d, failure
+}
+
+// settleAtHome has the home settle a transaction, since a plain read would miss a commit that still waits for the home's replica, and
+// believe one that the replica lacks. Beside an error it gives what the home shows, or else a refusal.
+// known is what tidemark.peer_settle says of the home's disk.
+func settleAtHome(ctx context.Context, node config.Node, admitted Admitted, gid string) (d decision, known int64, err error) {
 	conn, err := connectAdmitted(ctx, node, admitted)
 	if err != nil {
-		return refusal, 0, err
+		return decision{GID: gid}, 0, err
 	}
 	defer database.Close(conn)
 	// The read comes first, because a question that times out takes the connection with it.
 	d, err = readDecision(ctx, conn, gid)
 	if err != nil {
-		return refusal, 0, err
+		return d, 0, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
 	defer cancel()
@@ -131,13 +166,7 @@ func lookUp(ctx context.Context, cluster config.Cluster, role fleet.Role, admitt
 	if err != nil {
 		return d, 0, err
 	}
-	if known < 0 && member && settled.Timestamp == nil {
-		return settled, 0, errUnvouched
-	}
-	if known < 0 && dropped {
-		return settled, 0, nil // it has no agent at work that could vouch for it
-	}
-	return settled, max(known, -known), nil // any other former member was sealed before it left
+	return settled, known, nil
 }
 
 // readDecision gives a refusal if the home shows no decision.

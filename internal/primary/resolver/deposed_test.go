@@ -2,10 +2,13 @@ package resolver_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
 	"testing"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
@@ -107,7 +110,10 @@ func TestAFormerPrimaryNotesARefusalThatItsHomeCannotVouchFor(t *testing.T) {
 			conn, err := database.Connect(t.Context(), p.cluster.Nodes[0].Servers[0], "test")
 			pgtest.Must(t, err)
 			defer database.Close(conn)
-			pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, p.cluster, bothMembers, noRecord, false, slog.Default()))
+			if c.want != "0" {
+				p.expectRefusalToGuess(conn, bothMembers)
+			}
+			pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, p.cluster, bothMembers, noRecord, c.want != "0", slog.Default()))
 			p.expectRowsOnBoth("0")
 			if got := p.lastValue(conn, `SELECT guessed_in FROM tidemark.node`); got != c.want {
 				t.Errorf("it has noted reign %s, want %s", got, c.want)
@@ -131,6 +137,15 @@ func TestADiscardStillFollowsACommitThatTheHomeShows(t *testing.T) {
 	p.expectRowsOnBoth("1")
 	if guessed, err := resolver.HasGuessed(t.Context(), conn); !guessed || err != nil {
 		t.Errorf("a commit that the home's replica may lack does not count as a guess: %v", err)
+	}
+}
+
+// expectRefusalToGuess checks that without consent the part stays prepared, and the node may still go on with its commits.
+func (p *pair) expectRefusalToGuess(conn *pgx.Conn, role fleet.Role) {
+	p.t.Helper()
+	err := resolver.FinishDeposed(p.t.Context(), conn, p.cluster, role, noRecord, false, slog.Default())
+	if !errors.Is(err, resolver.ErrNeedsGuess) || p.lastValue(conn, `SELECT count(*) = 1 AND max(guessed_in) = 0 FROM pg_prepared_xacts, tidemark.node`) != "t" {
+		p.t.Fatalf("without consent, the part did not stay prepared: %v", err)
 	}
 }
 
@@ -181,9 +196,24 @@ func TestTheRefusalOfADroppedHomeIsAGuess(t *testing.T) {
 	pgtest.Must(t, err)
 	defer database.Close(conn)
 	role := fleet.Role{Nodes: []fleet.NodeName{"n0"}, Dropped: []fleet.NodeName{"n1"}}
-	pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, p.cluster, role, noRecord, false, slog.Default()))
+	p.expectRefusalToGuess(conn, role)
+	pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, p.cluster, role, noRecord, true, slog.Default()))
 	p.expectRowsOnBoth("0")
 	if guessed, err := resolver.HasGuessed(t.Context(), conn); !guessed || err != nil {
 		t.Errorf("a disk that nobody has checked was believed: %v", err)
+	}
+}
+
+func TestAPartWhoseHomeWasRetiredInTheOrdinaryWayNeedsNoGuess(t *testing.T) {
+	p := startPair(t)
+	p.prepare()
+	p.home.Exec(`SELECT tidemark.void_lease(false)`)
+	conn, err := database.Connect(t.Context(), p.cluster.Nodes[0].Servers[0], "test")
+	pgtest.Must(t, err)
+	defer database.Close(conn)
+	pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, p.cluster, bothMembers.Retire("n1"), noRecord, false, slog.Default()))
+	p.expectRowsOnBoth("0")
+	if guessed, err := resolver.HasGuessed(t.Context(), conn); guessed || err != nil {
+		t.Errorf("the rollback counts as a guess: %v", err)
 	}
 }

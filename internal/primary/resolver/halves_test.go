@@ -93,8 +93,8 @@ func (p *pair) resolve(run func(context.Context, resolver.Env) error) {
 
 func (p *pair) expectRowsOnBoth(want string) {
 	p.t.Helper()
-	part := p.lastValue(p.local.Connect("postgres"), `SELECT count(*) FROM t`)
-	home := p.lastValue(p.home.Connect("postgres"), `SELECT count(*) FROM t`)
+	part := p.lastValue(p.local.Connect("postgres"), `SET tidemark.stale_reads = on; SELECT count(*) FROM t`)
+	home := p.lastValue(p.home.Connect("postgres"), `SET tidemark.stale_reads = on; SELECT count(*) FROM t`)
 	if part != want || home != want {
 		p.t.Errorf("the participant has %s rows and the home %s, want %s on both", part, home, want)
 	}

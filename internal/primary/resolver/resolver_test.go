@@ -65,6 +65,8 @@ func expectOutcomes(t *testing.T, local *pgtest.Server) {
 		pgtest.Must(t, conn.QueryRow(t.Context(), `SELECT count(*) = 0 FROM pg_prepared_xacts`).Scan(&none))
 		return none
 	})
+	_, err := conn.Exec(t.Context(), `SET tidemark.stale_reads = on`)
+	pgtest.Must(t, err)
 	rows, _ := conn.Query(t.Context(), `SELECT a FROM t ORDER BY 1`)
 	if got, err := pgx.CollectRows(rows, pgx.RowTo[string]); !slices.Equal(got, []string{"member!", "own!", "superuser!"}) {
 		t.Errorf("committed: %q (%v)", got, err)

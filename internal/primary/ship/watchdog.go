@@ -36,7 +36,7 @@ type reading struct {
 // senderSQL gives the slot's WAL sender if it has log to read, its position, and a text that changes whenever its process runs.
 // Where there is no /proc, that text is empty.
 const senderSQL = `
-	SELECT pid, coalesce(sent_lsn::text, ''), coalesce(pg_read_file('/proc/' || pid || '/stat', 0, 1024, true), '')
+	SELECT pid, coalesce(sent_lsn::text, ''), coalesce(pg_read_file('/proc/' || pid::text || '/stat', 0, 1024, true), '')
 	FROM pg_replication_slots JOIN pg_stat_replication ON pid = active_pid
 	WHERE slot_name = $1 AND coalesce(sent_lsn, '0/0') < pg_current_wal_flush_lsn()`
 

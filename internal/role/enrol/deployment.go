@@ -34,6 +34,9 @@ func Deployment(ctx context.Context, cfg *config.Config, s *store.Store, primary
 	if err := checkSafeguards(ctx, cfg, added); err != nil {
 		return role, nil, err
 	}
+	if err := checkNames(ctx, cfg, role, added); err != nil {
+		return role, nil, err
+	}
 	// The standby goes first: it is refused if it holds data, which is what naming the wrong primary comes to.
 	for _, cluster := range []fleet.ClusterName{role.Standby, role.Primary} {
 		if cluster == role.Primary && !acceptDifferences {
@@ -167,6 +170,9 @@ func Plan(ctx context.Context, cfg *config.Config, s *store.Store, primary fleet
 // they were, since the standby and the archive still have the earlier ones.
 func firstRole(ctx context.Context, cfg *config.Config, s *store.Store, primary fleet.ClusterName) (fleet.Role, error) {
 	removed, err := s.Removal(ctx)
+	if err == nil {
+		err = checkEtcd(ctx, cfg, s)
+	}
 	if err != nil {
 		return fleet.Role{}, err
 	}

@@ -66,6 +66,9 @@ func enrolServer(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server
 		// A slot that is made anew here lies beyond the twin's position, so the gap is still found.
 		_, err = database.EnsureSlot(ctx, conn)
 	}
+	if err == nil && state.Side == fleet.Primary {
+		err = database.NoteSlotAtEnrolment(ctx, conn)
+	}
 	return err
 }
 

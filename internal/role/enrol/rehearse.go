@@ -30,6 +30,9 @@ func Rehearse(ctx context.Context, cfg *config.Config, role fleet.Role, added []
 	if err := checkSafeguards(ctx, cfg, added); err != nil {
 		return nil, err
 	}
+	if err := checkNames(ctx, cfg, role, added); err != nil {
+		return nil, err
+	}
 	if !acceptDifferences {
 		if err := checkExtensions(ctx, cfg, role, added); err != nil {
 			return nil, err

@@ -155,10 +155,7 @@ func (r *Removal) RequireConsent(ctx context.Context) error {
 			WithDetail("After a removal no command could list them. Nothing was changed.").
 			WithHint(`Run "tidemark rejoin --lost-writes FILE" first. If it cannot rejoin, save what you need with pg_dump, and pass --discard-unreported.`)
 	}
-	if r.AcceptUnarchived || r.config.Archive.URL == "" || r.Role.AwaitsRejoin(head) {
-		return nil
-	}
-	return r.requireSharedChangesArchived(ctx)
+	return nil
 }
 
 // Close drops the connections.
@@ -237,7 +234,8 @@ func (r *Removal) Run(ctx context.Context, waiting func()) (head fleet.Marker, l
 // before the removal, and could then be promoted. A removal that has begun has no members left to ask, and is never held up.
 func (r *Removal) requireStandby(ctx context.Context) error {
 	err := each(r.Role.Nodes, func(_ int, node fleet.NodeName) error {
-		conn, err := r.connectStandby(ctx, node)
+		// Whichever server leads the node will do, since etcd admits no new one during a removal.
+		conn, _, err := database.ConnectLeader(ctx, r.config.Cluster(r.Role.Standby).Node(node), "remove")
 		if err == nil {
 			database.Close(conn)
 		}

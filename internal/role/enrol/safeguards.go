@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
@@ -22,21 +23,26 @@ const (
 	waiverPatience = 2 * restartPatience
 )
 
-// onServers works on every server of some nodes, in both clusters, replicas too.
+// onServers works on every server of some nodes, in both clusters, replicas too. The work is repeated if its connection is lost.
 func onServers(ctx context.Context, cfg *config.Config, nodes []fleet.NodeName, work func(*pgx.Conn, config.Server, config.Node) error) error {
 	servers := slices.DeleteFunc(slices.Concat(cfg.Clusters[0].Servers(), cfg.Clusters[1].Servers()),
 		func(s config.Server) bool { return !slices.Contains(nodes, s.Node) })
 	failures := make([]error, len(servers))
 	_ = each(servers, func(i int, server config.Server) error {
-		conn, err := database.Connect(ctx, server, "init")
-		for giveUp := time.Now().Add(restartPatience); err != nil && time.Now().Before(giveUp) && supervise.Pause(ctx, 200*time.Millisecond) == nil; {
-			conn, err = database.Connect(ctx, server, "init")
-		}
-		if err == nil {
+		try := func() (answered bool) {
+			conn, err := database.Connect(ctx, server, "init")
+			if failures[i] = err; err != nil {
+				return false
+			}
 			defer database.Close(conn)
-			err = work(conn, server, cfg.Cluster(server.Cluster).Node(server.Node))
+			failures[i] = work(conn, server, cfg.Cluster(server.Cluster).Node(server.Node))
+			return failures[i] == nil || !conn.IsClosed()
 		}
-		failures[i] = err
+		for giveUp := time.Now().Add(restartPatience); !try() && time.Now().Before(giveUp); {
+			if supervise.Pause(ctx, 200*time.Millisecond) != nil {
+				break
+			}
+		}
 		return nil
 	})
 	// A mistake is usually made on every server, and is told once.
@@ -51,7 +57,7 @@ func checkSafeguards(ctx context.Context, cfg *config.Config, nodes []fleet.Node
 			WithHint("Set archive.url. To do without, add %s to the list \"waive\" in %s.", config.NoArchive, cfg.Path)
 	}
 	return onServers(ctx, cfg, nodes, func(conn *pgx.Conn, server config.Server, node config.Node) error {
-		found, err := database.Shortfalls(ctx, conn, node)
+		found, err := database.Shortfalls(ctx, conn, server, node)
 		for _, s := range found {
 			refusal := problem.New(problem.Refused, "cannot enrol %q: %s", server.Name, s.Fact).
 				WithDetail(`Nothing was changed. "tidemark doctor" lists all that is missing.`)
@@ -63,6 +69,18 @@ func checkSafeguards(ctx context.Context, cfg *config.Config, nodes []fleet.Node
 		}
 		return err
 	})
+}
+
+// checkEtcd refuses an etcd that lets any agent write any key. Without TLS every etcd does, and the operator has chosen that.
+func checkEtcd(ctx context.Context, cfg *config.Config, s *store.Store) error {
+	if cfg.TLS.Disabled || cfg.Waives(config.GuardedEtcd) {
+		return nil
+	}
+	if guarded, err := s.Guarded(ctx); guarded || err != nil {
+		return err
+	}
+	return problem.New(problem.Refused, "cannot begin a deployment: %s", store.UnguardedFact).WithDetail("Nothing was changed.").
+		WithHint("%s To do without, add %s to the list \"waive\" in %s.", store.UnguardedFix, config.GuardedEtcd, cfg.Path)
 }
 
 // requireReplicas does at once what the agents keep doing, since a replica's agent may not be running yet.

@@ -22,7 +22,7 @@ func TestAnExtensionThatWasChangedBeforeEnrollingIsRefused(t *testing.T) {
 		return config.Cluster{Name: name, Nodes: []config.Node{{Name: "n0", Servers: []config.Server{server}}}}
 	}
 	cfg := &config.Config{Deployment: "d", Shards: "shard_*", ExcludeSchemas: []string{"own"}}
-	cfg.Waive = []config.Waiver{config.NarrowRoles, config.NoArchive, config.WALBound, config.OutsideSettings}
+	cfg.Waive = []config.Waiver{config.NarrowRoles, config.NoArchive, config.WALBound, config.OutsideSettings, config.PageChecksums}
 	primary.WaiveAsTheGuideDoes()
 	twin.WaiveAsTheGuideDoes()
 	cfg.Clusters = []config.Cluster{cluster("east", primary), cluster("west", twin)}

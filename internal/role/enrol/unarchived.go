@@ -76,11 +76,7 @@ func (r *Removal) checkArchive(ctx context.Context, head fleet.Marker) error {
 	}); err != nil {
 		return err
 	}
-	expired := fleet.TimestampAt(time.Now().Add(-r.config.Retention.Archive))
-	if err := owed.check(catalogs, expired); err != nil || owed.head.U < expired {
-		return err
-	}
-	return each(catalogs, func(_ int, c *archive.Catalog) error { return r.checkHandChanges(ctx, c, owed.head) })
+	return owed.check(catalogs, fleet.TimestampAt(time.Now().Add(-r.config.Retention.Archive)))
 }
 
 func (r *Removal) findDebts(ctx context.Context, head fleet.Marker) (owed debts, err error) {

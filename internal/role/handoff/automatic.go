@@ -151,9 +151,9 @@ func (a *Automatic) attempt(ctx context.Context, p Planner) Objections {
 // gather asks the standby's agents, and etcd. It needs nothing from the primary's region.
 func (a *Automatic) gather(ctx context.Context, p Planner) (c automaticCase, err error) {
 	c.Config = p.Config
-	first, err := p.Store.Upgrading(ctx)
+	first, err := p.Store.Standing(ctx, 0)
 	role := first.Role
-	if c.Role, c.upgrading = role, first.Drained; err != nil || role.Phase == fleet.Revoked {
+	if c.Role = role; err != nil || role.Phase == fleet.Revoked {
 		return c, err
 	}
 	standby := p.Config.Cluster(role.Standby)

@@ -18,8 +18,6 @@ import (
 type automaticCase struct {
 	Hearing
 	silence lease.Silence
-	// upgrading says that "tidemark upgrade" has sealed the primary, and waits for its restart.
-	upgrading bool
 	// behindCutLink says that the primary's coordinator has lately kept its seat in etcd without answering us.
 	behindCutLink bool
 	// firstNumber goes into the Request.
@@ -73,9 +71,6 @@ func (c automaticCase) objections() Objections {
 	}
 	if c.Role.Paused() {
 		object("paused", decideYourself, "An operator holds %s at sync point %d, and a failover would end that.", c.Role.Standby, c.Head.Number)
-	}
-	if c.upgrading {
-		object("upgrading", `Finish it with "tidemark upgrade". `+decideYourself, "An upgrade has stopped %s on purpose.", c.Role.Primary)
 	}
 	if c.unfit() != nil {
 		return all

@@ -48,7 +48,6 @@ func TestEachRuleWithholdsAnAutomaticFailoverByItself(t *testing.T) {
 		{"the same, without coordinators", "link_cut", func(c *automaticCase) { c.silence.Sign, c.silence.SignAge = 6, 6*time.Second }},
 		{"the region was lost after a lapse", "", func(c *automaticCase) { c.silence.Sign, c.silence.SignAge = 6, 7*time.Second }},
 		{"a pause", "paused", func(c *automaticCase) { c.Role.Pause.At = time.Now() }},
-		{"an upgrade", "upgrading", func(c *automaticCase) { c.upgrading = true }},
 		{"the link was cut first", "max_loss", func(c *automaticCase) { c.silence.Last.Ceiling += aSecond }},
 		{"etcd was rebuilt", "max_loss", func(c *automaticCase) { c.silence.Last.Ceiling = 1 }},
 		{"something secured is not applied", "catching_up", func(c *automaticCase) { c.Secured++; received(c, 1) }},

@@ -108,6 +108,7 @@ var checks = []check{
 	{"damage", flags{FlagDamage}, nil, Facts.findDamage},
 	{"outdated_indexes", flags{FlagIndexes}, nil, Facts.findOutdatedIndexes},
 	{"misplaced_rows", flags{FlagIndexes}, nil, Facts.findMisplacedRows},
+	{"misbuilt", flags{FlagDifferences}, nil, Facts.findMisbuilt},
 	{"schema_differences", nil, flags{FlagDifferences}, Facts.findDifferences},
 	{"prepared_elsewhere", flags{FlagClosedNodes}, nil, Facts.findBlockedNodes},
 	{"fsync_off", flags{FlagClosedNodes}, nil, Facts.findUnsyncedNodes},
@@ -234,6 +235,17 @@ func (f Facts) findMisplacedRows() *problem.Error {
 		WithDetail("Queries by a partition key can miss rows on %s. On %s, %s.", NameNodes(nodes), nodes[0], first).
 		WithHint(`If the primary can still be reached, "tidemark verify --deep" says what to do. If not, pass --accept-outdated-indexes. ` +
 			`Then delete such rows from their partitions and insert them again, before applications rely on the new primary.`)
+}
+
+func (f Facts) findMisbuilt() *problem.Error {
+	nodes, first := f.nodesWith(func(n Findings) string { return n.Misbuilt })
+	if len(nodes) == 0 {
+		return nil
+	}
+	return refusal("cannot fail over: the standby has an object that may give other answers than the primary's").
+		WithDetail("A copy could not rebuild all objects on %s. On %s, one is the %s.", NameNodes(nodes), nodes[0], first).
+		WithHint(`If the primary can still be reached, "tidemark verify --schemas" says what to do. If not, pass --accept-schema-differences. ` +
+			`Then create those objects again, before applications rely on the new primary.`)
 }
 
 func (f Facts) findDifferences() *problem.Error {

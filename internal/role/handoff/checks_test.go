@@ -21,7 +21,7 @@ func TestARefusalGivesAllObjectionsAndAFlagOverrulesOnlyItsOwn(t *testing.T) {
 	n0 := []fleet.NodeName{"n0"}
 	f := Facts{
 		Kind: fleet.Failover, unwatched: true, Losses: []string{"Much is lost."}, unreported: n0, Damaged: []string{"a.b"}, alone: "It is alone.", owing: n0,
-		nodes: []inspected{{"n0", Findings{Outdated: []string{"en_US"}, Misplaced: "rows stray", BlockedBy: "orphan", Unsynced: true}}},
+		nodes: []inspected{{"n0", Findings{Outdated: []string{"en_US"}, Misplaced: "rows stray", Misbuilt: "view a.v", BlockedBy: "orphan", Unsynced: true}}},
 		Gaps:  Gaps{Short: []ShortGap{{"n0", history.ShortGap{Sequence: "s", Guessed: true}}, {"n0", history.ShortGap{Sequence: "full"}}}},
 	}
 	all := f.Objections(Wish{})
@@ -30,6 +30,7 @@ func TestARefusalGivesAllObjectionsAndAFlagOverrulesOnlyItsOwn(t *testing.T) {
 	for flag, overruled := range map[string][]string{
 		FlagForce: {"primary_unknown"}, FlagLoss: {"loss"}, FlagDiscard: {"unreported"}, FlagDamage: {"damage"}, FlagUnarchived: {"no_base_snapshot"},
 		FlagIndexes: {"outdated_indexes", "misplaced_rows"}, FlagClosedNodes: {"prepared_elsewhere", "fsync_off", "no_replica"}, FlagShortGaps: {"short_gaps"},
+		FlagDifferences: {"misbuilt"},
 	} {
 		var wish Wish
 		*wish.Field(flag), *everything.Field(flag) = true, true

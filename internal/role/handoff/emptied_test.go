@@ -57,7 +57,7 @@ func (o operator) expectClosedWith(code problem.Code) {
 		}
 		role, _ := o.store.Role(ctx)
 		reports, _ := o.store.Reports(ctx, role.Epoch, store.Opened)
-		// This may happen amid a rolling upgrade, and a program of format 2 refuses a field that it does not know.
+		// This may happen amid a rolling upgrade, and a program of format 3 refuses a field that it does not know.
 		stored, _ := json.Marshal(reports["n0"])
 		if plain, _ := json.Marshal(store.Report{Server: reports["n0"].Server, Obstacle: reports["n0"].Obstacle}); !slices.Equal(stored, plain) {
 			t.Fatalf("the report has more than an obstacle: %s", stored)

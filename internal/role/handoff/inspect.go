@@ -27,6 +27,8 @@ type Findings struct {
 	Outdated []string `json:"outdated,omitempty"`
 	// Misplaced says why its rows may lie in the wrong partitions.
 	Misplaced string `json:"misplaced,omitempty"`
+	// Misbuilt is an object that its copy could not rebuild as the primary has it.
+	Misbuilt string `json:"misbuilt,omitempty"`
 	// BlockedBy is a prepared transaction of another database that keeps it from raising its transaction ids.
 	BlockedBy string `json:"blocked_by,omitempty"`
 	// Unsynced says that fsync is off, under which a primary refuses writes.
@@ -67,6 +69,9 @@ func inspect(ctx context.Context, conn *pgx.Conn, u fleet.Timestamp, course flee
 		found.Outdated = append(found.Outdated, c.String())
 	}
 	if found.BlockedBy, err = findBlockingPrepared(ctx, conn, u, course); err != nil {
+		return found, err
+	}
+	if found.Misbuilt, err = verify.Misbuilt(ctx, conn); err != nil {
 		return found, err
 	}
 	found.Misplaced, err = verify.DoubtedPlacement(ctx, conn)

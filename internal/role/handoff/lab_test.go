@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/lab/labtest"
@@ -61,7 +62,12 @@ func (o operator) expectError(words, command string) {
 
 func (o operator) ask(cluster string, node int, sql string) int64 {
 	o.t.Helper()
-	n, err := trial.Ask[int64](o.t.Context(), o.Leaders(cluster)[node].AdminConninfo, sql)
+	conninfo := o.Leaders(cluster)[node].AdminConninfo
+	n, err := trial.Ask[int64](o.t.Context(), conninfo, sql)
+	// An operator may look at a fenced server's lost writes. One that takes writes must answer without that.
+	if database.ServerError(err).Code == "25006" && o.ask(cluster, node, "SELECT writable::int FROM tidemark.state()") == 0 {
+		n, err = trial.Ask[int64](o.t.Context(), trial.Stale(conninfo), sql)
+	}
 	pgtest.Must(o.t, err)
 	return n
 }

@@ -3,6 +3,8 @@ package handoff
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -90,6 +92,11 @@ func (p Planner) choosePoint(ctx context.Context, plan *Plan, wish Wish, cluster
 			WithDetail("It covers %d nodes, and there are %d now. Nothing was changed.", point.Nodes, len(ways)).
 			WithHint(`If a node has been added or retired since, choose a later point, or use "tidemark restore".`)
 	}
+	if point.Number < s.head.Number {
+		if err := p.requireNoneReplaced(ctx, plan.Role, ways, point); err != nil {
+			return err
+		}
+	}
 	if len(ways.With(Unheard)) > 0 {
 		plan.Losses = append(plan.Losses, fmt.Sprintf("Nothing shows that %s can reach sync point %d. It stays closed until it is back. If it comes back "+
 			"without that point, the others must go back further, and lose what they have taken meanwhile. Start it first if you can.", ways.explain(Unheard), point.Number))
@@ -117,6 +124,27 @@ func (p Planner) choosePoint(ctx context.Context, plan *Plan, wish Wish, cluster
 	if wish.namesPoint() || point.Number < s.head.Number || ways.needRefill() {
 		plan.Target = point
 		return p.countLoss(ctx, plan, wish)
+	}
+	return nil
+}
+
+// requireNoneReplaced is for an earlier sync point that a silent node cannot vouch for. That the point covers as many nodes as there are
+// members then proves nothing: the silent one may have taken the place of a node that held shards, and halves of transactions, at that point.
+func (p Planner) requireNoneReplaced(ctx context.Context, role fleet.Role, ways Ways, point fleet.Marker) error {
+	newcomers := slices.DeleteFunc(ways.With(Unheard), func(node fleet.NodeName) bool { return !slices.Contains(role.Added, node) })
+	if len(newcomers) == 0 {
+		return nil
+	}
+	last, err := p.Store.LastPoints(ctx, role)
+	if err != nil {
+		return err
+	}
+	for _, retired := range slices.Sorted(maps.Keys(last)) {
+		if number := last[retired].Number; number == 0 || number >= point.Number { // a rebuild of etcd loses the number
+			return problem.New(problem.Refused, "cannot fail over to sync point %d: nothing shows that it covers %s", point.Number, NameNodes(newcomers)).
+				WithDetail("That node was added to the deployment and does not answer, and %s has been retired since that point, or at a time that is not known. Nothing was changed.", retired).
+				WithHint(`Start that node, choose a later point, or use "tidemark restore".`)
+		}
 	}
 	return nil
 }

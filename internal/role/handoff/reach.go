@@ -109,8 +109,8 @@ func (ws Ways) explain(source Source) string {
 	return fmt.Sprintf("%s (%s)", NameNodes(ws.With(source)), first.Why)
 }
 
-// addUpTo reports whether the nodes' digests give a sync point's checksum, as far as they are known. That proves that these
-// are the nodes that it covered, and that the record is the published one.
+// addUpTo reports whether the nodes' digests give a sync point's checksum. That proves that these are the nodes that it covered,
+// and that the record is the published one. If a digest is not known it compares only their number: see requireNoneReplaced.
 func (ws Ways) addUpTo(m fleet.Marker) bool {
 	var parts []checksum.Part
 	for _, w := range ws {

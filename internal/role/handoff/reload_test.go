@@ -14,11 +14,17 @@ import (
 
 const sumOfLarge = "SELECT sum(id) FROM public.large"
 
+// awaitShortcuts waits until east destroys the rows of a large table without logging them, as it does once west has a base snapshot.
+func (o operator) awaitShortcuts() {
+	pgtest.Eventually(o.t, "the primary has heard of the base snapshot", func() bool { return o.ask("east", 0, "SELECT count(*) FROM tidemark.unbased_twin") == 0 })
+}
+
 // loseTruncates fails over to west, which lacks two TRUNCATEs of a large table and the writes around them.
 func (o operator) loseTruncates() {
 	t := o.t
 	o.run("east", 0, "CREATE TABLE public.large (id int PRIMARY KEY, pad text)", "INSERT INTO public.large SELECT i, repeat('x', 200) FROM generate_series(1, 10000) i")
 	o.awaitPoint("east")
+	o.awaitShortcuts()
 	pgtest.Must(t, o.Kill(t.Context(), "agent:east"))
 	o.awaitWrite("east", 0, `DELETE FROM public.large WHERE id < 5; TRUNCATE public.large; INSERT INTO public.large VALUES (1), (-1);
 		SET tidemark.small_table_size = 0; TRUNCATE public.large; INSERT INTO public.large VALUES (2), (-2)`)
@@ -63,6 +69,7 @@ func TestARejoinTakesOnlyTheSchemasOfALostMigrationFromTheArchive(t *testing.T) 
 	o.awaitArchived(o.head().Number)
 	o.awaitWrite("east", 0, "SET tidemark.small_table_size = '16kB';"+onBoth(published))
 	o.awaitPoint("east")
+	o.awaitShortcuts()
 	before := o.ask("east", 0, files)
 
 	pgtest.Must(t, o.Kill(t.Context(), "agent:east"))

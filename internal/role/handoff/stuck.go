@@ -38,7 +38,7 @@ func Unopened(ctx context.Context, s *store.Store, role fleet.Role, head fleet.M
 // It reports whether it has added any.
 func (p Planner) ConsentAgain(ctx context.Context, began store.Standing, r Request, by string) (bool, error) {
 	role, h := began.Role, began.Handoff
-	news := r.acceptsIndexes(h) && !h.AcceptOutdatedIndexes || r.AcceptShortGaps && !h.AcceptShortGaps || r.addsUnarchived(h)
+	news := r.acceptsIndexes(h) && !h.AcceptOutdatedIndexes || r.AcceptShortGaps && !h.AcceptShortGaps || r.addsUnarchived(h) || r.addsDifferences(h)
 	if !news || h.Step() != fleet.Done || h.Epoch != role.Reign-1 {
 		return false, nil
 	}
@@ -47,6 +47,7 @@ func (p Planner) ConsentAgain(ctx context.Context, began store.Standing, r Reque
 		return false, err
 	}
 	h.AcceptOutdatedIndexes = h.AcceptOutdatedIndexes || r.acceptsIndexes(h)
+	h.AcceptDifferences = h.AcceptDifferences || r.addsDifferences(h)
 	h.AcceptShortGaps = h.AcceptShortGaps || r.AcceptShortGaps
 	h.AcceptUnarchived = h.AcceptUnarchived || r.addsUnarchived(h)
 	entry := fleet.Entry{Step: fleet.Done, At: time.Now().Round(0).UTC(), By: by, Note: by + " gives a consent for the nodes that have yet to open"}

@@ -14,7 +14,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/partner"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/standby/second"
@@ -263,8 +262,8 @@ func (p Planner) archivingObstacle(ctx context.Context, plan Plan, goesBack bool
 				if why == "" && !goesBack && chore.Point < plan.Head.Number && !p.hasSecondHolder(ctx, plan, node) {
 					why = fmt.Sprintf("only its own machine would have the sync points after %d, since neither the archive nor a partner has them", chore.Point)
 				}
-				if why == "" && !goesBack {
-					why = unarchivedHandChange(ctx, standby.Node(node), p.Config.Cluster(plan.Role.Primary).Node(node))
+				if why == "" && !goesBack && !plan.Role.Upgraded() {
+					why = owedDump(ctx, standby.Node(node))
 				}
 				if why != "" {
 					obstacles[i] = fmt.Sprintf("%s: %s", leader, why)
@@ -277,24 +276,22 @@ func (p Planner) archivingObstacle(ctx context.Context, plan Plan, goesBack bool
 	return cmp.Or(obstacles...)
 }
 
-// unarchivedHandChange is empty unless both twins have been changed by hand, in ways that no base snapshot has.
-func unarchivedHandChange(ctx context.Context, twins ...config.Node) string {
+// owedDump is empty unless the node still has to store a base snapshot for a change by hand, as it must before format 4.
+func owedDump(ctx context.Context, node config.Node) string {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
-	for _, node := range twins {
-		var hand history.HandChanges
-		conn, _, err := database.ConnectLeader(ctx, node, "handoff")
-		if err == nil {
-			hand, err = history.ReadHandChanges(ctx, conn)
-			database.Close(conn)
-		}
-		if err != nil {
-			return fmt.Sprintf("the notes of changes by hand could not be read: %v", err)
-		} else if len(hand.Pending) == 0 {
-			return ""
-		}
+	var owed bool
+	conn, _, err := database.ConnectLeader(ctx, node, "handoff")
+	if err == nil {
+		err = conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tidemark.dump_owed)`).Scan(&owed)
+		database.Close(conn)
 	}
-	return `both twins were changed by hand, and no base snapshot has that yet; one is taken as soon as they are alike, which "tidemark verify --schemas" checks`
+	if err != nil {
+		return fmt.Sprintf("it could not be asked whether it owes a base snapshot: %v", err)
+	} else if owed {
+		return "it was changed by hand, and no base snapshot has that yet"
+	}
+	return ""
 }
 
 // hasSecondHolder reports whether a second machine of the standby has a node's changes through the plan's head, and takes those that

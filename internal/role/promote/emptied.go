@@ -12,7 +12,7 @@ import (
 )
 
 // diskSQL names an emptied disk. To be emptied again, the server has to restart or its database to be made anew.
-const diskSQL = `SELECT extract(epoch FROM pg_postmaster_start_time()) || '/' || oid FROM pg_database WHERE datname = current_database()`
+const diskSQL = `SELECT concat(extract(epoch FROM pg_postmaster_start_time()), '/', oid) FROM pg_database WHERE datname = current_database()`
 
 // RequireNeverLeased must pass before a server that has lost its disk is taken to its reign's base. If its node may have had a lease
 // in this reign, and nobody knows, it asks in etcd for the consent that "tidemark unfence" gives.

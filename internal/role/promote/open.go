@@ -8,6 +8,7 @@ package promote
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -142,6 +143,9 @@ func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, a
 	if err := requireSortedIndexes(ctx, env, conn, role); err != nil {
 		return err
 	}
+	if err := requireRebuiltSchema(ctx, env, conn, role); err != nil {
+		return err
+	}
 	if err := raiseXids(ctx, env, conn, role, contents); err != nil {
 		return err
 	}
@@ -161,6 +165,7 @@ func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, a
 	statements := term.Statements()
 	statements.Queue(`SELECT tidemark.advance_clock($1)`, int64(max(base.U, base.D)+1))
 	queueViews(statements)
+	statements.Queue(`UPDATE tidemark.hand_changes SET archived = false`) // the archive has the former primary's schema, and needs a dump of ours
 	statements.Queue(`SELECT tidemark.announce_extension_tables()`)
 	statements.Queue(`SELECT tidemark.take_side('primary', $1)`, int64(role.Reign))
 	// A standby moves its slot on, but not past this lock on the node's row, and never again after it. So the slot stays
@@ -252,9 +257,17 @@ func Explain(ctx context.Context, env lease.Env, epoch fleet.Epoch, m store.Mile
 	if err == nil || ctx.Err() != nil {
 		return err
 	}
+	if env.Obstructed != nil {
+		env.Obstructed(err)
+	}
 	obstacle := &store.Obstacle{Fact: err.Error()}
 	if p := problem.From(err); p != nil {
 		obstacle.Code, obstacle.Detail, obstacle.Hint = p.Code, p.Detail, p.Hint
+	}
+	// Viewers can read etcd. The server's context and detail can quote a row, and carry no SQLSTATE by which they would be redacted.
+	e := database.ServerError(err)
+	for _, quoting := range []string{e.Where, e.Detail} {
+		obstacle.Detail = strings.ReplaceAll(obstacle.Detail, quoting, "")
 	}
 	_ = env.Store.Report(ctx, epoch, m, env.Server.Node, store.Report{Server: env.Server.Name, Obstacle: obstacle}) // err is what matters
 	return err

@@ -32,7 +32,7 @@ func storeOwedBase(ctx context.Context, env lease.Env, role fleet.Role, archive 
 	}
 	waiting := func(why any) error {
 		return problem.New(problem.Refused, "cannot open server %q before it has stored a base snapshot: %v", env.Server.Name, why).
-			WithDetail("The sync points since its copy, or since a change by hand, could not be restored without one.").
+			WithDetail("The sync points since its copy could not be restored without one.").
 			WithHint(`It keeps trying. To open it now, run "tidemark failover --to %s --accept-unarchived". It loses no rows by that.`, role.Primary)
 	}
 	requireNoConsent := func(ctx context.Context) error {

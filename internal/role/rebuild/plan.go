@@ -472,7 +472,7 @@ func (e evidence) contents(role fleet.Role) store.Contents {
 		}
 		head = role.MarkerAfter(head, u, len(nodes), checksum.RollUp(checksum.Fleet, parts), checksum.RollUp(checksum.Chain, links), e.now).
 			NumberedFrom(c.Role.FirstNumber)
-		head.Departs = departs && role.Upgraded()
+		head.Departs = departs
 		c.Markers = append(c.Markers, head)
 	}
 	for _, node := range role.Nodes {

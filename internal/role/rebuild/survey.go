@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -247,9 +248,13 @@ func (r *record) readEnrolled(ctx context.Context, conn *pgx.Conn) (err error) {
 		return err
 	}
 	batches, err := history.Before(ctx, conn, endOfTime, 0, recentBatches)
+	if err != nil {
+		return err
+	}
+	parts, err := history.ChainParts(ctx, conn, recentBatches)
 	r.sealed, r.links = map[fleet.Timestamp]fleet.Digest{}, map[fleet.Timestamp]fleet.Digest{}
 	for _, b := range batches {
-		r.sealed[b.U], r.links[b.U] = b.Digest, b.Link
+		r.sealed[b.U], r.links[b.U] = b.Digest, cmp.Or(parts[b.U], b.Link)
 	}
 	return err
 }

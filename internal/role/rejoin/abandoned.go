@@ -34,6 +34,9 @@ func describeSchemaChange(text []byte, definitions map[change.TableID]change.Def
 
 // statementsOf gives a change for each statement. The first alone can mislead: that of a new user mapping drops any old one.
 func statementsOf(s change.SchemaChange) (changes []Change) {
+	if s.OnlyForRestores() {
+		return nil
+	}
 	for _, sql := range append([]string{s.SQL}, s.Then...) {
 		changes = append(changes, Change{Operation: "schema", SQL: sql})
 	}

@@ -105,8 +105,15 @@ func Follow(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role,
 		return err
 	}
 	for {
-		err := promote.Explain(ctx, env, role.Reign, store.Following, f.run(ctx))
-		if !problem.Has(err, Unreported) {
+		err := f.run(ctx)
+		if problem.Has(err, Unreported) && f.hasNewerConsent(ctx) {
+			// The command that gave it would take this attempt's refusal for the answer.
+			if err := f.awaitConsent(ctx, nil); err != nil {
+				return err
+			}
+			continue
+		}
+		if err = promote.Explain(ctx, env, role.Reign, store.Following, err); !problem.Has(err, Unreported) {
 			return err
 		}
 		// Another scan would find the same.
@@ -181,6 +188,12 @@ func readProgress(ctx context.Context, q database.Querier, r fleet.Epoch) (p pro
 	return p, err
 }
 
+// hasNewerConsent reports whether an operator is known to have given a consent since the one that the node goes by.
+func (f *follower) hasNewerConsent(ctx context.Context) bool {
+	newest, err := f.Store.RejoinRevision(ctx, f.role.Reign)
+	return err == nil && newest > max(f.consent.Revision, f.outdated)
+}
+
 // awaitConsent waits for one that is newer than the last.
 func (f *follower) awaitConsent(ctx context.Context, why error) error {
 	f.ahead = nil // an operator may take hours
@@ -242,6 +255,11 @@ func (f *follower) runStages(ctx context.Context, base base) (err error) {
 			return err
 		}
 		f.Log.Info("becoming the standby", "reign", f.role.Reign, "stage", at.stage)
+		if at.stage == stageRewind || at.stage == stageCompare || at.stage == stageRecopy {
+			if err := f.disableSubscriptions(ctx, at); err != nil {
+				return err
+			}
+		}
 		switch {
 		case at.stage == stageSave:
 			err = f.save(ctx, base, at)

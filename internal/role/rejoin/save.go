@@ -220,7 +220,7 @@ func (s *saver) add(ctx context.Context, r *change.Record) error {
 	s.size += len(r.Raw)
 	if r.Kind == change.KindSchema {
 		lost, err := describeSchemaChange(r.Schema, s.definitions)
-		if err != nil {
+		if err != nil || len(lost) == 0 { // it was never meant for the twin, and this server may keep it
 			return err
 		}
 		s.schemaChanged = true

@@ -2,10 +2,12 @@ package rejoin
 
 import (
 	"context"
+	"errors"
 	"io"
 	"math"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -131,8 +133,12 @@ func (f *follower) olderDisk(ctx context.Context, o lease.Observation) (string, 
 // silence makes sure that the old primary's log has all that it will ever commit, and gives the stage that follows.
 func (f *follower) silence(ctx context.Context, o lease.Observation) (progress, error) {
 	ended := f.role.Reign - 1
-	if !f.role.Diverged && o.SealedEpoch == ended {
-		if beyond, err := f.committedBeyondBase(ctx); err != nil || !beyond {
+	var drained bool // by the switchover
+	if err := f.conn.QueryRow(ctx, `SELECT drained_epoch = $1 AND $2 FROM tidemark.node`, int64(ended), !f.role.Diverged).Scan(&drained); err != nil {
+		return progress{}, err
+	}
+	if drained {
+		if atBase, err := f.endsAtBase(ctx, o); err != nil || atBase {
 			return progress{stage: stageStart}, err
 		}
 	}
@@ -146,28 +152,62 @@ func (f *follower) silence(ctx context.Context, o lease.Observation) (progress, 
 	if older != "" && !f.consent.Discard {
 		return progress{}, f.unreported(older)
 	}
-	// Every node of the old primary is sealed before a switchover ends. So this disk may lack commits below the base, and a scan
+	// Every node of the old primary is drained before a switchover ends. So this disk may lack commits below the base, and a scan
 	// would not notice those that changed no row.
-	if older == "" && !f.role.Diverged && o.SealedEpoch != ended && f.consent.Discard {
-		older = "its disk is from before the switchover"
+	if older == "" && !f.role.Diverged && !drained && f.consent.Discard {
+		older = "its disk is from before the end of the switchover"
 	}
 	if older == "" {
 		if err := resolver.VouchForDecisions(ctx, f.conn); err != nil {
 			return progress{}, err
 		}
 	}
+	return progress{stage: stageSave, recopy: older, incomplete: older != ""}, promote.Await(ctx, func() (quiet bool, err error) {
+		if err := f.finishPrepared(ctx); err != nil {
+			return false, err
+		}
+		statements := &pgx.Batch{}
+		statements.Queue(`SELECT tidemark.drain($1) IS NOT NULL`, int64(ended)).QueryRow(func(row pgx.Row) error { return row.Scan(&quiet) })
+		// If the agent stops here, the next attempt must not take this drain for the switchover's.
+		statements.Queue(`UPDATE tidemark.node SET drained_epoch = 0 WHERE $1`, !f.role.Diverged)
+		err = f.conn.SendBatch(ctx, statements).Close()
+		return quiet, err
+	})
+}
+
+// endsAtBase reports whether a disk that a switchover has drained holds just the commits of the base, so that it needs no scan.
+//
+// The record of a drain is the last thing that a switchover writes. The seal would not do: it is stored when the drain begins, before
+// the commits that the drain waits for. And a leader that was replaced may have drained too, so the disk is checked like any other.
+func (f *follower) endsAtBase(ctx context.Context, o lease.Observation) (bool, error) {
+	var older string
+	var beyond bool
+	var checks errgroup.Group // no sync point is published meanwhile, and the first may cross the link
+	checks.Go(func() (err error) {
+		older, err = f.olderDisk(ctx, o)
+		return err
+	})
+	checks.Go(func() (err error) {
+		beyond, err = f.committedBeyondBase(ctx)
+		return err
+	})
+	err := checks.Wait()
+	return older == "" && !beyond, err
+}
+
+// finishPrepared ends the node's prepared transactions as their homes decided. After a failover all of them lie above the base, so
+// the rewind takes back those that are committed here. But their clients may have been told of success, so the report must have them.
+func (f *follower) finishPrepared(ctx context.Context) error {
 	admitted := func(ctx context.Context, node fleet.NodeName) (store.Leader, error) {
 		return f.Store.Leader(ctx, f.Server.Cluster, node)
 	}
-	return progress{stage: stageSave, recopy: older, incomplete: older != ""}, promote.Await(ctx, func() (drained bool, err error) {
-		// All of them lie above the base, so the rewind takes back those that are committed here. But their clients may have
-		// been told of success, so the report must have them.
-		if err := resolver.FinishDeposed(ctx, f.conn, f.configured(), f.role, admitted, f.consent.Discard, f.Log); err != nil {
-			return false, err
-		}
-		err = f.conn.QueryRow(ctx, `SELECT tidemark.drain($1) IS NOT NULL`, int64(ended)).Scan(&drained)
-		return drained, err
-	})
+	err := resolver.FinishDeposed(ctx, f.conn, f.configured(), f.role, admitted, f.consent.Discard, f.Log)
+	if errors.Is(err, resolver.ErrNeedsGuess) {
+		return problem.New(Unreported, "cannot list all that server %q lost: %w", f.Server.Name, err).
+			WithDetail("The transaction stays prepared. After a guess the report may have half of it, and this cluster can return only to a sync point.").
+			WithHint(`Give that node its own disk, and run "tidemark rejoin" again. If the disk is gone for good, add --discard-unreported.`)
+	}
+	return err
 }
 
 // configured reads the configuration again, for a node that the operator has put back since the agent started.

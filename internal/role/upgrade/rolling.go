@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,12 +19,19 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// askPatience bounds the wait for a process to say which release it runs.
-const askPatience = 10 * time.Second
+const (
+	// askPatience bounds the wait for a process to say which release it runs.
+	askPatience = 10 * time.Second
+	// updatePatience bounds the update of one server. A leader whose synchronous replica is away would wait for ever.
+	updatePatience = 2 * time.Minute
+)
 
-// PlanRolling refuses the last step of an upgrade from the former format, unless everything runs this release and every leader can
+// Plan refuses the last step of an upgrade from the former format, unless everything runs this release and every leader can
 // be updated. A process that does not answer may still run the former release, and would misread what is stored from then on.
-func (u *Upgrade) PlanRolling(ctx context.Context, now store.Upgrading) error {
+func (u *Upgrade) Plan(ctx context.Context, now store.Standing) error {
+	if err := u.requireCurrentEtcd(ctx, now.Role); err != nil {
+		return err
+	}
 	if err := u.requireRest(ctx, now); err != nil {
 		return err
 	}
@@ -31,6 +39,9 @@ func (u *Upgrade) PlanRolling(ctx context.Context, now store.Upgrading) error {
 		return problem.New(problem.Refused, "cannot upgrade yet: not everything is known to run this release").
 			WithDetail("Nothing was changed. %s", Summary(err)).
 			WithHint("Restart those with this release, as docs/runbooks/upgrade.md says, and run this again.")
+	}
+	if err := u.requirePageChecksums(ctx, now.Role); err != nil {
+		return err
 	}
 	return u.onLeaders(ctx, now.Role, func(ctx context.Context, conn *pgx.Conn, name string) error {
 		if err := database.RehearseUpdate(ctx, conn); err != nil {
@@ -43,8 +54,8 @@ func (u *Upgrade) PlanRolling(ctx context.Context, now store.Upgrading) error {
 }
 
 // Roll updates the leaders while writes go on, and then raises the format.
-func (u *Upgrade) Roll(ctx context.Context, now store.Upgrading) error {
-	err := u.onLeaders(ctx, now.Role, func(ctx context.Context, conn *pgx.Conn, name string) error {
+func (u *Upgrade) Roll(ctx context.Context, role fleet.Role) error {
+	err := u.onLeaders(ctx, role, func(ctx context.Context, conn *pgx.Conn, name string) error {
 		u.Say("updating the extension of " + name)
 		if err := database.UpdateExtension(ctx, conn); err != nil {
 			return fmt.Errorf("could not update the extension of %s: %w", name, err)
@@ -55,7 +66,7 @@ func (u *Upgrade) Roll(ctx context.Context, now store.Upgrading) error {
 		return err
 	}
 	u.Say("raising the format in etcd")
-	return u.Store.RaiseFormat(ctx, now)
+	return u.Store.RaiseFormat(ctx, role)
 }
 
 // onLeaders works on one leader at a time. The standby's come first, so that they can apply whatever an updated primary sends.
@@ -76,6 +87,17 @@ func (u *Upgrade) onLeaders(ctx context.Context, role fleet.Role, work func(ctx 
 		}
 	}
 	return nil
+}
+
+// requireCurrentEtcd refuses an etcd that was restored from before an upgrade, and so has the former format again. Its role record
+// may name a primary that has been deposed since. The record is read again after the servers' pins, in case a handoff has just begun.
+func (u *Upgrade) requireCurrentEtcd(ctx context.Context, role fleet.Role) error {
+	pins := database.NewestPins(ctx, u.servers(role, true))
+	role, err := u.Store.Role(ctx)
+	if err != nil {
+		return err
+	}
+	return pins.CheckRole(role)
 }
 
 func (u *Upgrade) requireProcessesRestarted(ctx context.Context, role fleet.Role) error {
@@ -120,4 +142,19 @@ func (u *Upgrade) requireServersRestarted(ctx context.Context, role fleet.Role) 
 		}
 		return err
 	})
+}
+
+// requirePageChecksums asks for a safeguard that the former release did not. It names one server, since most lack it for one reason.
+func (u *Upgrade) requirePageChecksums(ctx context.Context, role fleet.Role) error {
+	servers := u.servers(role, true)
+	refusals := make([]error, len(servers))
+	err := each(ctx, servers, func(ctx context.Context, i int, server config.Server) error {
+		conn, err := database.Connect(ctx, server, "upgrade")
+		if err == nil {
+			defer database.Close(conn)
+			refusals[i] = database.RequirePageChecksums(ctx, conn, u.Config, server, "upgrade")
+		}
+		return err
+	})
+	return cmp.Or(err, cmp.Or(refusals...))
 }

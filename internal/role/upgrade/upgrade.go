@@ -1,17 +1,10 @@
-// Package upgrade takes a deployment of an earlier format to this release's.
+// Package upgrade takes a deployment of the former release's format to this release's, while writes go on.
 //
-// From format 2 the operator restarts one process and one server at a time, and they keep to that format. Only the last step is
-// here: PlanRolling and Roll. Writes go on throughout.
+// The operator first restarts one process and one server at a time, and they keep to the former format. Only the last step is here.
+// Plan checks that everything runs this release, Roll updates each leader's extension and raises the format in etcd, and
+// UpdateStragglers updates the servers that are no members, or that come back later with an old disk.
 //
-// A release of format 1 never works together with this one, so that upgrade has two halves, and the operator restarts everything between them.
-//
-//  1. Drain, while the former release runs. The primary is sealed, its agents finish every prepared transaction, and a last sync
-//     point is published and archived. So nothing is under way that the new release would judge by other rules. Then the role record
-//     is written in the new format, which is the point of no return.
-//  2. Finish, once the servers have loaded the new library. Each leader's extension is updated, and the primary gets a new epoch.
-//
-// The seal holds from the first half to the end of the second, whichever programs run. The upgrade keeps no notes of its own but one
-// key in etcd: each run looks at what is there, so it can be killed anywhere and run again.
+// The upgrade keeps no notes. Each run looks at what is there, so it can be killed anywhere and run again.
 package upgrade
 
 import (
@@ -20,7 +13,6 @@ import (
 	"fmt"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -34,16 +26,12 @@ type Upgrade struct {
 	Config    *config.Config
 	Store     *store.Store
 	Transport *transport.Transport
-	// Deadline bounds each of the two waits for the standby: the one that shows it to be in step, and the one during which writes are stopped.
-	Deadline time.Duration
-	// AcceptUnarchived goes on although the archive lacks the last sync points.
-	AcceptUnarchived bool
 	// Say is told each step as it begins.
 	Say func(step string)
 }
 
 // requireRest refuses while work that began in the present format is unfinished.
-func (u *Upgrade) requireRest(ctx context.Context, now store.Upgrading) error {
+func (u *Upgrade) requireRest(ctx context.Context, now store.Standing) error {
 	role, head := now.Role, now.Head
 	last, err := u.Store.Handoffs(ctx, 1)
 	if err != nil {
@@ -68,9 +56,16 @@ func (u *Upgrade) requireRest(ctx context.Context, now store.Upgrading) error {
 		WithHint(`See that through with "tidemark %s" of the release that is running, and then run this again.`, next)
 }
 
+// mostNamed keeps the refusal readable when a whole fleet has yet to be restarted.
+const mostNamed = 20
+
 // Summary puts the failures of many servers on one line.
 func Summary(failures error) string {
-	return fmt.Sprintf("%.600s", strings.ReplaceAll(failures.Error(), "\n", "; "))
+	lines := strings.Split(failures.Error(), "\n")
+	if more := len(lines) - mostNamed; more > 0 {
+		lines = append(lines[:mostNamed], fmt.Sprintf("and %d more", more))
+	}
+	return strings.Join(lines, "; ")
 }
 
 // each works on all items at once, and lets every one finish.

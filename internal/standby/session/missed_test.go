@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/archive/archiver"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/witness"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
@@ -48,6 +50,16 @@ func TestANodeThatCatchesUpFindsTheSyncPointsThatEtcdHasTrimmed(t *testing.T) {
 			missed, err := s.missedPoints(ctx, 99)
 			return err == nil && slices.Equal(missed, published)
 		})
+
+		// The only server that has the first six stops answering.
+		s.role.CatchingUp, s.Monitor, s.Config.Archive.URL = false, &Monitor{}, "file://"+t.TempDir()
+		s.Config.Clusters[0].Nodes[0].Servers[0].Conninfo = "host=" + t.TempDir()
+		if missed, err := s.missedPoints(ctx, 99); !problem.Has(err, archiver.Awaited) {
+			t.Errorf("the node goes on with %d of ten sync points, unasked: %v", len(missed), err)
+		}
+		if missed, err := s.missedPoints(ctx, published[6].U); err != nil || !slices.Equal(missed, published[7:]) {
+			t.Errorf("etcd has all three that the node needs, and it finds %d: %v", len(missed), err)
+		}
 		return nil
 	}))
 }

@@ -61,7 +61,7 @@ func (p otherParts) lacks(m fleet.Marker) bool { return len(p[m.U].digests) != m
 
 // check fails if a node's digest cannot be the one that went into a marker. The notes of the markers up to rebuiltAt may be lost.
 func (p otherParts) check(m fleet.Marker, node fleet.NodeName, own *history.Batch, noted []store.Departure, rebuiltAt uint64) error {
-	links := append(slices.Clone(p[m.U].links), checksum.Part{Name: string(node), Digest: own.Link})
+	links := append(slices.Clone(p[m.U].links), checksum.Part{Name: string(node), Digest: own.ChainPart()})
 	own.LinkInDoubt = checksum.RollUp(checksum.Chain, links) != m.Commits
 	parts := append(slices.Clone(p[m.U].digests), checksum.Part{Name: string(node), Digest: own.Digest})
 	fits := !own.Repaired

@@ -324,8 +324,10 @@ func firstAbove(ctx context.Context, cursor *ledger.Cursor, head fleet.Marker, u
 	return markers, err
 }
 
-// missedPoints gives the sync points above u, through the head or up to maxMissed of them, for a node whose tables have fallen back to u. It
-// starts later if the first of them are nowhere to be found.
+// missedPoints gives the sync points above u, through the head or up to maxMissed of them, for a node whose tables have fallen back to u.
+//
+// A sync point that the node passes over can never be restored. So the list starts later only if everybody who could have the first
+// markers has answered that they are gone, or if a failover is waiting for the node.
 func (s *session) missedPoints(ctx context.Context, u fleet.Timestamp) (missed []fleet.Marker, err error) {
 	if u >= s.head.U {
 		return nil, nil
@@ -339,28 +341,30 @@ func (s *session) missedPoints(ctx context.Context, u fleet.Timestamp) (missed [
 		missed, err = firstAbove(ctx, ledger.NewCursor(s.Store, older, from).OrLater(), s.head, u, maxMissed)
 		return err
 	}
-	// A failover waits for other servers only if etcd no longer has all the markers.
-	if s.role.CatchingUp && read(ctx, s.Store) == nil && len(missed) > 0 && s.etcdHas(ctx, from) {
+	oldest, err := s.Store.Markers(ctx, from, 1)
+	if err != nil {
+		return nil, err
+	}
+	if len(oldest) > 0 && (oldest[0].IsFirstFrom(from) || oldest[0].U <= u) && read(ctx, s.Store) == nil {
 		return missed, nil
 	}
 	everywhere, cancel := context.WithTimeout(ctx, missedTimeout)
 	defer cancel()
 	var older ledger.Source = ledger.NewTables(s.Config)
-	if last.Number > 0 && len(s.seconds) > 0 { // the other nodes prune what they have archived
+	if last.Number > 0 && (len(s.seconds) > 0 || !s.role.CatchingUp) { // the other nodes prune what they have archived
 		older = ledger.NewOlder(s.Config)
 	}
-	if read(everywhere, older) == nil {
+	failure := read(everywhere, older)
+	if failure == nil {
 		return missed, nil
 	}
-	err = read(ctx, s.Store)
-	if problem.Has(err, problem.NoSuchPoint) || problem.Has(err, problem.Corrupt) {
-		s.Log.Error("some sync points that this node has missed cannot be read, so it passes over them", "error", err)
+	if s.Config.Archive.URL != "" && !s.role.CatchingUp && !problem.Has(failure, problem.NoSuchPoint) {
+		return nil, s.awaited(fmt.Errorf("the markers of the sync points that this node has missed cannot be read: %w", failure),
+			"Bring back the servers and the archive. The node keeps trying.")
+	}
+	s.Log.Error("some sync points that this node has missed cannot be read, so it passes over them", "error", failure)
+	if err = read(ctx, s.Store); problem.Has(err, problem.NoSuchPoint) || problem.Has(err, problem.Corrupt) {
 		return missed, nil
 	}
 	return missed, err
-}
-
-func (s *session) etcdHas(ctx context.Context, number uint64) bool {
-	markers, err := s.Store.Markers(ctx, number, 1)
-	return err == nil && len(markers) > 0 && markers[0].IsFirstFrom(number)
 }

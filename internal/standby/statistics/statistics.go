@@ -45,7 +45,7 @@ const wantedSQL = `
 		       max(pg_stat_get_last_autoanalyze_time(member)) AS changed
 		FROM tree JOIN pg_class ON oid = member GROUP BY root HAVING NOT bool_or(relkind = 'f')
 	), lacking (relid, what) AS (
-		SELECT indrelid, indexrelid || '.' || position
+		SELECT indrelid, concat(indexrelid, '.', position)
 		FROM pg_index JOIN pg_class c ON c.oid = indrelid AND relkind = 'r' AND reltuples > 0, unnest(indkey) WITH ORDINALITY k (number, position)
 		WHERE indrelid >= 16384 AND indisvalid AND NOT EXISTS (
 			SELECT FROM pg_statistic WHERE starelid = CASE WHEN number = 0 THEN indexrelid ELSE indrelid END
@@ -55,12 +55,12 @@ const wantedSQL = `
 		WHERE NOT EXISTS (SELECT FROM pg_statistic_ext_data WHERE stxoid = x.oid)
 		  AND (NOT relhassubclass OR c.oid IN (SELECT member FROM tree JOIN parents USING (root)))
 		UNION ALL
-		SELECT root, current_date || ' ' || round(ln(total) / ln(1.25)) FROM parents JOIN pg_class c ON c.oid = root
+		SELECT root, concat(current_date, ' ', round(ln(total) / ln(1.25))) FROM parents JOIN pg_class c ON c.oid = root
 		WHERE total > 0 AND (NOT EXISTS (SELECT FROM pg_statistic WHERE starelid = root AND stainherit)
 		                     OR relkind = 'p' AND total NOT BETWEEN reltuples / 1.25 AND reltuples * 1.25
 		                     OR changed > coalesce(pg_stat_get_last_analyze_time(root), '-infinity') + interval '1 day')
 	)
-	SELECT relid, relid::regclass::text, relfilenode || ' ' || string_agg(what, ' ' ORDER BY what)
+	SELECT relid, relid::regclass::text, relfilenode::text || ' ' || string_agg(what, ' ' ORDER BY what)
 	FROM lacking JOIN pg_class c ON c.oid = relid
 	WHERE relpersistence = 'p' AND relnamespace <> 'tidemark'::regnamespace
 	  AND relid NOT IN (SELECT root FROM tree EXCEPT SELECT root FROM parents)

@@ -25,8 +25,8 @@ import (
 // Coordinator stands for election in its cluster. While it is elected and its cluster is the standby, it publishes.
 type Coordinator struct {
 	wire.UnimplementedBarrierServer
-	// OnPublish is told of each marker once it is in the ledger. It must not block, or be changed after Run.
-	OnPublish func(fleet.Marker)
+	// OnPublish is told of each marker once it is in the ledger, and of the one before. It must not block, or be changed after Run.
+	OnPublish func(previous, m fleet.Marker)
 	// OnPropose is told of each marker before it is first sent to the ledger, which waits for it. It must not be changed after Run.
 	// An error says that the marker could not be recorded. See publisher.run.
 	OnPropose func(fleet.Marker) error
@@ -54,7 +54,7 @@ type Coordinator struct {
 
 // New gives a coordinator that does nothing until Run.
 func New(self config.Coordinator, s *store.Store, log *slog.Logger) *Coordinator {
-	return &Coordinator{OnPublish: func(fleet.Marker) {}, OnPropose: func(fleet.Marker) error { return nil }, Now: time.Now, self: self, store: s, log: log}
+	return &Coordinator{OnPublish: func(_, _ fleet.Marker) {}, OnPropose: func(fleet.Marker) error { return nil }, Now: time.Now, self: self, store: s, log: log}
 }
 
 // currentConfig reads the file again, since a node or a server may have been added.
@@ -99,7 +99,12 @@ func (c *Coordinator) publish(ctx context.Context, authority store.Authority) er
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		r := newRound(ctx, c.store, c.log, authority, head)
-		r.onPublish, r.onPropose = c.OnPublish, c.OnPropose
+		published := head
+		r.onPublish = func(m fleet.Marker) {
+			c.OnPublish(published, m)
+			published = m
+		}
+		r.onPropose = c.OnPropose
 		previous := head
 		r.vet = func(ctx context.Context, m fleet.Marker) error {
 			err := c.askUnheard(ctx, authority.Role, previous, m)
@@ -142,8 +147,11 @@ func (c *Coordinator) keepRoom(ctx context.Context) {
 	})
 }
 
+// keepEtcdNear keeps etcd's leader where store.PlaceLeader wants it.
 func (c *Coordinator) keepEtcdNear(ctx context.Context, role fleet.Role, flowing <-chan struct{}) {
 	const every = 5 * time.Second
+	// A site that was slow a moment ago is likely to be slow again.
+	const afterSlowness = 30 * time.Second
 	// etcd drops requests while its leader moves. Just after a handoff, those would be the new primary's first leases. A
 	// large fleet takes seconds over them, so the wait starts only once every node is in a sync point.
 	select {
@@ -160,8 +168,12 @@ func (c *Coordinator) keepEtcdNear(ctx context.Context, role fleet.Role, flowing
 		if c.store.Announced(role).Phase != fleet.Open {
 			return nil
 		}
-		if err := c.store.DrawLeadership(ctx, c.self.Cluster); err != nil {
-			c.log.Debug("could not move etcd's leader to this site", "error", err)
+		switch err := c.store.PlaceLeader(ctx, role); {
+		case errors.Is(err, store.ErrSiteIsSlow):
+			c.log.Info("etcd is slow from this site, so its leader stays elsewhere")
+			return supervise.Pause(ctx, afterSlowness)
+		case err != nil:
+			c.log.Debug("could not move etcd's leader", "error", err)
 		}
 		return nil
 	})
@@ -200,6 +212,10 @@ func (c *Coordinator) Attend(stream wire.Barrier_AttendServer) error {
 	}
 	r := c.awaitRound(stream.Context(), hello.Term)
 	if r == nil || !slices.Contains(r.authority.Role.Nodes, fleet.NodeName(hello.Node)) {
+		return c.idle()
+	}
+	// The node has yet to hear of the upgrade. A marker covers the tables' ids of all its nodes, or of none.
+	if hello.LacksIds && r.authority.Role.Upgraded() {
 		return c.idle()
 	}
 	if hello.Withdraws {

@@ -31,9 +31,6 @@ func (h *holdings) twice(nodes []fleet.NodeName) (least fleet.Timestamp) {
 
 // keepSecuredTwice stores that until ctx ends. While clients wait it does so at every report, and behind writes that are still on their way.
 func (r *round) keepSecuredTwice(ctx context.Context) {
-	if !r.authority.Role.Upgraded() {
-		return
-	}
 	var sent fleet.Timestamp
 	landed, flights := make(chan error, maxRaises), 0
 	for tick := time.Tick(twiceEvery); ; {

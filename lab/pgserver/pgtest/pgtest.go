@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"syscall"
 	"testing"
 	"time"
@@ -42,8 +41,7 @@ func BinDir() string {
 	if dir := os.Getenv(BinVariable); dir != "" {
 		return dir
 	}
-	_, file, _, _ := runtime.Caller(0)
-	return filepath.Join(filepath.Dir(file), "..", "..", "..", "bin")
+	return filepath.Join(root(), "bin")
 }
 
 // New gives a server with a folder name and a port, but no data. Start suits most tests.

@@ -26,9 +26,10 @@ function leases(nodes, length) {
 }
 
 // The cost holds only if every node of the standby can catch up. One that is away and is not replaced holds a failover at the newest sync point.
-function loss({ point, failover_cost_ms, primary_state, refills, age_ms, secured_age_ms }, leaseMs) {
+function loss({ point, failover_cost_ms, primary_state, refills, away: lacking, age_ms, secured_age_ms }, leaseMs) {
   if (!point || failover_cost_ms === null) return [unknown()];
   const later = primary_state === "lost" ? `, and of up to ${span(leaseMs)} after the last renewal` : "";
+  if (lacking) return [el("span", { class: "bad" }, `the commits of up to ${span(failover_cost_ms)}${later}, unless ${lacking.join(", ")} returns`)];
   const away = refills?.map((refill) => refill.node).join(", ");
   return [`the commits of up to ${span(failover_cost_ms)}${later}`,
     away && el("span", { class: "bad" }, `. That needs ${away} to return, or an empty server in its place. Otherwise it is those of ${span(failover_cost_ms + age_ms - secured_age_ms)}`)];

@@ -1,0 +1,135 @@
+package extension_test
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+const readsTables = `INSERT INTO t VALUES (1); CREATE VIEW v AS TABLE t; CREATE MATERIALIZED VIEW m AS TABLE t; GRANT SELECT ON v, m TO app;
+	CREATE FUNCTION paid() RETURNS bigint PARALLEL SAFE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM t); END'`
+
+func TestALeaderOfThePrimaryIsReadOnlyUnderItsLease(t *testing.T) {
+	s, admin, app := commitPrimary(t)
+	s.Exec(readsTables)
+	s.Exec(`SELECT tidemark.enrol('d', 'east', 'n0', 'primary', 1, 'shard_*', '{local}')`)
+	s.Exec(`CREATE SCHEMA local; CREATE TABLE local.t (); GRANT USAGE ON SCHEMA local TO app; GRANT SELECT ON local.t TO app`)
+	dump := s.Connect("app")
+	commitExpect(t, dump, `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1`, "1")
+	commitExpect(t, admin, `SELECT tidemark.void_lease(false)`, "")
+
+	reads := map[string]string{
+		`TABLE t`: "1", `TABLE v`: "1", `TABLE m`: "1", `COPY t TO STDOUT`: "", `SELECT last_value FROM q`: "1", `SELECT last_value IS NULL FROM pg_sequences`: "t",
+		`SELECT paid()`: "1", `SELECT pg_export_snapshot() <> ''`: "t", `BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t; COMMIT`: "1",
+		`SELECT set_config(name, 'on', false) FROM pg_settings WHERE name IN ('force_parallel_mode', 'debug_parallel_query'); SELECT paid()`: "1",
+	}
+	for read, want := range reads {
+		commitExpect(t, s.Connect("app"), read, "25006")
+		commitExpect(t, s.Connect("app"), commitInspect, "", read, want)
+	}
+	commitExpect(t, s.Connect("postgres"), `TABLE t`, "25006")
+	commitExpect(t, s.Connect("app"), `BEGIN; SAVEPOINT s`, "", `SET TRANSACTION SNAPSHOT 'x'`, "25001", `ROLLBACK TO s; TABLE t`, "25006")
+	exporter := s.Connect("postgres")
+	commitExpect(t, exporter, commitInspect, "", `BEGIN ISOLATION LEVEL REPEATABLE READ`, "")
+	commitExpect(t, s.Connect("app"), `BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '`+commitAsk(t, exporter, `SELECT pg_export_snapshot()`)+`'; TABLE t`, "25006")
+	subscriber, err := pgx.Connect(t.Context(), s.Conninfo("postgres")+" replication=database")
+	pgtest.Must(t, err)
+	defer subscriber.Close(t.Context())
+	commitExpect(t, subscriber, `COPY t TO STDOUT`, "25006")
+	commitExpect(t, app, `SELECT count(*) > 0 FROM pg_stat_activity`, "t", `SELECT count(*) FROM local.t`, "0", `CREATE TEMP TABLE mine AS SELECT 2; TABLE mine`, "2")
+	// Its snapshot was current when it was taken.
+	commitExpect(t, dump, `TABLE t`, "1", `COMMIT`, "", `TABLE t`, "25006")
+
+	s.Exec(fmt.Sprintf(commitGrant, 1, 600_000))
+	for read, want := range reads {
+		commitExpect(t, s.Connect("app"), read, want)
+	}
+	commitExpect(t, subscriber, `COPY t TO STDOUT`, "")
+}
+
+func TestStaleReadsInTheConfigurationDoNotCountOnALeader(t *testing.T) {
+	s, admin, app := commitPrimary(t, "tidemark.stale_reads = on")
+	s.Exec(`SET tidemark.internal = on; UPDATE tidemark.pins SET follows_ledger = true`)
+	commitExpect(t, commitReplica(t, s, admin).Connect("app"), `SELECT count(*) FROM t`, "0")
+	commitExpect(t, admin, `SELECT tidemark.void_lease(false)`, "")
+	commitExpect(t, app, `SELECT count(*) FROM t`, "25006", commitInspect, "", `SELECT count(*) FROM t`, "0")
+}
+
+// The server has forgotten which of its commits a second machine has heard of, and may have an old disk.
+func TestAPrimaryThatHasRestartedAnswersNoRetryBeforeItsFirstLease(t *testing.T) {
+	s, _, _ := commitPrimary(t)
+	s.Exec(readsTables)
+	s.Crash()
+	s.Boot()
+	commitExpect(t, s.Connect("app"), `SELECT paid()`, "25006", `TABLE t`, "25006")
+	s.Exec(fmt.Sprintf(commitGrant, 1, 600_000))
+	commitExpect(t, s.Connect("app"), `SELECT paid()`, "1")
+}
+
+// The other side opens after the drain, and does not wait for the end of this one's lease.
+func TestADrainEndsReadsUnderTheLease(t *testing.T) {
+	s, admin, app := commitPrimary(t)
+	s.Exec(readsTables)
+	commitExpect(t, admin, `SELECT tidemark.seal_epoch(1)`, "")
+	commitExpect(t, app, `TABLE t`, "1")
+	commitExpect(t, admin, `SELECT tidemark.drain(1) > 0`, "t")
+	commitExpect(t, app, `SELECT paid()`, "25006", `SET statement_timeout = 200`, "", `TABLE t`, "57014", `RESET statement_timeout`, "")
+	s.Exec(fmt.Sprintf(commitGrant, 2, 600_000)) // as after an aborted switchover
+	commitExpect(t, app, `TABLE t`, "1")
+}
+
+func TestAServerThatHasLostItsEnrolmentIsNotRead(t *testing.T) {
+	t.Parallel()
+	s := pgtest.Start(t)
+	s.Exec(`CREATE TABLE t AS SELECT 1 AS a; DROP EXTENSION tidemark`)
+	admin := s.Connect("postgres")
+	commitExpect(t, admin, `TABLE t`, "1", `ALTER SYSTEM SET tidemark.require_enrolment = on`, "", `SELECT pg_reload_conf()`, "t")
+	pgtest.Eventually(t, "it is fenced", func() bool { return commitAsk(t, admin, `DELETE FROM t WHERE false`) == "25006" })
+	commitExpect(t, admin, `TABLE t`, "25006")
+	commitExpect(t, s.Connect("postgres"), commitInspect, "", `TABLE t`, "1")
+
+	// The target of a restore may be in that state too, and is there to be read.
+	s.Exec(`SET tidemark.internal = on; CREATE EXTENSION tidemark`)
+	s.Exec(`SET tidemark.internal = on; INSERT INTO tidemark.restore (point, marker, node, shard, plan, stage) VALUES (1, '{}', 'n0', '', '{}', 'done')`)
+	commitExpect(t, admin, `TABLE t`, "25006")
+	s.Exec(`SET tidemark.internal = on; UPDATE tidemark.restore SET finished = now()`)
+	commitExpect(t, admin, `TABLE t`, "1", `DELETE FROM t`, "25006")
+}
+
+func TestAReplicaOfThePrimaryIsReadOnlyUnderItsAgentsLease(t *testing.T) {
+	s, admin, _ := commitPrimary(t)
+	s.Exec(readsTables)
+	s.Exec(`SET tidemark.internal = on; UPDATE tidemark.pins SET follows_ledger = true`)
+	replica := commitReplica(t, s, admin)
+	agent := replica.Connect("postgres")
+	lease := func(length time.Duration, mustReach fleet.Timestamp) {
+		pgtest.Must(t, history.LeaseToReaders(t.Context(), agent, history.AsReplica, length, func(context.Context) (fleet.Timestamp, error) { return mustReach, nil }))
+	}
+	vouched, err := strconv.ParseInt(commitAsk(t, agent, `SELECT vouched FROM tidemark.clock_ceiling`), 10, 64)
+	pgtest.Must(t, err)
+	app, dump := replica.Connect("app"), replica.Connect("app")
+
+	commitExpect(t, app, `TABLE t`, "40001", commitInspect, "", `TABLE t`, "1", `RESET tidemark.stale_reads`, "")
+	lease(time.Hour, fleet.Timestamp(vouched))
+	commitExpect(t, app, `TABLE t`, "1")
+	commitExpect(t, dump, `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1`, "1")
+	imports := `BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '` + commitAsk(t, dump, `SELECT pg_export_snapshot()`) + `'`
+	worker := replica.Connect("app")
+	commitExpect(t, worker, imports, "")
+
+	lease(time.Hour, history.Unreachable)
+	commitExpect(t, app, `SET statement_timeout = 200`, "", `TABLE t`, "57014")
+	commitExpect(t, dump, `TABLE t`, "1")
+	commitExpect(t, worker, `TABLE t`, "1")
+	commitExpect(t, replica.Connect("app"), imports, "", `TABLE t`, "40001")
+	lease(time.Microsecond, fleet.Timestamp(vouched))
+	commitExpect(t, app, `TABLE t`, "57014")
+}

@@ -1,0 +1,42 @@
+package ship
+
+import (
+	"context"
+
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+)
+
+// The twin says where in the log a stream should start, and a place means something only in the log that it was taken from. A node
+// can have had several: until its first lease it may open a reign again, from any disk that holds the base. In the second log the
+// first one's place may lie beyond commits, and skipping those would upset no checksum, since each cut covers only what was read.
+//
+// A position from a cut names its log by its anchor, which the cutter must meet. One from the base of a reign, from a copy or from
+// the archive has no anchor. Such a position never makes a stream skip anything: the server goes by its own records.
+
+// logStart is what a primary's own disk says of where its log can be read from.
+type logStart struct {
+	// Every commit of the reign lies after pin, and above baseU. Both are 0 on a node that was enrolled as a primary.
+	baseU fleet.Timestamp
+	pin   fleet.LSN
+	// slot is how far the slot has been confirmed.
+	slot fleet.LSN
+}
+
+func readLogStart(ctx context.Context, q database.Querier, slot fleet.LSN) (logStart, error) {
+	own := logStart{slot: slot}
+	err := q.QueryRow(ctx, `
+		SELECT coalesce(base_u, 0), coalesce(pin - '0/0', 0)::bigint FROM tidemark.node LEFT JOIN tidemark.reigns USING (reign)`).Scan(&own.baseU, &own.pin)
+	return own, err
+}
+
+// placeOf gives where to read from for every commit above a position. If that lies before the slot, decoding reports a gap.
+func (own logStart) placeOf(from fleet.Position) fleet.LSN {
+	switch {
+	case from.Anchor != fleet.Mark{}:
+		return from.Resume
+	case own.baseU != 0 && from.U == own.baseU:
+		return own.pin
+	}
+	return max(own.pin, min(own.slot, from.Resume))
+}

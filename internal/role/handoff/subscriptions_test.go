@@ -1,0 +1,50 @@
+package handoff_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+// A rejoin judges a subscription by its tables, so the lost rows need not come from a publisher.
+func TestARejoinDisablesTheSubscriptionsWhoseRowsItUndoes(t *testing.T) {
+	const tables = `CREATE TABLE public.orders (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE public.all_orders PARTITION OF public.orders DEFAULT;
+		CREATE TABLE public.rates (id int PRIMARY KEY); CREATE TABLE public.events (id int PRIMARY KEY)`
+	o := withNotes(t, 2)
+	publisher := pgtest.Start(t)
+	publisher.Exec(tables)
+	for _, table := range []string{"orders", "rates", "events"} {
+		publisher.Exec(`CREATE PUBLICATION ` + table + ` FOR TABLE ` + table + ` WITH (publish_via_partition_root)`)
+	}
+	subscribe := func(node int, name, publication string) {
+		o.admin("east", node, `CREATE SUBSCRIPTION `+name+` CONNECTION '`+publisher.Conninfo("postgres")+`' PUBLICATION `+publication+` WITH (copy_data = false, slot_name = `+strings.Trim(strings.ToLower(name), `"`)+`)`,
+			`COMMENT ON SUBSCRIPTION `+name+` IS 'ask the shop'`)
+	}
+	o.run("east", 0, tables, `CREATE FUNCTION public.pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'`,
+		`CREATE TRIGGER pass BEFORE INSERT ON public.events FOR EACH ROW EXECUTE FUNCTION public.pass()`, `ALTER TABLE public.events ENABLE REPLICA TRIGGER pass`)
+	o.run("east", 1, tables)
+	subscribe(0, `"Undone"`, "orders")
+	subscribe(0, "spared", "rates")
+	subscribe(0, "triggering", "events")
+	subscribe(1, "renamed", "rates")
+	o.awaitPoint("east")
+
+	pgtest.Must(t, o.Kill(t.Context(), "agent:east"))
+	o.awaitWrite("east", 0, `INSERT INTO public.orders VALUES (1)`)
+	o.awaitWrite("east", 1, `INSERT INTO public.rates VALUES (1); ALTER TABLE public.rates RENAME TO prices`)
+	o.loseEast()
+	pgtest.Must(t, o.Start(t.Context(), "east"))
+	said := o.must("rejoin --yes")
+	for _, words := range []string{`n0 has disabled the subscriptions ["Undone" "triggering"]`, `n1 has disabled the subscriptions ["renamed"]`} {
+		if !strings.Contains(said, words) {
+			t.Errorf("the rejoin did not say %s: %s", words, said)
+		}
+	}
+	for node, spared := range []int64{1, 0} {
+		if o.ask("east", node, `SELECT count(*) FROM pg_subscription WHERE subenabled`) != spared ||
+			o.ask("east", node, `SELECT count(*) FROM pg_subscription WHERE obj_description(oid, 'pg_subscription') !~ '^(Disabled[^\n]*\n)?ask the shop$'`) != 0 {
+			t.Errorf("node %d should have %d subscriptions enabled, and all their comments", node, spared)
+		}
+	}
+}

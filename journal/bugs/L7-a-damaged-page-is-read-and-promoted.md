@@ -1,0 +1,27 @@
+# L7: a changed byte on the standby's disk was read at a sync point, and promoted
+
+2027-01-10. Mended for tables. Scans do not yet check indexes with `amcheck`.
+
+**How it showed.** One byte of a stopped standby's table was changed. `tidemark.at` gave the wrong account, and a switchover promoted it. Only the background scan would have found it, which takes 22 hours for a full node.
+
+**Cause.** A row is hashed when it is applied. Nothing asked for PostgreSQL's page checksums, which are off by default before 18.
+
+| Option | Verdict |
+|---|---|
+| Hash each row at each read | There is nothing to compare one row with. A table has one digest. |
+| Scan before each handoff | Hours, inside a switchover of 60 s |
+| A warning from `doctor` | No fix |
+| **Demand page checksums** | Chosen. Both clusters need them, since either may be the standby. |
+
+`init` and `upgrade` refuse a server without them, or one that is set to ignore them. So does a standby's agent that finds a new disk, which covers a copy and a refill in one place. It does not while a failover waits for that server.
+
+**Cost.** Turning them on rewrites a server's data while it is down. They also make PostgreSQL log a whole page for the first hint bit after a checkpoint, which a node with Patroni already does. Neither was timed.
+
+**What I had not expected.** With checksums on, a changed byte on the *primary* ended the whole node's scan with "could not get an answer from its agent". So the common form of damage was no finding, and hid all others on that node.
+It is now a finding about that table, a repair does not follow it, and the hint says to switch over and copy the node again.
+
+Four older tests change a byte on the primary and expect it to be read. They now run in a lab that waives the checksums, and are otherwise unchanged.
+
+**What is left.** A page of zeroes and a lost write pass PostgreSQL's checksum. Scans find those in a table, and nothing finds them in an index.
+
+**Tests.** `TestAChangedByteOnTheStandbyIsNotRead`, `TestANewDiskWithoutPageChecksumsIsNotFilled`, `TestABadPageOfThePrimaryIsAFindingAndIsNotFollowed`, and a step of `TestTheFormatRisesOnlyOnceEverythingRunsThisRelease`.

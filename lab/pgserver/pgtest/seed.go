@@ -1,0 +1,44 @@
+package pgtest
+
+import (
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/lab/seed"
+)
+
+// root is the top of the source tree.
+func root() string {
+	_, file, _, _ := runtime.Caller(0)
+	return filepath.Join(filepath.Dir(file), "..", "..", "..")
+}
+
+var code = sync.OnceValues(func() (seed.Code, error) { return seed.Hash(os.DirFS(root())) })
+
+// Seed gives this test's seed, and logs it. It is the same in every run of the same code; see package seed.
+func Seed(t testing.TB) uint64 {
+	t.Helper()
+	drawn, given, err := seed.Given()
+	Must(t, err)
+	if !given {
+		hash, err := code()
+		Must(t, err)
+		here, err := os.Getwd()
+		Must(t, err)
+		folder, err := filepath.Rel(root(), here)
+		Must(t, err)
+		drawn = hash.For(folder + " " + t.Name())
+	}
+	t.Logf("to draw the same again, set %s=%d", seed.Variable, drawn)
+	return drawn
+}
+
+// Random gives a source of chance that follows from Seed. It belongs to one goroutine.
+func Random(t testing.TB) *rand.Rand {
+	t.Helper()
+	return rand.New(rand.NewPCG(Seed(t), 0))
+}
