@@ -23,3 +23,6 @@ The pause grows by one login and query, on all nodes at once. That was not timed
 **What is left.** A driver that looks up a table's row type which no column or function uses, or a program that keeps OIDs across connections.
 
 **The tests.** `TestTheRecipeEndsItsClientsIfATypesOIDMayDiffer` failed with the former script, though already at the missing login. The bug's own script never reconnected, so it could not judge the fix. With a client that reconnects it held, and still failed with the former recipe.
+
+**A later find (B3).** That test failed in a whole run, and then in 7 of 12 runs by itself: a failover with no types ended the clients. The fault was older. `RELOAD` marks unused connections to the former primary for closing,
+and PgBouncer closes them in its next round, up to a third of a second later. The recipe took them for connections that hang, and sent `KILL`. It now waits for that round. The test has five such failovers.

@@ -231,6 +231,11 @@ func TestTheRecipeEndsItsClientsIfATypesOIDMayDiffer(t *testing.T) {
 		isFailover, ends               bool
 	}{
 		{name: "a failover with no types", isFailover: true},
+		// PgBouncer may or may not have closed the unused connections when the recipe looks, so one try shows little.
+		{name: "a second one", isFailover: true},
+		{name: "a third", isFailover: true},
+		{name: "a fourth", isFailover: true},
+		{name: "a fifth", isFailover: true},
 		{name: "the same OIDs", onEast: enum, onWest: enum},
 		{name: "a failover with a type", isFailover: true, ends: true},
 		{name: "a table with other OIDs", onEast: usedUp + `CREATE TABLE t ()`, onWest: `CREATE TABLE t ()`},
