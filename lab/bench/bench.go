@@ -64,6 +64,8 @@ type Options struct {
 	Warmup, For time.Duration
 	Settings    []string      // for every postgresql.conf
 	Interval    time.Duration // of the grid, if not 0
+	LocalRTT    time.Duration // as in rig.Options
+	Flush       time.Duration // likewise
 	Series      string        // a file for age over time, if not empty
 	Commit      string        // of this build
 	Log         io.Writer
@@ -105,6 +107,7 @@ func start(ctx context.Context, o Options) (*run, error) {
 		}
 	}}
 	lab.Replicas, lab.ReplicasOf = o.Replicas, o.ReplicasOf
+	lab.LocalRTT, lab.Flush = o.LocalRTT, o.Flush
 	lab.Populate, lab.AutomaticFailover = o.Populate, o.automaticFailover
 	lab.Mode, lab.Settings = o.Peer.needs()
 	lab.Settings = append(lab.Settings, o.Settings...)

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/tidemark-db/tidemark/lab/measure"
 	"github.com/tidemark-db/tidemark/lab/payments"
 	"github.com/tidemark-db/tidemark/lab/process"
 	"github.com/tidemark-db/tidemark/lab/topology"
@@ -35,24 +36,31 @@ type CostRun struct {
 // CostReport is what a replicator costs the primary. The ratios are medians over the rounds, with it over without it.
 type CostReport struct {
 	Size
-	Cores          int       `json:"cores"`
-	Runs           []CostRun `json:"runs"`
-	PeakRatio      float64   `json:"peak_ratio"`
-	CommitP99Ratio float64   `json:"commit_p99_ratio"`
-	Violations     int       `json:"violations"`
-	Machine        string    `json:"machine"`
-	Commit         string    `json:"commit"`
-	Seed           uint64    `json:"seed"`
+	Cores     int       `json:"cores"`
+	Replicas  int       `json:"replicas"`
+	LocalRTT  float64   `json:"local_rtt_ms"`
+	Flush     float64   `json:"flush_ms"`
+	Runs      []CostRun `json:"runs"`
+	PeakRatio float64   `json:"peak_ratio"`
+	P50Ratio  float64   `json:"p50_ratio"`
+	P99Ratio  float64   `json:"p99_ratio"`
+	// CommitP99Ratio is the earlier name of P99Ratio.
+	CommitP99Ratio float64 `json:"commit_p99_ratio"`
+	Violations     int     `json:"violations"`
+	Machine        string  `json:"machine"`
+	Commit         string  `json:"commit"`
+	Seed           uint64  `json:"seed"`
 }
 
 func (c CostReport) String() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "%d nodes of the primary, with their agents, on %d cores\n", c.Nodes, c.Cores)
+	fmt.Fprintf(&b, "%d nodes of the primary, with their agents, on %d cores; %d replicas each; %g ms added to a local round trip, and %g to a flush\n",
+		c.Nodes, c.Cores, c.Replicas, c.LocalRTT, c.Flush)
 	for _, run := range c.Runs {
 		fmt.Fprintf(&b, "%-9s peak %.0f a second (age p99 %.0f ms; CPU s a million: primary %.0f, decoding %.0f, its agents %.0f); commit p50 %.2f, p99 %.2f ms at %d; checked %v\n",
 			run.Replicator, run.Peak, run.AgeAtPeak, run.CPUAtPeak.Primary, run.CPUAtPeak.Decoding, run.CPUAtPeak.Shipping, run.CommitP50, run.CommitP99, run.HalfRate, run.Findings)
 	}
-	fmt.Fprintf(&b, "ratios    peak %.3f, commit p99 %.3f\nwhere     %s; commit %s; seed %d", c.PeakRatio, c.CommitP99Ratio, c.Machine, c.Commit, c.Seed)
+	fmt.Fprintf(&b, "ratios    peak %.3f, commit p50 %.3f, p99 %.3f\nwhere     %s; commit %s; seed %d", c.PeakRatio, c.P50Ratio, c.P99Ratio, c.Machine, c.Commit, c.Seed)
 	return b.String()
 }
 
@@ -61,7 +69,8 @@ func (c CostReport) String() string {
 // The primary's servers and their agents share the given number of cores, and all else runs on the others. Within a
 // round, both runs take their commit latency at half of the peak that stock PostgreSQL reached.
 func Cost(ctx context.Context, o Options, cores, rounds int) (CostReport, error) {
-	report := CostReport{Size: o.Size, Cores: cores, Commit: o.Commit, Seed: o.Seed}
+	report := CostReport{Size: o.Size, Cores: cores, Replicas: o.Replicas, LocalRTT: measure.Milliseconds(o.LocalRTT), Flush: measure.Milliseconds(o.Flush),
+		Commit: o.Commit, Seed: o.Seed}
 	var all, primary, others unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &all); err != nil {
 		return report, err
@@ -79,7 +88,7 @@ func Cost(ctx context.Context, o Options, cores, rounds int) (CostReport, error)
 	pin(os.Getpid(), &others) // and so every process that the labs start
 	defer pin(os.Getpid(), &all)
 
-	var peaks, latencies []float64
+	var peaks, medians, tails []float64
 	for round := range rounds {
 		var half int64
 		for _, peer := range []Peer{None, o.Peer} {
@@ -96,12 +105,16 @@ func Cost(ctx context.Context, o Options, cores, rounds int) (CostReport, error)
 			report.Runs, report.Violations = append(report.Runs, run), report.Violations+run.Violations
 		}
 		without, with := report.Runs[2*round], report.Runs[2*round+1]
-		peaks, latencies = append(peaks, with.Peak/max(1, without.Peak)), append(latencies, with.CommitP99/max(0.01, without.CommitP99))
+		peaks = append(peaks, with.Peak/max(1, without.Peak))
+		medians = append(medians, with.CommitP50/max(0.01, without.CommitP50))
+		tails = append(tails, with.CommitP99/max(0.01, without.CommitP99))
 	}
 	slices.Sort(peaks)
-	slices.Sort(latencies)
+	slices.Sort(medians)
+	slices.Sort(tails)
 	// Of two in the middle, the worse.
-	report.PeakRatio, report.CommitP99Ratio, report.Machine = peaks[(rounds-1)/2], latencies[rounds/2], Machine()
+	report.PeakRatio, report.P50Ratio, report.P99Ratio = peaks[(rounds-1)/2], medians[rounds/2], tails[rounds/2]
+	report.CommitP99Ratio, report.Machine = report.P99Ratio, Machine()
 	return report, nil
 }
 

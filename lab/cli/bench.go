@@ -31,7 +31,7 @@ func benchCommand() *cobra.Command {
   tidemark-lab bench --size local --peer logical --series age.csv
   tidemark-lab bench --size local --drain --workload hot
   tidemark-lab bench --size large --memory 4096
-  tidemark-lab bench --size local --nodes 2 --cost`,
+  tidemark-lab bench --size local --nodes 2 --cost --replicas 1 --local-rtt 1ms --flush 500us`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if workload == bench.BadHourWorkload && o.Name == "local" {
@@ -113,6 +113,7 @@ func benchCommand() *cobra.Command {
 	flags.Lookup("workload").Usage += "; week, which adds documents, slow clients and a DBA's chores; or bad-hour, which adds failing machines too"
 	flags.StringSliceVar(&events, "events", nil, "with --workload bad-hour: only these of "+strings.Join(bench.EventNames(), ", "))
 	flags.IntVar(&o.Replicas, "replicas", 0, "synchronous replicas of each node")
+	regionFlags(cmd, &o.LocalRTT, &o.Flush)
 	flags.IntVar(&week.Rows, "rows", 5_000_000, "with --workload week or bad-hour: rows in the large table")
 	flags.BoolVar(&week.Bulk, "bulk", true, "with --workload week: do the bulk work too, after the window")
 	flags.BoolVar(&o.SlowClients, "slow-clients", false, "one commit across nodes in 1,000 pauses for 2 s, as in the workload week")
@@ -125,7 +126,7 @@ func benchCommand() *cobra.Command {
 	flags.StringVar(&o.Series, "series", "", "write age over time to this file, as CSV")
 	flags.BoolVar(&drain, "drain", false, "measure how fast one node pair works off a backlog")
 	flags.Int64Var(&backlog, "backlog", 0, "with --drain: transfers in the backlog (default: the rate times --for)")
-	flags.BoolVar(&cost, "cost", false, "measure the primary's peak throughput, and commit p99 at half of it, with and without replication")
+	flags.BoolVar(&cost, "cost", false, "measure the primary's peak throughput, and commit p50 and p99 at half of it, with and without replication")
 	flags.IntVar(&cores, "cores", 0, "with --cost: cores for the primary and its agents (default: 4 a node, and at most half)")
 	flags.StringVar(&o.PrimaryDir, "primary-dir", "", "with --cost: keep the primary's data in this folder, such as on a disk of its own")
 	flags.IntVar(&rounds, "rounds", 3, "with --cost or --audit: rounds of runs")

@@ -17,6 +17,7 @@ func daemonCommand() *cobra.Command {
 	for name, body := range map[string]func(*rig.Lab, context.Context, *slog.Logger) error{
 		"supervisor": (*rig.Lab).Supervise,
 		"link":       (*rig.Lab).ServeLink,
+		"regions":    (*rig.Lab).ServeRegions,
 		"keeper":     (*rig.Lab).Keep,
 	} {
 		cmd.AddCommand(&cobra.Command{Use: name, RunE: func(cmd *cobra.Command, _ []string) error {

@@ -53,10 +53,17 @@ func upCommand() *cobra.Command {
 	flags.IntVar(&o.Reserve, "reserve", 0, "further nodes that \"fault add-node\" can add")
 	flags.BoolVar(&o.AutomaticFailover, "automatic-failover", false, "let the standby take over by itself when the primary's region is lost")
 	flags.DurationVar(&o.RTT, "rtt", 80*time.Millisecond, "round trip between east and west; the witness is half as far from each")
+	regionFlags(cmd, &o.LocalRTT, &o.Flush)
 	flags.Var((*byteRate)(&o.Bandwidth), "bandwidth", "cap on each direction between east and west, such as 100MB (a second)")
 	flags.StringArrayVar(&hooks, "hook", nil, "a hook for the configuration, as `NAME=COMMAND`")
 	data.add(cmd, 2000)
 	return cmd
+}
+
+// regionFlags bring back the waits that one machine hides.
+func regionFlags(cmd *cobra.Command, rtt, flush *time.Duration) {
+	cmd.Flags().DurationVar(rtt, "local-rtt", 0, "round trip inside each region, such as 1ms: to replicas, partners, coordinators and etcd")
+	cmd.Flags().DurationVar(flush, "flush", 0, "least time of each flush to disk, such as 500us")
 }
 
 // startFlags are what the commands that start a lab have in common.

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/tidemark-db/tidemark/lab/nap"
 )
 
 const (
@@ -24,6 +26,8 @@ const (
 	maxQueueing = 5 * time.Millisecond
 	// garbleOneIn leaves enough packets whole for a connection to be made and used.
 	garbleOneIn = 20
+	// shortDelay is one that Go's timers would stretch by half or more.
+	shortDelay = 2 * time.Millisecond
 )
 
 // packet is the result of one read: bytes, or else the end of the stream.
@@ -161,6 +165,8 @@ func (f *flow) takeDue(ctx context.Context) []packet {
 			case <-now.over:
 			case <-ctx.Done():
 			}
+		case now.path(f.from, f.to).Delay < shortDelay && time.Until(next) < shortDelay:
+			nap.Until(next)
 		default:
 			select {
 			case <-time.After(time.Until(next)):

@@ -51,6 +51,7 @@ type setup struct {
 	Mode   Mode          `json:"mode"`
 	BinDir string        `json:"bin_dir"`
 	RTT    time.Duration `json:"rtt_ns"`
+	Flush  time.Duration `json:"flush_ns,omitempty"`
 	// Host is the part of the topology that runs from this folder.
 	Host        string `json:"host"`
 	OnlyEast    bool   `json:"only_east"`

@@ -77,7 +77,7 @@ func (l *Lab) ownSettings(server topology.Process, upstream *topology.Process) [
 	}
 	if upstream != nil {
 		settings = append(settings,
-			fmt.Sprintf("primary_conninfo = '%s'", l.admin(*upstream)), fmt.Sprintf("primary_slot_name = '%s'", physicalSlot(server)))
+			fmt.Sprintf("primary_conninfo = '%s'", l.fromReplica(*upstream)), fmt.Sprintf("primary_slot_name = '%s'", physicalSlot(server)))
 	}
 	return settings
 }

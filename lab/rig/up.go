@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/lab/claim"
@@ -45,6 +46,10 @@ type Options struct {
 	RTT time.Duration
 	// Bandwidth caps each direction between east and west, in bytes a second. Zero is no cap.
 	Bandwidth int64
+	// LocalRTT is the round trip inside each region: to a replica, an agent, a coordinator and etcd.
+	LocalRTT time.Duration
+	// Flush is added to each fsync and fdatasync of the lab's processes.
+	Flush time.Duration
 
 	// Populate, if set, makes schemas and data on east's leaders before Tidemark first sees them.
 	Populate func(context.Context, *Lab) error
@@ -87,6 +92,11 @@ func Up(ctx context.Context, o Options) (*Lab, error) {
 	if err != nil {
 		return nil, err
 	}
+	if o.LocalRTT < 0 || o.Flush < 0 {
+		return nil, problem.New(problem.BadConfig, "cannot start a lab with a local round trip of %v and flushes of %v", o.LocalRTT, o.Flush).
+			WithHint("Neither may be negative.")
+	}
+	t.LocalRTT = o.LocalRTT
 	return upOnLoopback(ctx, o, t)
 }
 
@@ -106,6 +116,9 @@ func upOnLoopback(ctx context.Context, o Options, t *topology.Topology) (*Lab, e
 			return err
 		}
 		if err := l.startLink(ctx, o.RTT, o.Bandwidth); err != nil {
+			return err
+		}
+		if err := l.startRegions(ctx); err != nil {
 			return err
 		}
 		// etcd holds its election while the servers start.
@@ -181,6 +194,11 @@ func (l *Lab) supervise(tethered bool, held ...*os.File) error {
 
 // Supervise is the body of the lab's supervisor process.
 func (l *Lab) Supervise(ctx context.Context, log *slog.Logger) error {
+	if l.setup.Flush > 0 {
+		if err := process.SlowFlushes(l.setup.Flush); err != nil {
+			return err
+		}
+	}
 	return process.Supervise(ctx, l.table, log)
 }
 

@@ -165,6 +165,9 @@ func (t *Topology) eachPort(replace func(old int) int) {
 				p.LinkPeerPort = replace(p.LinkPeerPort)
 			}
 		}
+		if t.LocalRTT > 0 && p.Site != Witness {
+			p.NearPort = replace(p.NearPort)
+		}
 		for _, site := range Sites() {
 			if old, ok := p.LinkPorts[site]; ok {
 				p.LinkPorts[site] = replace(old)

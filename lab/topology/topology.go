@@ -5,6 +5,7 @@
 package topology
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -56,6 +57,8 @@ type Process struct {
 	// LinkPeerPort leads to PeerPort from every site. etcd derives its cluster's identity from the peer addresses, so
 	// all members must see the same ones.
 	LinkPeerPort int `json:"link_peer_port,omitempty"`
+	// NearPort leads to Port from the other machines of its own region, in a lab that gives a region a round trip.
+	NearPort int `json:"near_port,omitempty"`
 }
 
 // ID names the process among all kinds, such as "agent:east-n0-a".
@@ -73,9 +76,13 @@ func (p Process) Place() string {
 func (p Process) Address(port int) string { return net.JoinHostPort(p.Host, strconv.Itoa(port)) }
 
 // AddressFrom is where a process at the given site reaches this one. With no site, the address is the direct one.
+// So is a server's from its own site, since an agent shares its server's machine, and its configuration with the whole site.
 func (p Process) AddressFrom(site string) string {
 	if port, ok := p.LinkPorts[site]; ok {
 		return p.Address(port)
+	}
+	if site == p.Site && p.Kind != Server {
+		return p.Address(cmp.Or(p.NearPort, p.Port))
 	}
 	return p.Address(p.Port)
 }
@@ -93,7 +100,9 @@ type Topology struct {
 	// Archive is the archive's URL. A lab on one machine uses a folder of its own when this is empty.
 	Archive string `json:"archive,omitempty"`
 	// Interval is the grid of sync points, or 0 for Tidemark's default.
-	Interval  time.Duration `json:"interval_ns,omitempty"`
+	Interval time.Duration `json:"interval_ns,omitempty"`
+	// LocalRTT is the round trip that a lab on one machine adds inside each region.
+	LocalRTT  time.Duration `json:"local_rtt_ns,omitempty"`
 	Processes []Process     `json:"processes"`
 }
 
