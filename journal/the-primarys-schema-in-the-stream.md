@@ -64,7 +64,7 @@ The guard against statements that alter a replicated table first compared whole 
 - Remedies are not run for rows. If the primary lost a unique index unlogged, and the standby's is dropped by hand, the sync points before the next dump fail to restore.
 - On a node with a replacement and a change by hand, the statements pile up until it is copied again. Beyond 256 MB of them the standby dumps itself.
 - If the archive has no schema to take over, as when it is new, the standby dumps itself. That serves until the primary's dump.
-- Until `tidemark upgrade` has run, nothing new may be stored. A change by hand then only makes a base snapshot due, with the standby's dump. A dump that 0.3.0 left waiting is not used.
+- Until `tidemark upgrade` has run, nothing new may be stored. A change by hand is then kept by a dump of the standby: see [B103](bugs/B103-a-change-by-hand-during-the-upgrade.md).
 
 ## The tests
 

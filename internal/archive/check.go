@@ -69,6 +69,7 @@ func (v *View) Check(ctx context.Context, expected Expected, published Published
 		}
 	}
 	for _, c := range v.Catalogs {
+		group.Go(func() error { return k.checkStandbyDumps(groupCtx, c) })
 		for i := range c.Segments {
 			group.Go(func() error { return k.checkSegments(groupCtx, c, i) })
 		}

@@ -36,19 +36,26 @@ type loggedDump struct {
 	Tables []byte `json:"tables"`
 	// PassedOver is added by a standby on which an operator has replaced a statement. Restores run the replacement too.
 	PassedOver bool `json:"passed_over,omitempty"`
+	// OfStandby says that addStandbyDump has made it. Its tables are those that history has.
+	OfStandby bool `json:"of_standby,omitempty"`
+}
+
+// with gives the JSON of d with a schema, and the schema's size before it was compressed.
+func (d loggedDump) with(schema *wire.CopySchema) (text []byte, size int, err error) {
+	plain, err := proto.Marshal(schema)
+	if err != nil {
+		return nil, 0, err
+	}
+	d.Format, d.Schema = release.FileFormat, dumpCodec().encoder.EncodeAll(plain, nil)
+	text, err = json.Marshal(d)
+	return text, len(plain), err
 }
 
 // DumpAsSchemaChange gives what the primary logs. The schema has been sealed, and the definitions are the primary's.
 func DumpAsSchemaChange(schema *wire.CopySchema, definitions []change.Definition) ([]byte, error) {
-	plain, err := proto.Marshal(schema)
-	if err != nil {
-		return nil, err
-	}
-	text, err := json.Marshal(loggedDump{
-		Format: release.FileFormat, SQL: "-- a dump of the primary's schema, for the archive", Schema: dumpCodec().encoder.EncodeAll(plain, nil), Tables: shapeOf(definitions),
-	})
-	if len(text) > maxDumpBytes || len(plain) > maxBlock {
-		return nil, problem.New(problem.Refused, "cannot log a dump of the schema: it has %d bytes, and %d when it is compressed", len(plain), len(text)).
+	text, size, err := loggedDump{SQL: "-- a dump of the primary's schema, for the archive", Tables: shapeOf(definitions)}.with(schema)
+	if len(text) > maxDumpBytes || size > maxBlock {
+		return nil, problem.New(problem.Refused, "cannot log a dump of the schema: it has %d bytes, and %d when it is compressed", size, len(text)).
 			WithHint(`Run "tidemark recopy" for this node, which takes the schema to the archive too.`)
 	}
 	return text, err
@@ -104,6 +111,7 @@ func (it *Itinerary) lastDump() (at int, schema *wire.CopySchema, err error) {
 	}
 	var compressed []byte
 	var then history.Contents
+	var logged bool
 	for i, text := range it.SchemaChanges {
 		s, err := change.ParseSchemaChange(text)
 		if err != nil {
@@ -114,8 +122,9 @@ func (it *Itinerary) lastDump() (at int, schema *wire.CopySchema, err error) {
 		if !s.IsDump || json.Unmarshal(text, &dump) != nil || dump.PassedOver {
 			continue
 		}
-		if bytes.Equal(dump.Tables, shapeOf(slices.Collect(maps.Values(books.Definitions)))) {
+		if dump.OfStandby || bytes.Equal(dump.Tables, shapeOf(slices.Collect(maps.Values(books.Definitions)))) {
 			at, compressed, then.Definitions = i, dump.Schema, maps.Clone(books.Definitions)
+			logged = !dump.OfStandby // which has no fingerprint that could name a step that is left out
 		}
 	}
 	if compressed == nil {
@@ -126,7 +135,7 @@ func (it *Itinerary) lastDump() (at int, schema *wire.CopySchema, err error) {
 	if err != nil || proto.Unmarshal(plain, schema) != nil {
 		return 0, nil, Forged("a dump of the schema of node %q cannot be read", it.Base.Node)
 	}
-	schema.Logged = true
+	schema.Logged = logged
 	AddDefinitions(schema, then)
 	return at, schema, nil
 }

@@ -107,6 +107,9 @@ func (a *Archive) ExpireAsOf(ctx context.Context, node fleet.NodeName, retention
 	}
 	// A full archive needs the room of their parts for the chain.
 	unswept := a.sweep(ctx, node, horizon)
+	if kept := slices.IndexFunc(c.Bases, func(b Base) bool { return !slices.Contains(bases, b) }); unswept == nil && kept > 0 {
+		unswept = a.expireStandbyDumps(ctx, c.Bases[kept])
+	}
 	if len(segments) > 0 {
 		if err := a.keepChain(ctx, node, segments, holds); err != nil {
 			return deleted, err

@@ -85,8 +85,8 @@ func TestAPlanReadsOnlyTheMergedSegmentsThatItNeeds(t *testing.T) {
 	s.before = func() { requests.Add(1) }
 	it, err := a.Itinerary(t.Context(), c, testLedger[111])
 	must(t, err)
-	// The manifest, six lists of contents, the segments with a schema change, the first, and the last with its books.
-	if want := int64(1 + 6 + 111/schemaEvery + 1 + 2); len(it.Legs) != 55 || requests.Load() != want {
+	// The manifest, six lists of contents, the segments with a schema change, the first, the last with its books, and the list of dumps.
+	if want := int64(1 + 6 + 111/schemaEvery + 1 + 2 + 1); len(it.Legs) != 55 || requests.Load() != want {
 		t.Errorf("%d legs took %d requests, and not %d", len(it.Legs), requests.Load(), want)
 	}
 }

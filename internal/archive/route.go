@@ -90,8 +90,9 @@ type Itinerary struct {
 	Marker        fleet.Marker
 	Contents      history.Contents // at the sync point
 
-	opened     bool     // see Opened
-	beforeDump [][]byte // see StartAtLastDump
+	opened     bool              // see Opened
+	beforeDump [][]byte          // see StartAtLastDump
+	changedAt  []fleet.Timestamp // the batch of each schema change that the legs have
 }
 
 // Follow reads a route's metadata. The markers from the base to the end of the last segment must be one chain.
@@ -107,6 +108,9 @@ func (a *Archive) Follow(ctx context.Context, route Route) (*Itinerary, error) {
 	err = a.travel(ctx, it)
 	if err == nil && len(it.Legs) > 0 {
 		it.Contents, err = a.ContentsAt(ctx, it.Legs[len(it.Legs)-1].Segment, it.Marker.U)
+	}
+	if err == nil {
+		err = a.addStandbyDump(ctx, it)
 	}
 	if err == nil {
 		err = it.StartAtLastDump()
@@ -191,6 +195,7 @@ func (it *Itinerary) extend(index *Index, start Point, hash fleet.Digest, end ui
 	for _, c := range index.SchemaChanges {
 		if it.Legs[len(it.Legs)-1].Has(c) {
 			it.SchemaChanges = append(it.SchemaChanges, c.Delta)
+			it.changedAt = append(it.changedAt, fleet.Timestamp(c.U))
 		}
 	}
 	return nil

@@ -150,22 +150,17 @@ func readDefinitions(ctx context.Context, tx pgx.Tx) ([]change.Definition, error
 	})
 }
 
-// askForDump needs only the twin's leader to answer. Before format 4 the primary can log no dump, so the standby takes a base snapshot with its own.
+// askForDump needs only the twin's leader to answer. Before format 4 the primary can log no dump: see format3.go.
 func (a *Archiver) askForDump(ctx context.Context, conn *pgx.Conn, role fleet.Role, wishes []uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, askPatience)
 	defer cancel()
-	updated, err := database.Updated(ctx, conn)
-	if err != nil {
+	if updated, err := database.Updated(ctx, conn); err != nil || !updated {
 		return err
 	}
-	if updated {
-		err = a.withAnyTwin(ctx, role, func(ctx context.Context, twin wire.ArrearsClient) error {
-			_, err := twin.WantDump(ctx, &wire.ArrearsRequest{})
-			return err
-		})
-	} else {
-		err = oweDump(ctx, conn)
-	}
+	err := a.withAnyTwin(ctx, role, func(ctx context.Context, twin wire.ArrearsClient) error {
+		_, err := twin.WantDump(ctx, &wire.ArrearsRequest{})
+		return err
+	})
 	if err == nil {
 		_, err = conn.Exec(ctx, `UPDATE tidemark.hand_changes SET archived = true WHERE made_by = ANY ($1)`, wishes)
 	}

@@ -16,11 +16,6 @@ func dumpOwedAfter(ctx context.Context, q database.Querier) (u fleet.Timestamp, 
 	return u, err
 }
 
-func oweDump(ctx context.Context, q database.Querier) error {
-	_, err := q.Exec(ctx, `INSERT INTO tidemark.dump_owed SELECT greatest(1, max(u)) FROM tidemark.batches`)
-	return err
-}
-
 // noteDumped is for a base snapshot that has been stored.
 func (t *baseTaker) noteDumped(ctx context.Context) (err error) {
 	if t.paysDump != 0 {

@@ -44,7 +44,10 @@ func (u *Upgrade) Plan(ctx context.Context, now store.Standing) error {
 		return err
 	}
 	return u.onLeaders(ctx, now.Role, func(ctx context.Context, conn *pgx.Conn, name string) error {
-		if err := database.RehearseUpdate(ctx, conn); err != nil {
+		if err := u.onceArchived(ctx, conn, database.RehearseUpdate); errors.Is(err, errUnarchived) {
+			return problem.New(problem.Refused, "cannot update the extension of %s yet: %w", name, err).WithDetail("Nothing was changed.").
+				WithHint(`"tidemark status" says what holds the node or the archive back. Run this again once that is mended.`)
+		} else if err != nil {
 			return problem.New(problem.Refused, "cannot update the extension of %s: %w", name, err).
 				WithDetail("Nothing was changed. %s", database.ServerError(err).Detail).
 				WithHint("Remove what is in the way, or end the transaction that holds one of Tidemark's tables, and run this again.")
@@ -57,7 +60,7 @@ func (u *Upgrade) Plan(ctx context.Context, now store.Standing) error {
 func (u *Upgrade) Roll(ctx context.Context, role fleet.Role) error {
 	err := u.onLeaders(ctx, role, func(ctx context.Context, conn *pgx.Conn, name string) error {
 		u.Say("updating the extension of " + name)
-		if err := database.UpdateExtension(ctx, conn); err != nil {
+		if err := u.onceArchived(ctx, conn, database.UpdateExtension); err != nil {
 			return fmt.Errorf("could not update the extension of %s: %w", name, err)
 		}
 		return nil
