@@ -111,9 +111,11 @@ func TestTheReplicaOfAServerThatWasTakenBackIsAdmittedWithAllItsCommits(t *testi
 	n.loseWithMemory("server:"+replica, "agent:east", "coordinator:east")
 	pgtest.Must(t, n.Start(ctx, "agent:all", "coordinator:all"))
 	pgtest.Eventually(t, "the server has found out", func() bool { return n.is(primary, "tidemark.taken_back()") })
-	// A replica that reaches that server has its log overwritten, which is the known bug B401.
-	pgtest.Must(t, n.Kill(ctx, "server:"+primary))
 	pgtest.Must(t, n.Start(ctx, "server:"+replica))
+	pgtest.Eventually(t, "the replica has met the other log", func() bool {
+		return strings.Contains(n.LogTail("server-"+replica, 1<<20), "refusing to follow a server whose WAL differs")
+	})
+	pgtest.Must(t, n.Kill(ctx, "server:"+primary))
 	n.exec(replica, `SELECT pg_promote(wait_seconds => 120)`)
 	n.doWithoutReplicas(replica)
 	n.awaitLeader(replica)
