@@ -32,12 +32,12 @@ All on one busy machine, with four cores, and with no delay within a region.
 Needed before it is safe to ship:
 
 1. **`Feed.Sound`.** Without it, a long outage of one node deadlocks the others once their spools are full. The barrier already takes a target that has not been received. Add a model of the barrier with a bounded spool, and a test.
-2. **`tidemark accept-disorder`,** `clock_unchecked` in `status`, and the objection `loss`. `UnorderedThrough` is in the role record. Check that a rebuild keeps it.
+2. **`tidemark accept-disorder`,** `clock_unchecked` in `status`, and the objection `loss`. `GossipedThrough` is in the role record. Check that a rebuild keeps it.
 3. **The way by TLS** where datagrams do not pass, and `doctor`. The marker has one socket, so timekeepers of another address family than the first are passed over.
 4. **A failover's aim.** `nearer` and `beforeJoining` do not round to a sound line, so narrowing can wait for its deadline. A node that is being refilled reports no runs. The stored second watermark does not count as sound.
 5. **The guard against a large jump** (the ceiling by the marker's reading), **the samples' slope,** and the margin that follows the gaps. Until then a raw clock that is 0.3% off stops sync points.
 6. **Floors from most members,** for `advance_clock`. A key's id does not name its node yet.
-7. The upgrade sets `UnorderedThrough` to the watermark, and should take the lowest clock. A second copy of that request may then differ from the first.
+7. The upgrade sets `GossipedThrough` to the watermark, and should take the lowest clock. A second copy of that request may then differ from the first.
 8. The third timekeeper is the first member's first server, and should be its leader.
 9. `arrivals.go` takes a step of the wall clock off for two seconds, and caps a wait at one. It should bound the wait by the time since the socket was empty.
 10. The marker starts its nonces and runs anew when it restarts, and then has no offsets of its own while the shared ones stay in use. That is safe by reading, since a run begins only after it has set them. Test it.

@@ -98,6 +98,7 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
         'lease_wall_ms', tidemark.lease_wall_ms(),
         'commit_awaits_renewal', current_setting('tidemark.commit_awaits_renewal')::boolean,
         'hearing', (SELECT to_jsonb(h) FROM tidemark.hearing() h),
+        'timekeepers', (SELECT to_jsonb(t) - 'runs' FROM tidemark.timekeepers() t),
         'node', (SELECT concat_ws('/', deployment, cluster, name) FROM tidemark.node),
         'pins', (SELECT to_jsonb(p) - 'role' FROM tidemark.pins p),
         'ceiling', (SELECT to_jsonb(c) FROM tidemark.clock_ceiling c),

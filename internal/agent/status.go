@@ -43,6 +43,7 @@ func (a *Agent) describe(ctx context.Context, status *wire.ProcessStatus) {
 	status.Shipping.LateMarks = a.feed.LateMarks()
 	applying := a.sessions.Progress()
 	status.Applying, status.Point = probe.Applying(applying), wire.NewMarker(applying.Point)
+	status.Applying.Sound = applying.Sound.Encode()
 	status.SecondSpools = a.receiver.Keeper().Describe()
 	status.Findings = a.inspector.Findings()
 	status.MostSecured, status.Deputies = int64(applying.MostSecured), applying.Deputies

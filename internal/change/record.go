@@ -15,6 +15,8 @@ const (
 	KindRow    Kind = 'R'
 	KindSchema Kind = 'S'
 	KindMark   Kind = 'M'
+	// KindVerdict comes just before a mark, from format 4 on.
+	KindVerdict Kind = 'V'
 	// These two end a transaction that came in pieces, or a part of one. Each has a message to itself.
 	KindCommit Kind = 'C'
 	KindAbort  Kind = 'A'
@@ -36,6 +38,7 @@ type Record struct {
 	Row    Pair       // for a row
 	Schema []byte     // for a schema change: its JSON
 	Mark   fleet.Mark // for a mark
+	Sound  []byte     // for a verdict: fleet.Runs
 	Raw    []byte     // the whole record
 }
 
@@ -55,6 +58,9 @@ func EachRecord(message []byte, visit func(*Record) error) error {
 			r.Table, r.Row = TableID(c.uint64()), c.pair()
 		case KindSchema:
 			r.Schema = c.take(c.uvarint())
+		case KindVerdict:
+			r.Sound = c.take(c.uvarint())
+			inCommit, valid = false, true
 		case KindMark:
 			r.Mark = fleet.Mark{Resolved: fleet.Timestamp(c.uint64()), LSN: fleet.LSN(c.uint64())}
 			inCommit, valid = false, true
@@ -83,6 +89,8 @@ func (r Record) AppendTo(b []byte) []byte {
 		b = Delta(be.AppendUint64(b, uint64(r.Table))).Append(r.Row)
 	case KindSchema:
 		b = append(binary.AppendUvarint(b, uint64(len(r.Schema))), r.Schema...)
+	case KindVerdict:
+		b = append(binary.AppendUvarint(b, uint64(len(r.Sound))), r.Sound...)
 	case KindMark:
 		b = be.AppendUint64(be.AppendUint64(b, uint64(r.Mark.Resolved)), uint64(r.Mark.LSN))
 	}

@@ -26,6 +26,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
+	"github.com/tidemark-db/tidemark/internal/timekeeper"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/truetime"
 	"github.com/tidemark-db/tidemark/internal/witness"
@@ -151,6 +152,9 @@ func coordinatorCommand(o *options) *cobra.Command {
 		partners := partner.NewService(cfg, name, database.LeaseLogin, o.log)
 		defer partners.Close()
 		partners.Register(server)
+		timeKeeper := timekeeper.New(clock.Now)
+		timeKeeper.Register(server)
+		partners.TellTime(timeKeeper.Answer)
 		partners.Listen(self.Listen)
 		c.Register(server)
 		keeper := second.NewKeeper(second.Env{Config: cfg, Name: name, Cluster: self.Cluster, Store: d.store, Transport: d.transport, Log: o.log})

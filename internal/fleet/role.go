@@ -105,6 +105,8 @@ type Role struct {
 	FirstNumber uint64 `json:"first_number,omitempty"`
 	// LostWatermark is set by a rebuild, for the rest of the reign. No earlier etcd has shown a secured watermark above it.
 	LostWatermark Timestamp `json:"lost_watermark,omitempty"`
+	// GossipedThrough is set by the upgrade to format 4. The lines up to it are from before the timekeepers, and need no verdict.
+	GossipedThrough Timestamp `json:"gossiped_through,omitempty"`
 	// RebuiltAt is when the last rebuild wrote the records. The etcd that took them was running by then.
 	RebuiltAt Timestamp `json:"rebuilt_at,omitempty"`
 	// Format is the deployment's: release.Format, or release.FormerFormat until "tidemark upgrade" has run.

@@ -32,7 +32,7 @@ func (k *keeper) listen(ctx context.Context, token int64, o Observation) (_ stor
 	}
 	heard := store.Heard{Life: o.Incarnation}
 	// The clock of a cluster's only node need not wait for an agent to compare it.
-	if len(k.role.Nodes) == 1 && (o.LeaseLeft <= 0 || o.Epoch != k.role.Epoch) {
+	if !k.role.Upgraded() && len(k.role.Nodes) == 1 && (o.LeaseLeft <= 0 || o.Epoch != k.role.Epoch) {
 		if _, err := k.conn.Exec(ctx, `SELECT tidemark.lease_alone()`); err != nil {
 			return store.Heard{}, found, err
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/timekeeper"
 )
 
 // After a crash a server starts with its clock at its last ceiling, up to a second ahead of the other nodes', and the clock stands there until the
@@ -42,6 +43,8 @@ type Observation struct {
 	// CommitsAwait is the setting tidemark.commit_awaits_renewal.
 	CommitsAwait bool
 	Hearing      Hearing
+	// Timekeepers is nil until the extension has format 4.
+	Timekeepers *timekeeper.Known
 }
 
 // renewer holds the rules for one server's lease. It does no I/O and reads no clock. One round is:

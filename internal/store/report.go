@@ -41,6 +41,8 @@ type Report struct {
 	// Earliest and Reach, with Holding, are the lowest and the highest timestamp up to which the node could apply.
 	Earliest fleet.Timestamp `json:"earliest,omitempty"`
 	Reach    fleet.Timestamp `json:"reach,omitempty"`
+	// Sound, with Holding, has the lines that the twin has found sound. It is stored from format 4 on.
+	Sound fleet.Runs `json:"sound,omitempty"`
 	// Stuck, with Holding, says why the node has been unable to apply for some seconds.
 	Stuck string `json:"stuck,omitempty"`
 	// FailsAt, with Holding, is a grid line up to which the node has tried to apply, and would fail again. If FailsFirstThere is

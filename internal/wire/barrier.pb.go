@@ -32,7 +32,9 @@ type Secured struct {
 	StandsIn bool  `protobuf:"varint,5,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"`
 	Word     *Word `protobuf:"bytes,6,opt,name=word,proto3" json:"word,omitempty"`
 	// The part of "through" that would outlive the leader's machine. A partner leaves it out.
-	Twice         int64 `protobuf:"varint,7,opt,name=twice,proto3" json:"twice,omitempty"`
+	Twice int64 `protobuf:"varint,7,opt,name=twice,proto3" json:"twice,omitempty"`
+	// The lines that the twin has found sound, as fleet.Runs.
+	Sound         []byte `protobuf:"bytes,20,opt,name=sound,proto3" json:"sound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,6 +118,13 @@ func (x *Secured) GetTwice() int64 {
 	return 0
 }
 
+func (x *Secured) GetSound() []byte {
+	if x != nil {
+		return x.Sound
+	}
+	return nil
+}
+
 type SecureReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -167,6 +176,7 @@ type Report struct {
 	Earliest int64   `protobuf:"varint,4,opt,name=earliest,proto3" json:"earliest,omitempty"`
 	Received int64   `protobuf:"varint,5,opt,name=received,proto3" json:"received,omitempty"`
 	Offer    int64   `protobuf:"varint,6,opt,name=offer,proto3" json:"offer,omitempty"`
+	Sound    []byte  `protobuf:"bytes,50,opt,name=sound,proto3" json:"sound,omitempty"`
 	Seals    []*Seal `protobuf:"bytes,7,rep,name=seals,proto3" json:"seals,omitempty"`
 	// The newest marker in the node's own table.
 	StoredMarker uint64 `protobuf:"varint,8,opt,name=stored_marker,json=storedMarker,proto3" json:"stored_marker,omitempty"`
@@ -266,6 +276,13 @@ func (x *Report) GetOffer() int64 {
 		return x.Offer
 	}
 	return 0
+}
+
+func (x *Report) GetSound() []byte {
+	if x != nil {
+		return x.Sound
+	}
+	return nil
 }
 
 func (x *Report) GetSeals() []*Seal {
@@ -605,7 +622,7 @@ var File_internal_wire_barrier_proto protoreflect.FileDescriptor
 
 const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/barrier.proto\x12\vtidemark.v1\x1a\x18internal/wire/feed.proto\"\xc3\x01\n" +
+	"\x1binternal/wire/barrier.proto\x12\vtidemark.v1\x1a\x18internal/wire/feed.proto\"\xd9\x01\n" +
 	"\aSecured\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05reign\x18\x02 \x01(\x04R\x05reign\x12\x1a\n" +
@@ -613,8 +630,9 @@ const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\athrough\x18\x04 \x01(\x03R\athrough\x12\x1b\n" +
 	"\tstands_in\x18\x05 \x01(\bR\bstandsIn\x12%\n" +
 	"\x04word\x18\x06 \x01(\v2\x11.tidemark.v1.WordR\x04word\x12\x14\n" +
-	"\x05twice\x18\a \x01(\x03R\x05twice\"\r\n" +
-	"\vSecureReply\"\x99\x03\n" +
+	"\x05twice\x18\a \x01(\x03R\x05twice\x12\x14\n" +
+	"\x05sound\x18\x14 \x01(\fR\x05sound\"\r\n" +
+	"\vSecureReply\"\xaf\x03\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x03R\x04term\x12\x1a\n" +
@@ -623,7 +641,8 @@ const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\x06copied\x18\x03 \x01(\bR\x06copied\x12\x1a\n" +
 	"\bearliest\x18\x04 \x01(\x03R\bearliest\x12\x1a\n" +
 	"\breceived\x18\x05 \x01(\x03R\breceived\x12\x14\n" +
-	"\x05offer\x18\x06 \x01(\x03R\x05offer\x12'\n" +
+	"\x05offer\x18\x06 \x01(\x03R\x05offer\x12\x14\n" +
+	"\x05sound\x182 \x01(\fR\x05sound\x12'\n" +
 	"\x05seals\x18\a \x03(\v2\x11.tidemark.v1.SealR\x05seals\x12#\n" +
 	"\rstored_marker\x18\b \x01(\x04R\fstoredMarker\x12'\n" +
 	"\x0fnotes_proposals\x18( \x01(\bR\x0enotesProposals\x12\x1b\n" +

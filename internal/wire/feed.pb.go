@@ -21,6 +21,51 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type SoundLines struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As fleet.Runs.
+	Runs          []byte `protobuf:"bytes,1,opt,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SoundLines) Reset() {
+	*x = SoundLines{}
+	mi := &file_internal_wire_feed_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SoundLines) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SoundLines) ProtoMessage() {}
+
+func (x *SoundLines) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_feed_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SoundLines.ProtoReflect.Descriptor instead.
+func (*SoundLines) Descriptor() ([]byte, []int) {
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *SoundLines) GetRuns() []byte {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
 type ShipRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Request:
@@ -34,7 +79,7 @@ type ShipRequest struct {
 
 func (x *ShipRequest) Reset() {
 	*x = ShipRequest{}
-	mi := &file_internal_wire_feed_proto_msgTypes[0]
+	mi := &file_internal_wire_feed_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -46,7 +91,7 @@ func (x *ShipRequest) String() string {
 func (*ShipRequest) ProtoMessage() {}
 
 func (x *ShipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[0]
+	mi := &file_internal_wire_feed_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -59,7 +104,7 @@ func (x *ShipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShipRequest.ProtoReflect.Descriptor instead.
 func (*ShipRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{0}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ShipRequest) GetRequest() isShipRequest_Request {
@@ -117,7 +162,7 @@ type Twin struct {
 
 func (x *Twin) Reset() {
 	*x = Twin{}
-	mi := &file_internal_wire_feed_proto_msgTypes[1]
+	mi := &file_internal_wire_feed_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -129,7 +174,7 @@ func (x *Twin) String() string {
 func (*Twin) ProtoMessage() {}
 
 func (x *Twin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[1]
+	mi := &file_internal_wire_feed_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -142,7 +187,7 @@ func (x *Twin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Twin.ProtoReflect.Descriptor instead.
 func (*Twin) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Twin) GetDeployment() string {
@@ -186,7 +231,7 @@ type ShipOpen struct {
 
 func (x *ShipOpen) Reset() {
 	*x = ShipOpen{}
-	mi := &file_internal_wire_feed_proto_msgTypes[2]
+	mi := &file_internal_wire_feed_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -198,7 +243,7 @@ func (x *ShipOpen) String() string {
 func (*ShipOpen) ProtoMessage() {}
 
 func (x *ShipOpen) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[2]
+	mi := &file_internal_wire_feed_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -211,7 +256,7 @@ func (x *ShipOpen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShipOpen.ProtoReflect.Descriptor instead.
 func (*ShipOpen) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ShipOpen) GetTwin() *Twin {
@@ -255,7 +300,7 @@ type PieceTerms struct {
 
 func (x *PieceTerms) Reset() {
 	*x = PieceTerms{}
-	mi := &file_internal_wire_feed_proto_msgTypes[3]
+	mi := &file_internal_wire_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +312,7 @@ func (x *PieceTerms) String() string {
 func (*PieceTerms) ProtoMessage() {}
 
 func (x *PieceTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[3]
+	mi := &file_internal_wire_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +325,7 @@ func (x *PieceTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceTerms.ProtoReflect.Descriptor instead.
 func (*PieceTerms) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PieceTerms) GetRoom() int64 {
@@ -310,7 +355,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_wire_feed_proto_msgTypes[4]
+	mi := &file_internal_wire_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +367,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[4]
+	mi := &file_internal_wire_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +380,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Position) GetU() int64 {
@@ -379,7 +424,7 @@ type Overlap struct {
 
 func (x *Overlap) Reset() {
 	*x = Overlap{}
-	mi := &file_internal_wire_feed_proto_msgTypes[5]
+	mi := &file_internal_wire_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +436,7 @@ func (x *Overlap) String() string {
 func (*Overlap) ProtoMessage() {}
 
 func (x *Overlap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[5]
+	mi := &file_internal_wire_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +449,7 @@ func (x *Overlap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overlap.ProtoReflect.Descriptor instead.
 func (*Overlap) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Overlap) GetReadyAt() int64 {
@@ -433,7 +478,7 @@ type CopySnapshot struct {
 
 func (x *CopySnapshot) Reset() {
 	*x = CopySnapshot{}
-	mi := &file_internal_wire_feed_proto_msgTypes[6]
+	mi := &file_internal_wire_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +490,7 @@ func (x *CopySnapshot) String() string {
 func (*CopySnapshot) ProtoMessage() {}
 
 func (x *CopySnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[6]
+	mi := &file_internal_wire_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +503,7 @@ func (x *CopySnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopySnapshot.ProtoReflect.Descriptor instead.
 func (*CopySnapshot) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CopySnapshot) GetSnapshot() string {
@@ -510,7 +555,7 @@ type Frame struct {
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_internal_wire_feed_proto_msgTypes[7]
+	mi := &file_internal_wire_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +567,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[7]
+	mi := &file_internal_wire_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +580,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Frame) GetNumber() uint64 {
@@ -649,7 +694,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_wire_feed_proto_msgTypes[8]
+	mi := &file_internal_wire_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +706,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[8]
+	mi := &file_internal_wire_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +719,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Piece) GetTransaction() uint64 {
@@ -708,7 +753,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_wire_feed_proto_msgTypes[9]
+	mi := &file_internal_wire_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +765,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[9]
+	mi := &file_internal_wire_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +778,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Outcome) GetTransaction() uint64 {
@@ -790,7 +835,7 @@ type SignedSample struct {
 
 func (x *SignedSample) Reset() {
 	*x = SignedSample{}
-	mi := &file_internal_wire_feed_proto_msgTypes[10]
+	mi := &file_internal_wire_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +847,7 @@ func (x *SignedSample) String() string {
 func (*SignedSample) ProtoMessage() {}
 
 func (x *SignedSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[10]
+	mi := &file_internal_wire_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +860,7 @@ func (x *SignedSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedSample.ProtoReflect.Descriptor instead.
 func (*SignedSample) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SignedSample) GetSample() *Cut {
@@ -844,14 +889,16 @@ type Cut struct {
 	// Where sequences stood when they were restarted or dropped, since the sample before.
 	FormerPositions []*FormerPosition `protobuf:"bytes,6,rep,name=former_positions,json=formerPositions,proto3" json:"former_positions,omitempty"`
 	// The node's clock after that sample.
-	SampledAt     int64 `protobuf:"varint,4,opt,name=sampled_at,json=sampledAt,proto3" json:"sampled_at,omitempty"`
+	SampledAt int64 `protobuf:"varint,4,opt,name=sampled_at,json=sampledAt,proto3" json:"sampled_at,omitempty"`
+	// The lines that the node has found sound, as fleet.Runs. They may lie below this cut and the one before.
+	Sound         []byte `protobuf:"bytes,20,opt,name=sound,proto3" json:"sound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cut) Reset() {
 	*x = Cut{}
-	mi := &file_internal_wire_feed_proto_msgTypes[11]
+	mi := &file_internal_wire_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +910,7 @@ func (x *Cut) String() string {
 func (*Cut) ProtoMessage() {}
 
 func (x *Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[11]
+	mi := &file_internal_wire_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +923,7 @@ func (x *Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cut.ProtoReflect.Descriptor instead.
 func (*Cut) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Cut) GetPosition() *Position {
@@ -914,6 +961,13 @@ func (x *Cut) GetSampledAt() int64 {
 	return 0
 }
 
+func (x *Cut) GetSound() []byte {
+	if x != nil {
+		return x.Sound
+	}
+	return nil
+}
+
 // SequencePosition is a sequence's last_value and is_called.
 type SequencePosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -925,7 +979,7 @@ type SequencePosition struct {
 
 func (x *SequencePosition) Reset() {
 	*x = SequencePosition{}
-	mi := &file_internal_wire_feed_proto_msgTypes[12]
+	mi := &file_internal_wire_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +991,7 @@ func (x *SequencePosition) String() string {
 func (*SequencePosition) ProtoMessage() {}
 
 func (x *SequencePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[12]
+	mi := &file_internal_wire_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1004,7 @@ func (x *SequencePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencePosition.ProtoReflect.Descriptor instead.
 func (*SequencePosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SequencePosition) GetValue() int64 {
@@ -977,7 +1031,7 @@ type FormerPosition struct {
 
 func (x *FormerPosition) Reset() {
 	*x = FormerPosition{}
-	mi := &file_internal_wire_feed_proto_msgTypes[13]
+	mi := &file_internal_wire_feed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1043,7 @@ func (x *FormerPosition) String() string {
 func (*FormerPosition) ProtoMessage() {}
 
 func (x *FormerPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[13]
+	mi := &file_internal_wire_feed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1056,7 @@ func (x *FormerPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerPosition.ProtoReflect.Descriptor instead.
 func (*FormerPosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FormerPosition) GetId() int64 {
@@ -1044,7 +1098,7 @@ type Word struct {
 
 func (x *Word) Reset() {
 	*x = Word{}
-	mi := &file_internal_wire_feed_proto_msgTypes[14]
+	mi := &file_internal_wire_feed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1110,7 @@ func (x *Word) String() string {
 func (*Word) ProtoMessage() {}
 
 func (x *Word) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[14]
+	mi := &file_internal_wire_feed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1123,7 @@ func (x *Word) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Word.ProtoReflect.Descriptor instead.
 func (*Word) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Word) GetThrough() int64 {
@@ -1146,7 +1200,10 @@ var File_internal_wire_feed_proto protoreflect.FileDescriptor
 
 const file_internal_wire_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/feed.proto\x12\vtidemark.v1\"a\n" +
+	"\x18internal/wire/feed.proto\x12\vtidemark.v1\" \n" +
+	"\n" +
+	"SoundLines\x12\x12\n" +
+	"\x04runs\x18\x01 \x01(\fR\x04runs\"a\n" +
 	"\vShipRequest\x12+\n" +
 	"\x04open\x18\x01 \x01(\v2\x15.tidemark.v1.ShipOpenH\x00R\x04open\x12\x1a\n" +
 	"\aconfirm\x18\x02 \x01(\x04H\x00R\aconfirmB\t\n" +
@@ -1208,14 +1265,15 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"rolledBack\"_\n" +
 	"\fSignedSample\x12(\n" +
 	"\x06sample\x18\x01 \x01(\v2\x10.tidemark.v1.CutR\x06sample\x12%\n" +
-	"\x04word\x18\x02 \x01(\v2\x11.tidemark.v1.WordR\x04word\"\xd5\x02\n" +
+	"\x04word\x18\x02 \x01(\v2\x11.tidemark.v1.WordR\x04word\"\xeb\x02\n" +
 	"\x03Cut\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.tidemark.v1.PositionR\bposition\x12\x12\n" +
 	"\x04tags\x18\x02 \x01(\fR\x04tags\x12=\n" +
 	"\tsequences\x18\x05 \x03(\v2\x1f.tidemark.v1.Cut.SequencesEntryR\tsequences\x12F\n" +
 	"\x10former_positions\x18\x06 \x03(\v2\x1b.tidemark.v1.FormerPositionR\x0fformerPositions\x12\x1d\n" +
 	"\n" +
-	"sampled_at\x18\x04 \x01(\x03R\tsampledAt\x1a[\n" +
+	"sampled_at\x18\x04 \x01(\x03R\tsampledAt\x12\x14\n" +
+	"\x05sound\x18\x14 \x01(\fR\x05sound\x1a[\n" +
 	"\x0eSequencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x123\n" +
 	"\x05value\x18\x02 \x01(\v2\x1d.tidemark.v1.SequencePositionR\x05value:\x028\x01J\x04\b\x03\x10\x04\"@\n" +
@@ -1236,9 +1294,10 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"\x04cuts\x18\b \x01(\fR\x04cuts\x12\x16\n" +
 	"\x06sample\x18\t \x01(\fR\x06sample\x12\x16\n" +
 	"\x06filter\x18\n" +
-	" \x01(\fR\x06filter2@\n" +
+	" \x01(\fR\x06filter2u\n" +
 	"\x04Feed\x128\n" +
-	"\x04Ship\x12\x18.tidemark.v1.ShipRequest\x1a\x12.tidemark.v1.Frame(\x010\x01B/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
+	"\x04Ship\x12\x18.tidemark.v1.ShipRequest\x1a\x12.tidemark.v1.Frame(\x010\x01\x123\n" +
+	"\x05Sound\x12\x11.tidemark.v1.Twin\x1a\x17.tidemark.v1.SoundLinesB/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_feed_proto_rawDescOnce sync.Once
@@ -1252,48 +1311,51 @@ func file_internal_wire_feed_proto_rawDescGZIP() []byte {
 	return file_internal_wire_feed_proto_rawDescData
 }
 
-var file_internal_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_wire_feed_proto_goTypes = []any{
-	(*ShipRequest)(nil),      // 0: tidemark.v1.ShipRequest
-	(*Twin)(nil),             // 1: tidemark.v1.Twin
-	(*ShipOpen)(nil),         // 2: tidemark.v1.ShipOpen
-	(*PieceTerms)(nil),       // 3: tidemark.v1.PieceTerms
-	(*Position)(nil),         // 4: tidemark.v1.Position
-	(*Overlap)(nil),          // 5: tidemark.v1.Overlap
-	(*CopySnapshot)(nil),     // 6: tidemark.v1.CopySnapshot
-	(*Frame)(nil),            // 7: tidemark.v1.Frame
-	(*Piece)(nil),            // 8: tidemark.v1.Piece
-	(*Outcome)(nil),          // 9: tidemark.v1.Outcome
-	(*SignedSample)(nil),     // 10: tidemark.v1.SignedSample
-	(*Cut)(nil),              // 11: tidemark.v1.Cut
-	(*SequencePosition)(nil), // 12: tidemark.v1.SequencePosition
-	(*FormerPosition)(nil),   // 13: tidemark.v1.FormerPosition
-	(*Word)(nil),             // 14: tidemark.v1.Word
-	nil,                      // 15: tidemark.v1.Cut.SequencesEntry
+	(*SoundLines)(nil),       // 0: tidemark.v1.SoundLines
+	(*ShipRequest)(nil),      // 1: tidemark.v1.ShipRequest
+	(*Twin)(nil),             // 2: tidemark.v1.Twin
+	(*ShipOpen)(nil),         // 3: tidemark.v1.ShipOpen
+	(*PieceTerms)(nil),       // 4: tidemark.v1.PieceTerms
+	(*Position)(nil),         // 5: tidemark.v1.Position
+	(*Overlap)(nil),          // 6: tidemark.v1.Overlap
+	(*CopySnapshot)(nil),     // 7: tidemark.v1.CopySnapshot
+	(*Frame)(nil),            // 8: tidemark.v1.Frame
+	(*Piece)(nil),            // 9: tidemark.v1.Piece
+	(*Outcome)(nil),          // 10: tidemark.v1.Outcome
+	(*SignedSample)(nil),     // 11: tidemark.v1.SignedSample
+	(*Cut)(nil),              // 12: tidemark.v1.Cut
+	(*SequencePosition)(nil), // 13: tidemark.v1.SequencePosition
+	(*FormerPosition)(nil),   // 14: tidemark.v1.FormerPosition
+	(*Word)(nil),             // 15: tidemark.v1.Word
+	nil,                      // 16: tidemark.v1.Cut.SequencesEntry
 }
 var file_internal_wire_feed_proto_depIdxs = []int32{
-	2,  // 0: tidemark.v1.ShipRequest.open:type_name -> tidemark.v1.ShipOpen
-	1,  // 1: tidemark.v1.ShipOpen.twin:type_name -> tidemark.v1.Twin
-	4,  // 2: tidemark.v1.ShipOpen.from:type_name -> tidemark.v1.Position
-	5,  // 3: tidemark.v1.ShipOpen.overlap:type_name -> tidemark.v1.Overlap
-	3,  // 4: tidemark.v1.ShipOpen.pieces:type_name -> tidemark.v1.PieceTerms
-	6,  // 5: tidemark.v1.Overlap.snapshots:type_name -> tidemark.v1.CopySnapshot
-	11, // 6: tidemark.v1.Frame.cuts:type_name -> tidemark.v1.Cut
-	10, // 7: tidemark.v1.Frame.earlier_samples:type_name -> tidemark.v1.SignedSample
-	8,  // 8: tidemark.v1.Frame.piece:type_name -> tidemark.v1.Piece
-	9,  // 9: tidemark.v1.Frame.outcome:type_name -> tidemark.v1.Outcome
-	14, // 10: tidemark.v1.Frame.word:type_name -> tidemark.v1.Word
-	11, // 11: tidemark.v1.SignedSample.sample:type_name -> tidemark.v1.Cut
-	14, // 12: tidemark.v1.SignedSample.word:type_name -> tidemark.v1.Word
-	4,  // 13: tidemark.v1.Cut.position:type_name -> tidemark.v1.Position
-	15, // 14: tidemark.v1.Cut.sequences:type_name -> tidemark.v1.Cut.SequencesEntry
-	13, // 15: tidemark.v1.Cut.former_positions:type_name -> tidemark.v1.FormerPosition
-	12, // 16: tidemark.v1.FormerPosition.position:type_name -> tidemark.v1.SequencePosition
-	12, // 17: tidemark.v1.Cut.SequencesEntry.value:type_name -> tidemark.v1.SequencePosition
-	0,  // 18: tidemark.v1.Feed.Ship:input_type -> tidemark.v1.ShipRequest
-	7,  // 19: tidemark.v1.Feed.Ship:output_type -> tidemark.v1.Frame
-	19, // [19:20] is the sub-list for method output_type
-	18, // [18:19] is the sub-list for method input_type
+	3,  // 0: tidemark.v1.ShipRequest.open:type_name -> tidemark.v1.ShipOpen
+	2,  // 1: tidemark.v1.ShipOpen.twin:type_name -> tidemark.v1.Twin
+	5,  // 2: tidemark.v1.ShipOpen.from:type_name -> tidemark.v1.Position
+	6,  // 3: tidemark.v1.ShipOpen.overlap:type_name -> tidemark.v1.Overlap
+	4,  // 4: tidemark.v1.ShipOpen.pieces:type_name -> tidemark.v1.PieceTerms
+	7,  // 5: tidemark.v1.Overlap.snapshots:type_name -> tidemark.v1.CopySnapshot
+	12, // 6: tidemark.v1.Frame.cuts:type_name -> tidemark.v1.Cut
+	11, // 7: tidemark.v1.Frame.earlier_samples:type_name -> tidemark.v1.SignedSample
+	9,  // 8: tidemark.v1.Frame.piece:type_name -> tidemark.v1.Piece
+	10, // 9: tidemark.v1.Frame.outcome:type_name -> tidemark.v1.Outcome
+	15, // 10: tidemark.v1.Frame.word:type_name -> tidemark.v1.Word
+	12, // 11: tidemark.v1.SignedSample.sample:type_name -> tidemark.v1.Cut
+	15, // 12: tidemark.v1.SignedSample.word:type_name -> tidemark.v1.Word
+	5,  // 13: tidemark.v1.Cut.position:type_name -> tidemark.v1.Position
+	16, // 14: tidemark.v1.Cut.sequences:type_name -> tidemark.v1.Cut.SequencesEntry
+	14, // 15: tidemark.v1.Cut.former_positions:type_name -> tidemark.v1.FormerPosition
+	13, // 16: tidemark.v1.FormerPosition.position:type_name -> tidemark.v1.SequencePosition
+	13, // 17: tidemark.v1.Cut.SequencesEntry.value:type_name -> tidemark.v1.SequencePosition
+	1,  // 18: tidemark.v1.Feed.Ship:input_type -> tidemark.v1.ShipRequest
+	2,  // 19: tidemark.v1.Feed.Sound:input_type -> tidemark.v1.Twin
+	8,  // 20: tidemark.v1.Feed.Ship:output_type -> tidemark.v1.Frame
+	0,  // 21: tidemark.v1.Feed.Sound:output_type -> tidemark.v1.SoundLines
+	20, // [20:22] is the sub-list for method output_type
+	18, // [18:20] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name
@@ -1304,7 +1366,7 @@ func file_internal_wire_feed_proto_init() {
 	if File_internal_wire_feed_proto != nil {
 		return
 	}
-	file_internal_wire_feed_proto_msgTypes[0].OneofWrappers = []any{
+	file_internal_wire_feed_proto_msgTypes[1].OneofWrappers = []any{
 		(*ShipRequest_Open)(nil),
 		(*ShipRequest_Confirm)(nil),
 	}
@@ -1314,7 +1376,7 @@ func file_internal_wire_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_feed_proto_rawDesc), len(file_internal_wire_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,7 +19,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Feed_Ship_FullMethodName = "/tidemark.v1.Feed/Ship"
+	Feed_Ship_FullMethodName  = "/tidemark.v1.Feed/Ship"
+	Feed_Sound_FullMethodName = "/tidemark.v1.Feed/Sound"
 )
 
 // FeedClient is the client API for Feed service.
@@ -30,6 +31,8 @@ const (
 type FeedClient interface {
 	// Ship streams the node's changes. The first request opens the stream; later ones confirm.
 	Ship(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ShipRequest, Frame], error)
+	// Sound gives the lines that the node has found sound by now, ahead of the stream. It needs format 4.
+	Sound(ctx context.Context, in *Twin, opts ...grpc.CallOption) (*SoundLines, error)
 }
 
 type feedClient struct {
@@ -53,6 +56,16 @@ func (c *feedClient) Ship(ctx context.Context, opts ...grpc.CallOption) (grpc.Bi
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Feed_ShipClient = grpc.BidiStreamingClient[ShipRequest, Frame]
 
+func (c *feedClient) Sound(ctx context.Context, in *Twin, opts ...grpc.CallOption) (*SoundLines, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SoundLines)
+	err := c.cc.Invoke(ctx, Feed_Sound_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // FeedServer is the server API for Feed service.
 // All implementations must embed UnimplementedFeedServer
 // for forward compatibility.
@@ -61,6 +74,8 @@ type Feed_ShipClient = grpc.BidiStreamingClient[ShipRequest, Frame]
 type FeedServer interface {
 	// Ship streams the node's changes. The first request opens the stream; later ones confirm.
 	Ship(grpc.BidiStreamingServer[ShipRequest, Frame]) error
+	// Sound gives the lines that the node has found sound by now, ahead of the stream. It needs format 4.
+	Sound(context.Context, *Twin) (*SoundLines, error)
 	mustEmbedUnimplementedFeedServer()
 }
 
@@ -73,6 +88,9 @@ type UnimplementedFeedServer struct{}
 
 func (UnimplementedFeedServer) Ship(grpc.BidiStreamingServer[ShipRequest, Frame]) error {
 	return status.Error(codes.Unimplemented, "method Ship not implemented")
+}
+func (UnimplementedFeedServer) Sound(context.Context, *Twin) (*SoundLines, error) {
+	return nil, status.Error(codes.Unimplemented, "method Sound not implemented")
 }
 func (UnimplementedFeedServer) mustEmbedUnimplementedFeedServer() {}
 func (UnimplementedFeedServer) testEmbeddedByValue()              {}
@@ -102,13 +120,36 @@ func _Feed_Ship_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Feed_ShipServer = grpc.BidiStreamingServer[ShipRequest, Frame]
 
+func _Feed_Sound_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Twin)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FeedServer).Sound(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Feed_Sound_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FeedServer).Sound(ctx, req.(*Twin))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Feed_ServiceDesc is the grpc.ServiceDesc for Feed service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Feed_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "tidemark.v1.Feed",
 	HandlerType: (*FeedServer)(nil),
-	Methods:     []grpc.MethodDesc{},
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Sound",
+			Handler:    _Feed_Sound_Handler,
+		},
+	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "Ship",

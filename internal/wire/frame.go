@@ -44,6 +44,9 @@ func (c *Cut) WriteFields(h hash.Hash) {
 	sequences := c.GetSequences()
 	writeFields(h, c.GetTags(), uint64(at.GetU()), at.GetResume(), uint64(at.GetMark()), at.GetMarkLsn(),
 		uint64(c.GetSampledAt()), uint64(len(sequences)), uint64(len(c.GetFormerPositions())))
+	if sound := c.GetSound(); len(sound) > 0 {
+		writeFields(h, sound)
+	}
 	for _, id := range slices.Sorted(maps.Keys(sequences)) {
 		writeFields(h, nil, sequences[id].numbers(id)...)
 	}

@@ -650,8 +650,10 @@ type Database struct {
 	// On a primary, a few of the tables and sequences that should be replicated and are not.
 	Strays []string `protobuf:"bytes,80,rep,name=strays,proto3" json:"strays,omitempty"`
 	// It has stopped its writes for good, in the epoch of its lease.
-	Sealed        bool     `protobuf:"varint,110,opt,name=sealed,proto3" json:"sealed,omitempty"`
-	MaxLoss       *MaxLoss `protobuf:"bytes,190,opt,name=max_loss,json=maxLoss,proto3" json:"max_loss,omitempty"`
+	Sealed  bool     `protobuf:"varint,110,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	MaxLoss *MaxLoss `protobuf:"bytes,190,opt,name=max_loss,json=maxLoss,proto3" json:"max_loss,omitempty"`
+	// The lines that a primary's leader has lately found sound, as fleet.Runs. It is absent before format 4.
+	Sound         []byte `protobuf:"bytes,210,opt,name=sound,proto3,oneof" json:"sound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -871,6 +873,13 @@ func (x *Database) GetSealed() bool {
 func (x *Database) GetMaxLoss() *MaxLoss {
 	if x != nil {
 		return x.MaxLoss
+	}
+	return nil
+}
+
+func (x *Database) GetSound() []byte {
+	if x != nil {
+		return x.Sound
 	}
 	return nil
 }
@@ -1290,8 +1299,10 @@ type Applying struct {
 	SecuredAlone string `protobuf:"bytes,33,opt,name=secured_alone,json=securedAlone,proto3" json:"secured_alone,omitempty"`
 	// What has ended the last few batches, if the server refused them all and none has been sealed since.
 	RepeatedFailure string `protobuf:"bytes,110,opt,name=repeated_failure,json=repeatedFailure,proto3" json:"repeated_failure,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The lines in the spool that the twin has found sound, as fleet.Runs.
+	Sound         []byte `protobuf:"bytes,210,opt,name=sound,proto3" json:"sound,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Applying) Reset() {
@@ -1469,6 +1480,13 @@ func (x *Applying) GetRepeatedFailure() string {
 		return x.RepeatedFailure
 	}
 	return ""
+}
+
+func (x *Applying) GetSound() []byte {
+	if x != nil {
+		return x.Sound
+	}
+	return nil
 }
 
 // Copy is seed.Progress.
@@ -1650,7 +1668,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\x05point\x18\x02 \x01(\x04R\x05point\x12.\n" +
 	"\afailure\x18\x03 \x01(\v2\x14.tidemark.v1.FailureR\afailure\x12\x1f\n" +
 	"\vawaits_base\x18\x04 \x01(\bR\n" +
-	"awaitsBase\"\x81\b\n" +
+	"awaitsBase\"\xa7\b\n" +
 	"\bDatabase\x12.\n" +
 	"\afailure\x18\x01 \x01(\v2\x14.tidemark.v1.FailureR\afailure\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\tR\x06shards\x12\x18\n" +
@@ -1681,9 +1699,11 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\x04pins\x18< \x01(\v2\x11.tidemark.v1.PinsR\x04pins\x12\x16\n" +
 	"\x06strays\x18P \x03(\tR\x06strays\x12\x16\n" +
 	"\x06sealed\x18n \x01(\bR\x06sealed\x120\n" +
-	"\bmax_loss\x18\xbe\x01 \x01(\v2\x14.tidemark.v1.MaxLossR\amaxLossB\n" +
+	"\bmax_loss\x18\xbe\x01 \x01(\v2\x14.tidemark.v1.MaxLossR\amaxLoss\x12\x1a\n" +
+	"\x05sound\x18\xd2\x01 \x01(\fH\x01R\x05sound\x88\x01\x01B\n" +
 	"\n" +
-	"\b_partner\"\x8a\x02\n" +
+	"\b_partnerB\b\n" +
+	"\x06_sound\"\x8a\x02\n" +
 	"\aMaxLoss\x12!\n" +
 	"\fasked_lately\x18\x01 \x01(\bR\vaskedLately\x12\x18\n" +
 	"\asecured\x18\x02 \x01(\x03R\asecured\x12\x1c\n" +
@@ -1718,7 +1738,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"sent_bytes\x18\x04 \x01(\x03R\tsentBytes\x125\n" +
 	"\n" +
 	"late_marks\x18\xaa\x01 \x03(\v2\x15.tidemark.v1.LateMarkR\tlateMarks\x12.\n" +
-	"\afailure\x18( \x01(\v2\x14.tidemark.v1.FailureR\afailure\"\x82\x06\n" +
+	"\afailure\x18( \x01(\v2\x14.tidemark.v1.FailureR\afailure\"\x99\x06\n" +
 	"\bApplying\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12.\n" +
 	"\afailure\x18\x02 \x01(\v2\x14.tidemark.v1.FailureR\afailure\x12%\n" +
@@ -1743,7 +1763,8 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\aspooled\x18\x1f \x01(\x03R\aspooled\x12\x1e\n" +
 	"\vcatch_up_ms\x18  \x01(\x03R\tcatchUpMs\x12#\n" +
 	"\rsecured_alone\x18! \x01(\tR\fsecuredAlone\x12)\n" +
-	"\x10repeated_failure\x18n \x01(\tR\x0frepeatedFailure\x1a:\n" +
+	"\x10repeated_failure\x18n \x01(\tR\x0frepeatedFailure\x12\x15\n" +
+	"\x05sound\x18\xd2\x01 \x01(\fR\x05sound\x1a:\n" +
 	"\fChangesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xfa\x01\n" +

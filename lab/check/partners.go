@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/lab/rig"
 	"github.com/tidemark-db/tidemark/lab/topology"
 	"github.com/tidemark-db/tidemark/lab/trial"
@@ -119,7 +120,7 @@ func frozenMachine(ctx context.Context, r *Run) error {
 	return r.Rejoin(ctx, failover)
 }
 
-// briefFreeze leaves a server's clock behind the others'. With its agent gone, a coordinator must bring that level again.
+// briefFreeze leaves a server's clock behind the others'. Even with its agent gone, it must come to find lines sound again.
 func briefFreeze(ctx context.Context, r *Run) error {
 	const span = 100 * time.Millisecond
 	victim := r.pickLeader(r.Primary())
@@ -129,13 +130,15 @@ func briefFreeze(ctx context.Context, r *Run) error {
 		r.Lab.LoseTime(ctx, span, server), r.Lab.Resume(ctx, server), r.Lab.SetClock(ctx, 0, server)); err != nil {
 		return err
 	}
+	woken := fleet.TimestampAt(time.Now())
 	return trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
 		if err := trial.Exec(ctx, victim.Conninfo, tracelessWrite); err != nil {
 			return err
 		}
-		compared, err := trial.Ask[bool](ctx, victim.AdminConninfo, "SELECT tidemark.clock_compared(false)")
-		if err == nil && !compared {
-			err = fmt.Errorf("nobody has compared the clock of %s", victim.Name)
+		runs, err := trial.Ask[[]byte](ctx, victim.AdminConninfo, "SELECT runs FROM tidemark.timekeepers()")
+		sound := slices.ContainsFunc(fleet.DecodeRuns(runs), func(run fleet.Run) bool { return run.Through > woken })
+		if err == nil && !sound && len(r.Lab.Leaders(r.Primary())) > 1 {
+			err = fmt.Errorf("%s has not checked its clock against a timekeeper", victim.Name)
 		}
 		return err
 	})

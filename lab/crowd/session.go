@@ -121,6 +121,7 @@ func (a *standIn) apply(ctx context.Context, role fleet.Role, head fleet.Marker,
 		if sealed == nil && len(targets) > 0 && targets[0] <= received {
 			sealed = time.After(batchTime + rand.N(batchTime))
 		}
+		report.Sound = fleet.Runs{{Life: 1, Through: received}, {Life: 2, Through: received}, {Life: 3, Through: received}}.Encode()
 		if report.Received, report.Offer, report.StoredMarker = int64(received), int64(received), a.stored; due {
 			_ = stream.Send(report) // the reader learns the reason for a failure
 		}

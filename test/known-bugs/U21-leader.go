@@ -13,6 +13,7 @@ import (
 	"strconv"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -22,9 +23,15 @@ func main() {
 	ctx := context.Background()
 	cfg := must(config.Load(os.Args[1]))
 	t := must(transport.New(cfg, "west-n0-a"))
-	feed := must(wire.NewFeedClient(must(t.Dial(must(cfg.Server("east-n0-a")).Address))).Ship(ctx))
+	east := wire.NewFeedClient(must(t.Dial(must(cfg.Server("east-n0-a")).Address)))
+	twin := &wire.Twin{Deployment: cfg.Deployment, Cluster: "east", Node: "n0", Reign: 1}
+	sound := fleet.DecodeRuns(must(east.Sound(ctx, twin)).Runs)
+	for i := range sound {
+		sound[i].From, sound[i].Through = 0, math.MaxInt64/2
+	}
+	feed := must(east.Ship(ctx))
 	_ = feed.Send(&wire.ShipRequest{Request: &wire.ShipRequest_Open{Open: &wire.ShipOpen{
-		Twin: &wire.Twin{Deployment: cfg.Deployment, Cluster: "east", Node: "n0", Reign: 1},
+		Twin: twin,
 		From: &wire.Position{Resume: must(strconv.ParseUint(os.Args[2], 10, 64))},
 	}}})
 	elected := must(must(store.Open(cfg, "west", t)).Coordinator(ctx, "west"))
@@ -41,7 +48,7 @@ func main() {
 			fmt.Println("a sync point was published")
 			return
 		}
-		report := &wire.Report{Copied: true, Earliest: 1, Received: math.MaxInt64, Offer: math.MaxInt64}
+		report := &wire.Report{Copied: true, Earliest: 1, Received: math.MaxInt64, Offer: math.MaxInt64, Sound: sound.Encode()}
 		for _, u := range directive.Targets {
 			for word.GetThrough() < u {
 				word = must(feed.Recv()).Word

@@ -90,17 +90,36 @@ func (th *thief) claimToApply(presence []byte, wordFor func(u int64) *wire.Word)
 	barrier, err := wire.NewBarrierClient(conn).Attend(ctx)
 	must(th.t, err)
 	_ = barrier.Send(&wire.Report{Node: "n0", Term: elected.Term, Presence: presence})
+	sound := th.claimSound()
 	for {
 		directive, err := barrier.Recv()
 		if err != nil || len(directive.Published) > 0 {
 			return wire.FromStatus(err)
 		}
-		report := &wire.Report{Copied: true, Earliest: 1, Received: math.MaxInt64, Offer: math.MaxInt64}
+		report := &wire.Report{Copied: true, Earliest: 1, Received: math.MaxInt64, Offer: math.MaxInt64, Sound: sound}
 		for _, u := range directive.Targets {
 			report.Seals = append(report.Seals, &wire.Seal{U: u, Digest: make([]byte, 32), Word: wordFor(u)})
 		}
 		_ = barrier.Send(report)
 	}
+}
+
+// claimSound says that every line is sound against the timekeepers that the other node has.
+func (th *thief) claimSound() []byte {
+	other, err := th.config.Server("west-n1-a")
+	must(th.t, err)
+	conn, err := th.transport.Shared(other.Address)
+	must(th.t, err)
+	var runs fleet.Runs
+	pgtest.Eventually(th.t, "the other node has sound lines", func() bool {
+		status, _ := wire.NewStatusClient(conn).Describe(th.t.Context(), &wire.StatusRequest{})
+		runs = fleet.DecodeRuns(status.GetApplying().GetSound())
+		return len(runs) > 0
+	})
+	for i := range runs {
+		runs[i].From, runs[i].Through = 0, math.MaxInt64/2
+	}
+	return runs.Encode()
 }
 
 func TestAStandbysStolenKeyHarmsNothingButItsOwnNodesProgress(t *testing.T) {

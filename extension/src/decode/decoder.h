@@ -13,6 +13,7 @@
 #define RECORD_ROW		'R'
 #define RECORD_SCHEMA	'S'
 #define RECORD_MARK		'M'
+#define RECORD_VERDICT	'V'
 #define RECORD_COMMIT	'C'
 #define RECORD_ABORT	'A'
 

@@ -2,6 +2,8 @@
  * compared.c
  *		Is this node's clock known to be level with the other nodes'?
  *
+ * This matters only during the upgrade to format 4, which brings timekeepers.c.
+ *
  * It is once the gossip has compared them (internal/primary/gossip).  Until then
  * commits allow for the worst difference (commit/order.c).
  *
@@ -85,7 +87,7 @@ tm_hear_partners_clock(int64 secret, int64 reading, int64 asked_at)
 	int64		greatest_lead = lead(reading, asked_at);
 	bool		lost_time;
 
-	if (is_only_node())
+	if (is_only_node() || tm_shared->time.named)
 		return;
 	SpinLockAcquire(&other->mutex);
 	lost_time = secret == other->source && least_lead - LEAST_LOSS_US > other->greatest_lead;

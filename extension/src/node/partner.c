@@ -153,8 +153,8 @@ take_answer(int64 question, bool in_time)
 }
 
 /* Thousands of calls a second would fill the log, and a call that only waits is no slow statement. */
-static void
-keep_calls_out_of_the_log(void)
+void
+tm_keep_calls_out_of_the_log(void)
 {
 	static bool done;
 
@@ -237,7 +237,7 @@ tm_peer_hear(PG_FUNCTION_ARGS)
 	named = is_partner(secret, clock, &in_time);
 	if (named)
 	{
-		keep_calls_out_of_the_log();
+		tm_keep_calls_out_of_the_log();
 		if (returned_at != 0)
 			tm_hear_partners_clock(secret, clock, returned_at);
 		take_answer(question, in_time);

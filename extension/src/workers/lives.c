@@ -37,7 +37,7 @@ mark_in(XLogReaderState *record)
 	if (XLogRecGetRmid(record) != RM_LOGICALMSG_ID || OidIsValid(message->dbId))
 		return 0;
 	tm_format_message_prefix(prefix);
-	if (strcmp(message->message, prefix) != 0 || message->message_size != 1 + sizeof(big_endian) ||
+	if (strcmp(message->message, prefix) != 0 || message->message_size < 1 + sizeof(big_endian) ||
 		message->message[message->prefix_size] != TM_MESSAGE_MARK)
 		return 0;
 	memcpy(&big_endian, message->message + message->prefix_size + 1, sizeof(big_endian));

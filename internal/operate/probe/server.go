@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/timekeeper"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -214,7 +215,14 @@ func (s *Server) query(ctx context.Context, l *look) (result *wire.Database, dat
 		return nil, dataDir, err
 	}
 	result = &wire.Database{}
-	return result, dataDir, protojson.Unmarshal(text, result)
+	if err = protojson.Unmarshal(text, result); err != nil || result.Replica || result.MaxLoss == nil { // only a primary has that
+		return result, dataDir, err
+	}
+	updated, err := database.Updated(ctx, s.conn)
+	if updated {
+		result.Sound, err = timekeeper.Verdicts(ctx, s.conn)
+	}
+	return result, dataDir, err
 }
 
 // readLease gives what a leader knows without its tables, or else nil. The subquery keeps a replica from waiting for the lock again.

@@ -3,9 +3,11 @@ package status
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/timekeeper"
 	"github.com/tidemark-db/tidemark/internal/truetime"
 )
 
@@ -76,4 +78,35 @@ func (d *diagnosis) checkClocks() {
 	if d.Head.ClockAhead() != 0 {
 		d.warn("clock_ahead", "sync points", `U is ahead of the time of day, so "restore --at" is refused`, "See runbooks/wrong-clock.md.")
 	}
+}
+
+// uncheckedClocks names the primary's leaders that find no lines sound against the timekeeper that serves the most nodes.
+func (d *diagnosis) uncheckedClocks() (holdups []Holdup) {
+	if !d.Role.Upgraded() || len(d.pairs) < 2 {
+		return nil
+	}
+	served, best := map[int64]int{}, int64(0)
+	for _, p := range d.pairs {
+		for _, run := range fleet.DecodeRuns(p.primary.database().GetSound()) {
+			if served[run.Life]++; served[run.Life] > served[best] {
+				best = run.Life
+			}
+		}
+	}
+	for _, p := range d.pairs {
+		db := p.primary.database()
+		if db == nil || db.Sound == nil || slices.ContainsFunc(fleet.DecodeRuns(db.Sound), func(r fleet.Run) bool { return r.Life == best }) {
+			continue
+		}
+		var names []string
+		for _, keeper := range timekeeper.Of(d.Config, d.Role) {
+			names = append(names, keeper.Name)
+		}
+		cause := "the server cannot check its clock against a timekeeper that all nodes reach (" + strings.Join(names, ", ") + ")"
+		if ahead := millis(db.ClockAheadMs); ahead > time.Second {
+			cause = "the server's timestamps are " + span(ahead) + " ahead of the time of day, and the other nodes' are not"
+		}
+		holdups = append(holdups, p.holdup(p.primary, StageMark, "clock_unchecked", cause, "See runbooks/wrong-clock.md."))
+	}
+	return holdups
 }

@@ -187,6 +187,9 @@ func (d *diagnosis) findHoldups() {
 	if len(r.HoldingBack) == 0 && d.Role.Paused() {
 		r.HoldingBack = append(r.HoldingBack, d.pauseHoldup())
 	}
+	if len(r.HoldingBack) == 0 && d.isLate() {
+		r.HoldingBack = append(r.HoldingBack, d.uncheckedClocks()...)
+	}
 	if len(r.HoldingBack) == 0 && d.isLate() && len(d.pairs) > 0 {
 		r.HoldingBack = append(r.HoldingBack, d.leastPrompt())
 	}

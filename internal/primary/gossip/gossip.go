@@ -1,4 +1,5 @@
-// Package gossip keeps the clocks of a primary's nodes level with the fastest of them.
+// Package gossip keeps the clocks of a primary's nodes level with the fastest of them, until "tidemark upgrade" has raised the format
+// to 4. From then on package timekeeper does that, and this one goes with the next format.
 //
 // A commit is in a sync point only once every node's clock has passed it, so a node's lead would be added to the age of each of
 // its commits. A node follows the others no further than tidemark.max_clock_skew beyond the agreed time, so a false reading can

@@ -32,7 +32,7 @@ type standIns struct {
 // StandIn is the part of a coordinator of this cluster, until ctx ends.
 func StandIn(ctx context.Context, cfg *config.Config, cluster fleet.ClusterName, roles <-chan fleet.Role, t *transport.Transport, agreed *truetime.Clock) error {
 	return supervise.Follow(ctx, roles, func(ctx context.Context, role fleet.Role) error {
-		if role.Primary != cluster {
+		if role.Primary != cluster || role.Upgraded() {
 			return nil
 		}
 		all := &standIns{config: cfg, transport: t, time: agreed, members: role.Nodes}

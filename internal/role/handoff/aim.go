@@ -76,9 +76,12 @@ func (s situation) nearer() fleet.Aim {
 	default:
 		aim.Through = s.Role.Grid.Floor(s.Head.U + (aim.FailsAt-s.Head.U)/2)
 	}
+	furthest := aim.FailsAt - 1
 	if len(aim.Without) > 0 {
-		aim.Through = min(aim.Through, s.beforeJoining(aim.Without))
+		furthest = min(furthest, s.beforeJoining(aim.Without))
 	}
+	// No sync point can lie on an unsound line. With no sound one left, the aim is the head.
+	aim.Through = max(s.order().Near(s.verdicts(), s.Head.U+1, min(aim.Through, furthest), furthest), s.Head.U)
 	return aim
 }
 

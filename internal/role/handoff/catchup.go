@@ -32,13 +32,26 @@ func (s situation) reach() fleet.Timestamp {
 			if s.watermarkLost() {
 				report.Earliest = 0 // an agent that has just started may take its node for one that is still being copied
 			}
-			nodes, held[node] = append(nodes, node), barrier.Secured{Earliest: report.Earliest, Through: report.Reach}
+			nodes, held[node] = append(nodes, node), barrier.Secured{Earliest: report.Earliest, Through: report.Reach, Sound: report.Sound}
 		}
 	}
+	reach := barrier.Watermark(nodes, held, s.order())
 	if len(s.Role.Aim.Without) > 0 {
-		return min(barrier.Watermark(nodes, held), s.beforeJoining(s.Role.Aim.Without))
+		return s.order().Highest(s.verdicts(), 0, min(reach, s.beforeJoining(s.Role.Aim.Without)))
 	}
-	return barrier.Watermark(nodes, held)
+	return reach
+}
+
+func (s situation) order() barrier.Order { return barrier.OrderOf(s.Role, s.Secured.Through) }
+
+// verdicts has the sound lines of each node that has made a report.
+func (s situation) verdicts() (ofNodes []fleet.Runs) {
+	for _, node := range s.Role.Covering() {
+		if report, reported := s.Holding[node]; reported {
+			ofNodes = append(ofNodes, report.Sound)
+		}
+	}
+	return ofNodes
 }
 
 // stuck says why a node cannot apply, if one has said so.

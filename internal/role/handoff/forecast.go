@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/standby/apply"
 	"github.com/tidemark-db/tidemark/internal/standby/session"
 	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/barrier"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -48,16 +49,19 @@ func (f Forecast) Takes() time.Duration { return time.Duration(f.TakesMillis) * 
 // ends below due has lost frames.
 func foreseeFrom(standby config.Cluster, now store.Overview, latecomers []fleet.NodeName, statuses map[fleet.ServerName]*wire.ProcessStatus, due fleet.Timestamp) Forecast {
 	f := Forecast{Applied: now.Head.U, Secured: now.Secured, Latecomers: latecomers}
+	var verdicts []fleet.Runs
 	for _, name := range now.Role.Nodes {
 		if slices.Contains(f.Latecomers, name) {
 			continue // the failover does without it if need be
 		}
 		var spooled fleet.Timestamp
 		var takes int64
+		var sound fleet.Runs
 		silent := false
 		for _, server := range standby.Node(name).Servers {
 			a := statuses[server.Name].GetApplying()
 			spooled, silent = max(spooled, fleet.Timestamp(a.GetReceived())), silent || a == nil
+			sound = append(sound, fleet.DecodeRuns(a.GetSound())...)
 			if a.GetReceived() > 0 && (takes == 0 || server.Name == now.Leader(standby.Name, name)) {
 				takes = a.GetCatchUpMs()
 			}
@@ -66,9 +70,12 @@ func foreseeFrom(standby config.Cluster, now store.Overview, latecomers []fleet.
 		if reach := max(spooled, f.Applied); (!silent || spooled != 0) && (f.Reach == 0 || reach < f.Reach) {
 			f.Reach = reach
 		}
+		if spooled != 0 {
+			verdicts = append(verdicts, sound)
+		}
 		f.judge(name, statuses[now.Leader(standby.Name, name)], !silent && spooled < due)
 	}
-	f.Reach = max(f.Reach, f.Applied)
+	f.Reach = max(barrier.OrderOf(now.Role, now.Secured).Highest(verdicts, 0, f.Reach), f.Applied)
 	return f
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -68,8 +69,20 @@ func (u *Upgrade) Roll(ctx context.Context, role fleet.Role) error {
 	if err != nil {
 		return err
 	}
+	// The gossip has kept commits in order up to the slowest clock. The timekeepers take over once the format has been raised.
+	slowest := fleet.Timestamp(math.MaxInt64)
+	for _, node := range role.Nodes {
+		conn, err := u.connectLeader(ctx, role.Primary, node)
+		if err != nil {
+			return err
+		}
+		err = conn.QueryRow(ctx, `SELECT least(tidemark.clock(), $1)`, int64(slowest)).Scan(&slowest)
+		if database.Close(conn); err != nil {
+			return err
+		}
+	}
 	u.Say("raising the format in etcd")
-	return u.Store.RaiseFormat(ctx, role)
+	return u.Store.RaiseFormat(ctx, role, slowest)
 }
 
 // onLeaders works on one leader at a time. The standby's come first, so that they can apply whatever an updated primary sends.

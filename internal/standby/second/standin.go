@@ -100,6 +100,7 @@ func (w *ward) claim() *wire.Secured {
 	report := &wire.Secured{Node: string(w.node), StandsIn: true, Word: w.twinsWord()}
 	if kept := w.kept(); kept.Grounded {
 		report.Through = min(int64(kept.Durable), report.Word.GetThrough())
+		report.Sound = w.frames.Sound(w.frames.Holding().Final).Encode()
 	}
 	w.mostSecured.Store(max(w.mostSecured.Load(), report.Through))
 	return report

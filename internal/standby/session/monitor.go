@@ -56,6 +56,8 @@ type Progress struct {
 	Gap string
 	// SecuredAlone says why Secured would not outlive this machine, or is empty.
 	SecuredAlone string
+	// Sound has the lines in the spool that the twin has found sound.
+	Sound fleet.Runs
 	// MostSecured is the highest Secured that this process has told a coordinator.
 	MostSecured fleet.Timestamp
 	// Deputies are the partners that it has ever allowed to do that in its place.
@@ -107,11 +109,13 @@ func (m *Monitor) Progress() Progress {
 	var held spool.Holding
 	var secured fleet.Timestamp
 	var alone string
+	var sound fleet.Runs
 	if m.receiver != nil {
 		m.mu.Lock()
 		claimed := m.progress.MostSecured
 		m.mu.Unlock()
 		held = m.receiver.usable()
+		sound = m.receiver.spool.Sound(held.Final)
 		secured, alone = m.receiver.secured(held), m.receiver.securedAlone(held, claimed)
 	}
 	m.mu.Lock()
@@ -119,7 +123,7 @@ func (m *Monitor) Progress() Progress {
 	p := m.progress
 	p.Changes = maps.Clone(p.Changes)
 	p.Received, p.Spooled, p.Secured, p.SpoolBytes, p.SpoolFull = held.Received, held.Durable, secured, held.Bytes, held.Full
-	p.SecuredAlone = alone
+	p.SecuredAlone, p.Sound = alone, sound
 	p.CatchUp = time.Duration(float64(held.Weight) / cmp.Or(m.rate, assumedRate) * float64(time.Second))
 	if p.Stage == Connecting && m.streaming {
 		p.Stage = Streaming

@@ -58,7 +58,8 @@ func (r *Receiver) reportSecured(ctx context.Context, cfg *config.Config, role f
 		through, earliest := r.claim()
 		r.monitor.update(func(p *Progress) { p.MostSecured = max(p.MostSecured, through) })
 		twice := r.securedTwice(r.spool.Holding(), through)
-		return &wire.Secured{Node: string(r.server.Node), Earliest: int64(earliest), Through: int64(through), Twice: int64(twice)}
+		return &wire.Secured{Node: string(r.server.Node), Earliest: int64(earliest), Through: int64(through), Twice: int64(twice),
+			Sound: r.spool.Sound(r.spool.Holding().Final).Encode()}
 	})
 }
 
@@ -79,6 +80,7 @@ func (r *Receiver) reportHolding(ctx context.Context, role fleet.Role) error {
 		report := store.Report{Server: r.server.Name}
 		if own.Reign == role.Reign {
 			report.Earliest, report.Reach = earliestTarget(own), r.reach(own)
+			report.Sound = r.spool.Sound(own.Final)
 		} else {
 			report.Reach = r.refillReach()
 		}

@@ -18,7 +18,8 @@ import (
 func Open(dir string, limit int64) (*Spool, error) {
 	s := &Spool{
 		dir: dir, allowed: limit, limit: limit, freeRoom: freeRoom, maxEntries: maxEntries, changed: make(chan struct{}), cursors: map[*cursor]bool{},
-		open: map[uint64]*Transaction{},
+		wanting: make(chan struct{}, 1),
+		open:    map[uint64]*Transaction{},
 	}
 	names, err := os.ReadDir(dir) // sorted
 	if err != nil && !errors.Is(err, os.ErrNotExist) {

@@ -146,6 +146,10 @@ func (r *Reader) offerAhead() {
 	if r == nil || r.grid == 0 {
 		return
 	}
+	select {
+	case r.spool.wanting <- struct{}{}:
+	default:
+	}
 	if line := r.grid.Ceil(r.spool.highest); line > r.ahead {
 		r.ahead = line
 		r.offered()

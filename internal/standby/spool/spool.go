@@ -78,6 +78,9 @@ type Spool struct {
 	lastWithin  fleet.Timestamp
 	overflowing bool
 
+	sound   fleet.Runs // the twin's verdicts
+	wanting chan struct{}
+
 	index         []entry
 	dropped       int // how many entries have left the front of index
 	passed        int // how many at its front are of no more use, unless they are pieces; see passSpent
@@ -198,7 +201,7 @@ func (s *Spool) removeSegment(i int) {
 
 // restart empties the spool.
 func (s *Spool) restart(lineage Lineage, at fleet.Position) {
-	s.lineage, s.final = lineage, at
+	s.lineage, s.final, s.sound = lineage, at, nil
 	s.cutBack(0)
 }
 

@@ -210,6 +210,9 @@ func (t *Stream) startSegment(frame *wire.Frame) (location, error) {
 }
 
 func (s *Spool) add(at location, frame *wire.Frame) {
+	for _, cut := range frame.Cuts {
+		s.noteVerdicts(fleet.DecodeRuns(cut.Sound))
+	}
 	s.addEntry(s.file(entryOf(at, frame), frame))
 	if len(s.index) >= s.maxEntries {
 		s.joinRuns()

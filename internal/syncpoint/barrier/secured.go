@@ -9,19 +9,19 @@ type Secured struct {
 	Earliest, Through fleet.Timestamp
 	// Twice is the part of Through that would outlive the machine of the node's leader.
 	Twice fleet.Timestamp
+	// Sound has the lines that its twin has found sound.
+	Sound fleet.Runs
 }
 
-// Watermark is the highest timestamp up to which every one of the nodes could apply what it holds, or 0 if there is none.
-func Watermark(nodes []fleet.NodeName, held map[fleet.NodeName]Secured) fleet.Timestamp {
+// Watermark is the highest sound line up to which every one of the nodes could apply what it holds, or 0 if there is none.
+func Watermark(nodes []fleet.NodeName, held map[fleet.NodeName]Secured, order Order) fleet.Timestamp {
 	var earliest, through fleet.Timestamp
+	sound := make([]fleet.Runs, len(nodes))
 	for i, node := range nodes {
-		earliest = max(earliest, held[node].Earliest)
+		earliest, sound[i] = max(earliest, held[node].Earliest), held[node].Sound
 		if i == 0 || held[node].Through < through {
 			through = held[node].Through
 		}
 	}
-	if through < earliest {
-		return 0
-	}
-	return through
+	return order.Highest(sound, earliest, through)
 }

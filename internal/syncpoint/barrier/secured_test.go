@@ -18,7 +18,7 @@ func TestTheWatermarkIsWhatEveryNodeCanReach(t *testing.T) {
 		"a copy is not complete yet": {held{"a": {Through: 30}, "b": {Earliest: 35, Through: 40}}, 0},
 		"it is complete":             {held{"a": {Through: 50}, "b": {Earliest: 35, Through: 40}}, 40},
 	} {
-		if got := Watermark([]fleet.NodeName{"a", "b"}, c.held); got != c.want {
+		if got := Watermark([]fleet.NodeName{"a", "b"}, c.held, Order{}); got != c.want {
 			t.Errorf("%s: got %v, not %v", name, got, c.want)
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/barrier"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/word"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -95,10 +96,15 @@ func (c *Coordinator) publish(ctx context.Context, authority store.Authority) er
 		return err
 	}
 	head, err := c.checkedHead(ctx, authority)
+	var frozen store.Secured // a failover must reach it, though a spool may have lost the verdict on its line
+	if err == nil && authority.Role.CatchingUp {
+		frozen, err = c.store.Secured(ctx)
+	}
 	if err == nil {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		r := newRound(ctx, c.store, c.log, authority, head)
+		r.barrier.KeepOrder(barrier.OrderOf(authority.Role, frozen.Through))
 		published := head
 		r.onPublish = func(m fleet.Marker) {
 			c.OnPublish(published, m)

@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/barrier"
 )
 
 const (
@@ -68,7 +69,7 @@ func (w *raiser) raise(ctx context.Context, awaited bool) (err error) {
 	}
 	w.holdings.writing.Lock()
 	defer w.holdings.writing.Unlock()
-	through, stranded := w.holdings.judge(w.authority.Role.Nodes, w.tail.Through)
+	through, stranded := w.holdings.judge(w.authority.Role.Nodes, w.tail.Through, barrier.OrderOf(w.authority.Role, w.tail.Through))
 	proposed := fleet.Timestamp(w.proposed.Load())
 	rises := through > max(w.tail.Through, proposed)
 	switch {

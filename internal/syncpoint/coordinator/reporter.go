@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -61,7 +62,7 @@ func (r Reporter) report(ctx context.Context, role fleet.Role, to string, claim 
 		if r.Store.Awaited() {
 			here, elsewhere = r.Changes()
 		}
-		if report := claim(); report.Through != sent.Through || report.Twice != sent.Twice || time.Since(sentAt) >= repeatEvery {
+		if report := claim(); report.Through != sent.Through || report.Twice != sent.Twice || !bytes.Equal(report.Sound, sent.Sound) || time.Since(sentAt) >= repeatEvery {
 			sent, sentAt, report.Reign = report, time.Now(), uint64(role.Reign)
 			if stream.Send(report) != nil {
 				break

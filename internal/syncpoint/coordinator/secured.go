@@ -67,6 +67,7 @@ func (h *holdings) set(node fleet.NodeName, stream uint64, held barrier.Secured)
 type standIn struct {
 	node    fleet.NodeName
 	through fleet.Timestamp
+	sound   fleet.Runs
 }
 
 // setStandIn is set for a partner.
@@ -110,7 +111,7 @@ func (r *round) withdraw(ctx context.Context, node fleet.NodeName, newestStream 
 }
 
 // judge gives the watermark that the nodes' reports come to, and whether some node can no longer apply up to the stored one.
-func (h *holdings) judge(nodes []fleet.NodeName, stored fleet.Timestamp) (watermark fleet.Timestamp, stranded bool) {
+func (h *holdings) judge(nodes []fleet.NodeName, stored fleet.Timestamp, order barrier.Order) (watermark fleet.Timestamp, stranded bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	// A partner knows nothing of the node's tables, so the node's own earliest target stands.
@@ -118,10 +119,11 @@ func (h *holdings) judge(nodes []fleet.NodeName, stored fleet.Timestamp) (waterm
 	maps.Copy(held, h.byNode)
 	for stream, s := range h.byPartner {
 		if stream > h.withdrawn[s.node] {
-			held[s.node] = barrier.Secured{Earliest: held[s.node].Earliest, Through: max(held[s.node].Through, s.through)}
+			held[s.node] = barrier.Secured{Earliest: held[s.node].Earliest, Through: max(held[s.node].Through, s.through),
+				Sound: slices.Concat(held[s.node].Sound, s.sound)}
 		}
 	}
-	watermark = barrier.Watermark(nodes, held)
+	watermark = barrier.Watermark(nodes, held, order)
 	return watermark, slices.ContainsFunc(nodes, func(node fleet.NodeName) bool { return h.byNode[node].Earliest > max(stored, watermark) })
 }
 
@@ -163,11 +165,12 @@ func (c *Coordinator) Secure(stream wire.Barrier_SecureServer) error {
 
 		var counted bool
 		if through := fleet.Timestamp(report.Through); !report.StandsIn {
-			counted = r.holdings.set(node, number, barrier.Secured{Earliest: fleet.Timestamp(report.Earliest), Through: through, Twice: fleet.Timestamp(report.Twice)})
+			counted = r.holdings.set(node, number, barrier.Secured{Earliest: fleet.Timestamp(report.Earliest), Through: through, Twice: fleet.Timestamp(report.Twice),
+				Sound: fleet.DecodeRuns(report.Sound)})
 		} else if err := words.Require(through, report.Word); err != nil {
 			return err
 		} else {
-			counted = r.holdings.setStandIn(number, standIn{node, through})
+			counted = r.holdings.setStandIn(number, standIn{node, through, fleet.DecodeRuns(report.Sound)})
 		}
 		if !counted {
 			return stream.SendAndClose(&wire.SecureReply{}) // the caller opens another

@@ -2,9 +2,11 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/barrier"
 )
 
 // twiceEvery bounds how often the second watermark is written to etcd while no client waits for it. A tidemark.max_loss of
@@ -12,21 +14,24 @@ import (
 const twiceEvery = 200 * time.Millisecond
 
 // twice gives how far every node's commits would outlive the machine of its leader. All that a partner holds in a leader's place does.
-func (h *holdings) twice(nodes []fleet.NodeName) (least fleet.Timestamp) {
+func (h *holdings) twice(nodes []fleet.NodeName, order barrier.Order) fleet.Timestamp {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	var least fleet.Timestamp
+	sound := make([]fleet.Runs, len(nodes))
 	for i, node := range nodes {
 		held := h.byNode[node].Twice
+		sound[i] = h.byNode[node].Sound
 		for stream, s := range h.byPartner {
 			if s.node == node && stream > h.withdrawn[node] {
-				held = max(held, s.through)
+				held, sound[i] = max(held, s.through), slices.Concat(sound[i], s.sound)
 			}
 		}
 		if i == 0 || held < least {
 			least = held
 		}
 	}
-	return least
+	return order.Highest(sound, 0, least)
 }
 
 // keepSecuredTwice stores that until ctx ends. While clients wait it does so at every report, and behind writes that are still on their way.
@@ -43,7 +48,7 @@ func (r *round) keepSecuredTwice(ctx context.Context) {
 				sent = 0
 			}
 		}
-		if through := r.holdings.twice(r.authority.Role.Nodes); through > sent && flights < maxRaises {
+		if through := r.holdings.twice(r.authority.Role.Nodes, barrier.OrderOf(r.authority.Role, 0)); through > sent && flights < maxRaises {
 			sent = through
 			flights++
 			go func() { landed <- r.store.SecureTwice(ctx, r.authority, through) }()
