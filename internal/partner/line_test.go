@@ -48,7 +48,7 @@ func TestCommitsAreHeardByDatagramsOrElseByTheConnectionAndOnlyDuringTheLease(t 
 		a.notes.writing.Lock()
 		defer a.notes.writing.Unlock()
 		text, _ := os.ReadFile(a.notes.path)
-		stored, _ := decodePage(text)
+		stored, _ := decodeFile(text)
 		return stored
 	}
 	commitsByDatagram := func() bool {

@@ -154,7 +154,9 @@ func (s *Service) prolong(server config.Server, span time.Duration) (*attendance
 	a.askedAt.Store(&now)
 	w.attendance = a
 	s.running.Go(func() {
-		s.running.Go(func() { a.line.sendAnswers(ctx) })
+		for range slots {
+			s.running.Go(func() { a.line.sendAnswers(ctx) })
+		}
 		if err := a.run(ctx, server.As(s.login), s.log); err != nil && ctx.Err() == nil && a.err == nil {
 			s.log.Info("no longer hearing commits", "of", server.Name, "error", err)
 		}
