@@ -59,6 +59,19 @@ LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
      WHERE c.life::text = $1 AND c.life <> tidemark.incarnation();
 $$;
 
+CREATE FUNCTION tidemark.ahead_excludes(reign bigint, life bigint, ahead bytea, replica bigint) RETURNS boolean
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_ahead_excludes';
+REVOKE ALL ON FUNCTION tidemark.ahead_excludes FROM PUBLIC;
+
+-- For a disk whose log ended between the two positions of a note: may it lack a commit that was acknowledged? See src/node/overlap.c.
+CREATE FUNCTION tidemark.lease_may_lack(reign bigint, life bigint, ahead bytea) RETURNS boolean
+LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT tidemark.require_login('tidemark_lease');
+    SELECT tidemark.ahead_excludes($1, $2, $3, coalesce(
+        (SELECT l.promoted FROM tidemark.lives l WHERE l.incarnation = $2),
+        (SELECT tidemark.promoted_life(tidemark.log_end_at_start()) FROM tidemark.clock_ceiling c WHERE c.life = $2), 0));
+$$;
+
 -- What "vouched" was when the last life ended that was not whole. The disk is in doubt until that moves on.
 -- The disk also names the last partner, and an edition of its notes, for the day when etcd has lost its record of them.
 ALTER TABLE tidemark.clock_ceiling ADD doubted bigint, ADD partner text, ADD partner_edition bigint;

@@ -123,6 +123,17 @@
 
 #endif
 
+#if PG_VERSION_NUM >= 170000
+#define TM_WALRCV_CONNECT_PARAMETERS const char *conninfo, bool replication, bool logical, bool by_password, const char *name, char **failure
+#define TM_WALRCV_CONNECT_ARGUMENTS	conninfo, replication, logical, by_password, name, failure
+#elif PG_VERSION_NUM >= 160000
+#define TM_WALRCV_CONNECT_PARAMETERS const char *conninfo, bool logical, bool by_password, const char *name, char **failure
+#define TM_WALRCV_CONNECT_ARGUMENTS	conninfo, logical, by_password, name, failure
+#else
+#define TM_WALRCV_CONNECT_PARAMETERS const char *conninfo, bool logical, const char *name, char **failure
+#define TM_WALRCV_CONNECT_ARGUMENTS	conninfo, logical, name, failure
+#endif
+
 #if PG_VERSION_NUM >= 180000
 
 #define tm_index_beginscan(rel, index, snapshot, nkeys) index_beginscan(rel, index, snapshot, NULL, nkeys, 0)

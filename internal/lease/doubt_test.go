@@ -12,7 +12,7 @@ import (
 func TestAFormerPartnersNotesDoNotVouchForALaterOneThatHasForgotten(t *testing.T) {
 	crash := time.Now()
 	before, after := fleet.TimestampAt(crash.Add(-time.Hour)), fleet.TimestampAt(crash.Add(time.Minute))
-	former := partner.Recollection{By: "former", Notes: []partner.Note{{Reign: 1}}, Editions: []partner.Edition{7}, KeptSince: before}
+	former := partner.Recollection{By: "former", Notes: []partner.Recalled{{Note: partner.Note{Reign: 1}}}, Editions: []partner.Edition{7}, KeptSince: before}
 	for name, c := range map[string]struct {
 		said  partner.Recollection
 		doubt bool

@@ -95,36 +95,57 @@ func FormerPrimaryLacks(ctx context.Context, env Env, q database.Querier, role f
 }
 
 // lacksHeard says how a disk falls short of what its node's partners say that they have heard, or gives "" if it does not.
-func lacksHeard(ctx context.Context, q database.Querier, heard store.Heard, all []partner.Recollection) (string, error) {
-	lastLeased, err := endOfLife(ctx, q, heard.Life)
+//
+// A note may also tell of log that was still on its way to the replicas. A disk that ends within that part is sound if it was one of
+// those replicas, and has run ever since. For any other the answer is a doubt, which only an operator can settle. model/overlap.pml
+// checks this rule.
+func lacksHeard(ctx context.Context, q database.Querier, o Observation, incumbent store.Incumbent, all []partner.Recollection) (lack string, ahead doubt, err error) {
+	lastLeased, err := endOfLife(ctx, q, incumbent.Heard.Life)
 	if err != nil {
-		return "", err
+		return "", doubt{}, err
 	}
 	for _, said := range all {
 		if lastLeased.goesOn() {
 			if lack, err := lacksOwnNotes(ctx, q, said.Serials...); lack != "" || err != nil {
-				return lack, err
+				return lack, doubt{}, err
 			}
 		}
 		for _, note := range said.Notes {
 			var signed bool
 			if err := q.QueryRow(ctx, `SELECT tidemark.lease_signed($1, $2, $3, $4)`, note.Reign, note.Life, note.Through, note.Signature).Scan(&signed); err != nil {
-				return "", err
+				return "", doubt{}, err
 			}
 			end, err := endOfLife(ctx, q, strconv.FormatInt(note.Life, 10))
 			if err != nil {
-				return "", err
+				return "", doubt{}, err
 			}
 			// A former partner keeps its last note. If a later life has had a lease, an operator may have consented to go on without that.
 			if !signed || end.precedes(lastLeased) {
 				continue
 			}
-			if lack := end.lack(fleet.LSN(note.Through), fmt.Sprintf("its partner %q", said.By)); lack != "" {
-				return lack, nil
+			by := fmt.Sprintf("its partner %q", said.By)
+			if lack := end.lack(fleet.LSN(note.Through), by); lack != "" {
+				return lack, doubt{}, nil
+			}
+			if short := end.lack(fleet.LSN(note.Ahead.Position()), by); short != "" && (!end.whole || rivalMayGoOn(o, incumbent)) {
+				if may, err := mayLack(ctx, q, note); err != nil {
+					return "", doubt{}, err
+				} else if may {
+					ahead.why = short + ", which it may have confirmed before it last restarted"
+				}
 			}
 		}
 	}
-	return "", nil
+	return "", ahead, nil
+}
+
+// mayLack is for a disk that ends between a note's two positions.
+func mayLack(ctx context.Context, q database.Querier, note partner.Recalled) (may bool, err error) {
+	if updated, err := database.Updated(ctx, q); err != nil || !updated {
+		return true, err
+	}
+	err = q.QueryRow(ctx, `SELECT tidemark.lease_may_lack($1, $2, $3)`, note.Reign, note.Life, note.Ahead[:]).Scan(&may)
+	return may, err
 }
 
 // recall needs nothing of etcd, which may have been restored: heard only names more whom to ask.
@@ -154,7 +175,7 @@ type findings struct {
 // inquire asks everybody who may know of a commit that a primary's disk lacks. said is what the partners have answered.
 func inquire(ctx context.Context, env Env, q database.Querier, role fleet.Role, o Observation, incumbent store.Incumbent, said []partner.Recollection) (found findings, err error) {
 	heard := incumbent.Heard
-	lack, err := lacksHeard(ctx, q, heard, said)
+	lack, ahead, err := lacksHeard(ctx, q, o, incumbent, said)
 	if lack != "" || err != nil {
 		return findings{lack: lack}, err
 	}
@@ -163,6 +184,9 @@ func inquire(ctx context.Context, env Env, q database.Querier, role fleet.Role, 
 		if lack, found.ofReplicas, err = lacksReplicated(ctx, env, q, o.Leader.Timeline); lack != "" || err != nil {
 			return findings{lack: lack}, err
 		}
+	}
+	if ahead.why != "" {
+		return findings{doubt: ahead}, nil
 	}
 	last, err := endOfLife(ctx, q, heard.Life)
 	if last.whole || err != nil {

@@ -139,20 +139,20 @@ func TestCommitsAreHeardByDatagramsOrElseByTheConnectionAndOnlyDuringTheLease(t 
 }
 
 func FuzzOnlyASignedNoteOfThePresentLifeIsKept(f *testing.F) {
-	f.Add(int64(2), int64(9), uint8(0), uint8(0))
-	f.Add(int64(2), int64(3), uint8(0), uint8(0))
-	f.Add(int64(7), int64(9), uint8(0), uint8(0))
-	for at := range uint8(fieldsSize + numberingSize + halfMAC) {
+	f.Add(int64(2), int64(9), uint16(0), uint8(0))
+	f.Add(int64(2), int64(3), uint16(0), uint8(0))
+	f.Add(int64(7), int64(9), uint16(0), uint8(0))
+	for at := range uint16(fieldsSize + numberingSize + aheadSize + halfMAC) {
 		f.Add(int64(2), int64(9), at, uint8(1))
 	}
-	f.Fuzz(func(t *testing.T, life, through int64, at, damage uint8) {
+	f.Fuzz(func(t *testing.T, life, through int64, at uint16, damage uint8) {
 		var board switchboard
 		want := Note{Reign: 1, Life: 2, Through: 5}
 		l := board.connect(newNotebook(""))
 		l.notes.take(want, numbered(2, 1, 0), Serial{})
 		question, _ := binary.Append(nil, binary.BigEndian, []int64{lineFormat, 0, 0, math.MaxInt64, 1, life, through, 0})
 		copy(question[atLine:], l.key[:lineIDSize])
-		question = append(question, numbered(2, 2, 0)...)
+		question = append(append(question, numbered(2, 2, 0)...), make([]byte, aheadSize)...)
 		mac := hmac.New(sha256.New, l.key)
 		mac.Write(question)
 		question = append(question, mac.Sum(nil)[:halfMAC]...)

@@ -17,7 +17,7 @@ type Recollection struct {
 	// Silent says that it gave no answer.
 	Silent bool
 	// Notes are those of the reign that was asked about. A stolen machine may have invented them, which their signatures show.
-	Notes []Note
+	Notes []Recalled
 	// Editions are those of its files of notes, of which it has one for each of the node's servers that it has attended.
 	Editions []Edition
 	// Serials are those of its newest note from each server, as far as they have one.
@@ -110,7 +110,9 @@ func (c Candidate) recall(ctx context.Context, t *transport.Transport, reign fle
 	said.KeptSince = fleet.Timestamp(reply.GetKeptSince())
 	for _, n := range reply.GetNotes() {
 		if fleet.Epoch(n.Reign) == reign {
-			said.Notes = append(said.Notes, Note{Reign: n.Reign, Life: n.Life, Through: n.Through, Signature: n.Signature})
+			note := Recalled{Note: Note{Reign: n.Reign, Life: n.Life, Through: n.Through, Signature: n.Signature}}
+			copy(note.Ahead[:], n.Ahead)
+			said.Notes = append(said.Notes, note)
 		}
 	}
 	return said

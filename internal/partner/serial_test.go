@@ -31,7 +31,7 @@ func TestANoteIsNeverReplacedByOneOfAnotherRun(t *testing.T) {
 		// Most of the first run's datagrams are late.
 		for number := 1 + (last-1)%5; number <= last; number += 5 {
 			for late := number; late > max(number-5, 0); late-- {
-				if !notes.extend(Note{Life: life, Through: late}, numbered(life, late, 0)) {
+				if !notes.extend(Note{Life: life, Through: late}, numbered(life, late, 0), Ahead{}) {
 					t.Fatalf("note %d got no answer after %d", late, number)
 				}
 			}
@@ -39,11 +39,11 @@ func TestANoteIsNeverReplacedByOneOfAnotherRun(t *testing.T) {
 		kept := notes.newest()
 		for number := int64(snapshot + 1); number < snapshot+2*rememberedNonces; number++ {
 			note, numbers := Note{Life: life, Through: 1e6}, numbered(life, number, snapshot)
-			if notes.extend(note, numbers) || notes.take(note, numbers, Serial{}) || notes.take(note, numbers, numbered(life, snapshot, 0).serial()) || notes.newest() != kept {
+			if notes.extend(note, numbers, Ahead{}) || notes.take(note, numbers, Serial{}) || notes.take(note, numbers, numbered(life, snapshot, 0).serial()) || notes.newest() != kept {
 				t.Fatalf("the first run's note %d gave way to the second's %d", last, number)
 			}
 		}
-		if far := numbered(life, last+1000, 0); notes.extend(Note{Life: life}, far) || !notes.take(Note{Life: life}, far, kept.Serial) {
+		if far := numbered(life, last+1000, 0); notes.extend(Note{Life: life}, far, Ahead{}) || !notes.take(Note{Life: life}, far, kept.Serial) {
 			t.Fatal("a gap must be bridged by the server's word, and only by that")
 		}
 		if !notes.take(Note{Life: life + 1}, numbered(life+1, 1, 0), Serial{}) || notes.newest().Serial.life() != life+1 {

@@ -253,7 +253,7 @@ func (s *Service) Recall(ctx context.Context, request *wire.RecallRequest) (*wir
 			reply.Edition, reply.Serial = int64(kept.Edition), kept.Serial.bytes()
 		}
 		if n := kept.Note; n != (Note{}) {
-			reply.Notes = append(reply.Notes, &wire.PartnerNote{Reign: n.Reign, Life: n.Life, Through: n.Through, Signature: n.Signature})
+			reply.Notes = append(reply.Notes, &wire.PartnerNote{Reign: n.Reign, Life: n.Life, Through: n.Through, Signature: n.Signature, Ahead: kept.Ahead.bytes()})
 		}
 	}
 	return reply, nil

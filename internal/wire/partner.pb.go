@@ -296,11 +296,13 @@ func (x *PartnerNotes) GetSerial() []byte {
 
 // PartnerNote says that a life of a server may have acknowledged its log up to a position. The server has signed it.
 type PartnerNote struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reign         int64                  `protobuf:"varint,1,opt,name=reign,proto3" json:"reign,omitempty"`
-	Life          int64                  `protobuf:"varint,2,opt,name=life,proto3" json:"life,omitempty"`
-	Through       int64                  `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
-	Signature     int64                  `protobuf:"fixed64,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Reign     int64                  `protobuf:"varint,1,opt,name=reign,proto3" json:"reign,omitempty"`
+	Life      int64                  `protobuf:"varint,2,opt,name=life,proto3" json:"life,omitempty"`
+	Through   int64                  `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	Signature int64                  `protobuf:"fixed64,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	// From format 4 on: how far it had flushed beyond that, and the replicas on which its replies then rested. Empty if none did.
+	Ahead         []byte `protobuf:"bytes,5,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +365,13 @@ func (x *PartnerNote) GetSignature() int64 {
 	return 0
 }
 
+func (x *PartnerNote) GetAhead() []byte {
+	if x != nil {
+		return x.Ahead
+	}
+	return nil
+}
+
 var File_internal_wire_partner_proto protoreflect.FileDescriptor
 
 const file_internal_wire_partner_proto_rawDesc = "" +
@@ -388,12 +397,13 @@ const file_internal_wire_partner_proto_rawDesc = "" +
 	"\aedition\x18\x02 \x01(\x03R\aedition\x12\x1d\n" +
 	"\n" +
 	"kept_since\x18\x03 \x01(\x03R\tkeptSince\x12\x16\n" +
-	"\x06serial\x18\x04 \x01(\fR\x06serial\"o\n" +
+	"\x06serial\x18\x04 \x01(\fR\x06serial\"\x85\x01\n" +
 	"\vPartnerNote\x12\x14\n" +
 	"\x05reign\x18\x01 \x01(\x03R\x05reign\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x03R\x04life\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x03R\athrough\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\x10R\tsignature2\x89\x01\n" +
+	"\tsignature\x18\x04 \x01(\x10R\tsignature\x12\x14\n" +
+	"\x05ahead\x18\x05 \x01(\fR\x05ahead2\x89\x01\n" +
 	"\aPartner\x12=\n" +
 	"\x06Attend\x12\x1a.tidemark.v1.AttendRequest\x1a\x17.tidemark.v1.Attendance\x12?\n" +
 	"\x06Recall\x12\x1a.tidemark.v1.RecallRequest\x1a\x19.tidemark.v1.PartnerNotesB/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"

@@ -47,6 +47,7 @@ tm_hearing_init(TmHearing *hearing)
 	pg_atomic_init_u64(&hearing->through, 0);
 	pg_atomic_init_u64(&hearing->found, 0);
 	pg_atomic_init_u64(&hearing->heard, 0);
+	pg_atomic_init_u32(&hearing->committing, 0);
 	tm_line_init_shared(&hearing->questions);
 	pg_atomic_init_u64(&hearing->asked, 0);
 	pg_atomic_init_u64(&hearing->answered, 0);
@@ -72,6 +73,8 @@ tm_hearing_begin(const TmListeners *listeners, int64 serial)
 		return;
 	if (listeners->partner_secret != hearing->listeners.partner_secret)
 		tm_clock_change_partner(listeners, hearing->listeners.required);
+	if (listeners->partner_secret != hearing->listeners.partner_secret || listeners->line.numbered != hearing->listeners.line.numbered)
+		tm_overlap_change_partner(&listeners->line);
 	hearing->listeners = *listeners;
 	pg_atomic_write_u32(&hearing->required, listeners->required);
 	pg_atomic_write_u64(&hearing->unheard_since, 0);

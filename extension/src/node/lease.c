@@ -229,6 +229,7 @@ tm_lease_void(void)
 	void_tokens();
 	pg_atomic_exchange_u64(&tm_shared->lease_until, 0);
 	tm_shared->hearing.listeners = (TmListeners) {0};
+	tm_overlap_change_partner(&tm_shared->hearing.listeners.line);
 }
 
 /* Starts or drops the redeemed lease.  To start it, the caller holds the lock. */

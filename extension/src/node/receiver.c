@@ -27,6 +27,7 @@
 #include "access/xlog_internal.h"
 #include "access/xlogrecovery.h"
 #include "fmgr.h"
+#include "miscadmin.h"
 #include "port/pg_bswap.h"
 #include "replication/walreceiver.h"
 #include "storage/fd.h"
@@ -196,12 +197,21 @@ send_message(WalReceiverConn *connection, const char *message, int size)
 	pfree(blank);
 }
 
+static WalReceiverConn *
+connect_to_leader(TM_WALRCV_CONNECT_PARAMETERS)
+{
+	if (MyBackendType == B_WAL_RECEIVER)
+		tm_state_life();
+	return (next.walrcv_connect) (TM_WALRCV_CONNECT_ARGUMENTS);
+}
+
 /* No hook runs in a WAL receiver before it connects.  So the postmaster loads its library, and the receiver inherits our table. */
 void
 tm_receiver_init(void)
 {
 	load_file("libpqwalreceiver", false);
 	ours = next = *WalReceiverFunctions;
+	ours.walrcv_connect = connect_to_leader;
 	ours.walrcv_startstreaming = start_streaming;
 	ours.walrcv_receive = receive;
 	ours.walrcv_send = send_message;

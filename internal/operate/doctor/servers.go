@@ -207,6 +207,24 @@ func (c serverCheck) checkReplicas() {
 	if c.Settings["hot_standby_feedback"] != "on" {
 		c.fail(Settings, "hot_standby_feedback is off, so the slot would not survive a leader move", set("hot_standby_feedback", "on", "reload"))
 	}
+	c.noteOverlap()
+}
+
+// noteOverlap says whether commits wait for this server, while it is a replica, and for the partner at once or in turn.
+func (c serverCheck) noteOverlap() {
+	const inTurn = "while this server is a replica, each commit waits for it and then for the partner, which takes about twice as long, because "
+	note := func(area Area, fact, fix string) { c.report.add(area, Note, string(c.server.Name), fact, fix) }
+	switch why, known := c.Settings["tidemark.no_hidden_revert"]; {
+	case !known:
+	case why == "":
+		note(Settings, inTurn+"its machine might be taken back with its memory unnoticed",
+			"If no snapshot of its memory will ever be restored: "+set("tidemark.memory_snapshots", "never", "restart"))
+	case strings.Contains(c.Settings["primary_conninfo"], "options="):
+		note(Settings, inTurn+"its primary_conninfo has options", "Take those out, or give them to its role; then reload.")
+	default:
+		note(Failover, "while this server is a replica, commits wait for it and for the partner at once, because "+why,
+			`If its leader is lost for good and it restarts before it is promoted, it may need "tidemark unfence".`)
+	}
 }
 
 // checkPatroni looks for the role with which Patroni rewinds. It is one that was granted what pg_rewind needs, or failing
