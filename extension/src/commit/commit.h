@@ -8,6 +8,7 @@
 
 #include "nodes/params.h"
 #include "nodes/plannodes.h"
+#include "tcop/utility.h"
 #include "utils/array.h"
 
 #include "tidemark.h"
@@ -198,6 +199,8 @@ extern void tm_note_write(void);
 extern void tm_note_fenced_write(void);
 
 extern void tm_statement_init(void);
+extern void tm_statement_run(ProcessUtility_hook_type run, PlannedStmt *planned, const char *text, bool read_only_tree, ProcessUtilityContext context,
+							 ParamListInfo params, QueryEnvironment *environment, DestReceiver *dest, QueryCompletion *completion);
 extern TmWrites tm_writes(void);
 extern void tm_forget_writes(bool aborted);
 extern bool tm_in_procedure(void);
