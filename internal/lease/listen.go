@@ -26,7 +26,8 @@ func (k *keeper) listen(ctx context.Context, token int64, o Observation) (_ stor
 			k.finder.Demote(o.Hearing.Partner)
 		}
 		finding, cancel := context.WithTimeout(ctx, askPatience(k.role))
-		found = k.finder.Find(finding, k.env.Transport, partner.Candidates(k.env.Config, k.role, k.env.Server), k.env.Server, 2*k.role.Lease)
+		candidates := partner.StayingWith(o.Hearing.Partner, partner.Candidates(k.env.Config, k.role, k.env.Server))
+		found = k.finder.Find(finding, k.env.Transport, candidates, k.env.Server, 2*k.role.Lease)
 		cancel()
 		k.reportPartner(found.Name)
 	}

@@ -63,6 +63,16 @@ func (f *Finder) Demote(name string) {
 	f.demotedUntil[name] = time.Now().Add(demotedFor)
 }
 
+// StayingWith puts a server's present partner first, if that is a neighbour. One neighbour is as good as another, and going back to one that
+// has been slow would only meet its next stall. A coordinator is left as soon as a neighbour will do.
+func StayingWith(present string, candidates []Candidate) []Candidate {
+	at := slices.IndexFunc(candidates, func(c Candidate) bool { return c.Name == present && !c.Far && !c.Fallback })
+	if at < 0 {
+		return candidates
+	}
+	return slices.Concat(candidates[at:at+1], candidates[:at], candidates[at+1:])
+}
+
 func (f *Finder) inOrder(candidates []Candidate) []Candidate {
 	now := time.Now()
 	rank := func(c Candidate) (rank int) {

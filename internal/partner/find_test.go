@@ -135,3 +135,27 @@ func TestASearchPassesOverTheDeadAndTheSlow(t *testing.T) {
 		expect(map[string]time.Duration{"a": hangs, "b": dead, "far": dead}, "", "b", "a", "far")
 	})
 }
+
+func TestAServerStaysWithANeighbourButNotWithACoordinator(t *testing.T) {
+	members := []fleet.NodeName{"a", "b", "c"}
+	cfg := fleetOf(members...)
+	east := &cfg.Clusters[1]
+	east.Coordinators = append(east.Coordinators, config.Coordinator{Name: "east-c1"})
+	for _, c := range []struct {
+		node          int
+		present, want string
+	}{
+		{0, "", "[east-b east-c east-c0 east-c1 west-c0]"},
+		{0, "east-c", "[east-c east-b east-c0 east-c1 west-c0]"},
+		{0, "east-c1", "[east-b east-c east-c0 east-c1 west-c0]"},
+		{1, "west-c0", "[east-c east-a east-c1 east-c0 west-c0]"},
+	} {
+		var names []string
+		for _, candidate := range StayingWith(c.present, Candidates(cfg, fleet.Role{Nodes: members}, east.Nodes[c.node].Servers[0])) {
+			names = append(names, candidate.Name)
+		}
+		if fmt.Sprint(names) != c.want {
+			t.Errorf("node %d with the partner %q asks %v, want %v", c.node, c.present, names, c.want)
+		}
+	}
+}

@@ -39,6 +39,8 @@ type Candidate struct {
 	Address string
 	// Far says that it is in the other region, so that each commit would wait for the link.
 	Far bool
+	// Fallback says that it is a coordinator of the own region. Those are few, and every node may turn to them.
+	Fallback bool
 }
 
 // Candidates lists a server's possible partners, the first choice first. Agents come before coordinators, because a fleet has as many
@@ -77,9 +79,13 @@ func nearby(cfg *config.Config, role fleet.Role, server config.Server, fits func
 		beside := node.Servers[place%len(node.Servers)]
 		all = append(all, Candidate{Name: string(beside.Name), Address: beside.Address})
 	}
+	// A node without replicas has no such zone to avoid, so those nodes spread over the coordinators.
+	if len(servers) == 1 && server.Name != "" {
+		place = max(slices.Index(role.Nodes, server.Node), 0)
+	}
 	for i := range own.Coordinators {
 		if c := own.Coordinators[(place+i)%len(own.Coordinators)]; fits(c.Address) {
-			all = append(all, Candidate{Name: c.Name, Address: c.Address})
+			all = append(all, Candidate{Name: c.Name, Address: c.Address, Fallback: true})
 		}
 	}
 	return all
