@@ -44,15 +44,22 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	}
 }
 
+// On a virtual machine the scenarios ask the partner after the replica, as the defaults have it there.
+func TestLeadersAreReplacedWhileThePartnerHearsBesideTheReplica(t *testing.T) {
+	t.Parallel()
+	playShortForm(t, "leader-moves", pgtest.Seed(t), "--set", "tidemark.memory_snapshots = never")
+}
+
 // Each scenario is played by the command, in a session of its own. Linux shares the cores equally among sessions, and every
 // PostgreSQL backend is one. All the loads and judges in one process would together get the share of one backend.
-func playShortForm(t *testing.T, scenario string, seed uint64) {
+func playShortForm(t *testing.T, scenario string, seed uint64, flags ...string) {
 	labtest.TakeTurn(t)
 	runtime.LockOSThread() // Pdeathsig is sent when the thread that started the command ends
 	defer runtime.UnlockOSThread()
 	var out bytes.Buffer
 	log := t.Output()
 	cmd := exec.Command(filepath.Join(pgtest.BinDir(), "tidemark-lab"), "check", "--scenario", scenario, "--short", "--seed", fmt.Sprint(seed))
+	cmd.Args = append(cmd.Args, flags...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGTERM}
 	cmd.Stdout, cmd.Stderr = io.MultiWriter(&out, log), log
 	pgtest.Must(t, cmd.Run()) // it has said how to replay a failure

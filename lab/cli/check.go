@@ -30,6 +30,7 @@ func checkCommand() *cobra.Command {
 	var nodes, shards, replicas, faults int
 	var rate int64
 	var hands uint64
+	var settings []string
 	cmd := &cobra.Command{
 		Use:     "check",
 		Short:   "Run faults under load on a new lab, and judge the record by the promises",
@@ -62,6 +63,7 @@ func checkCommand() *cobra.Command {
 			resize := func(s *check.Setup) {
 				s.Layout.Nodes, s.Layout.Shards = cmp.Or(nodes, s.Layout.Nodes), cmp.Or(shards, s.Layout.Shards)
 				s.Lab.Replicas = cmp.Or(replicas, s.Lab.Replicas)
+				s.Lab.Settings = append(s.Lab.Settings, settings...)
 				if rate != 0 {
 					s.Load.Rate, s.Load.Workers = rate, max(s.Load.Workers, bench.Workers(rate, s.Layout.Nodes))
 				}
@@ -83,11 +85,12 @@ func checkCommand() *cobra.Command {
 	cmd.Flags().IntVar(&shards, "shards", 0, "shards in all (default: the scenario's)")
 	cmd.Flags().IntVar(&replicas, "replicas", 0, "replicas of each node (default: the scenario's)")
 	cmd.Flags().Int64Var(&rate, "rate", 0, "transfers a second (default: the scenario's)")
+	cmd.Flags().StringArrayVar(&settings, "set", nil, "a line for every postgresql.conf")
 	cmd.Flags().BoolVar(&short, "short", false, "go only as far as the tests do")
 	cmd.Flags().StringVar(&file, "topology", "", `judge the new deployment that "host" starts from this file, while faults come from outside`)
 	cmd.Flags().DurationVar(&handoffs, "handoffs", 30*time.Second, "with --topology: the mean time between handoffs")
 	cmd.Flags().DurationVar(&hold, "hold-apply", 0, "with --topology: only fail over, after each loss of the primary's region, and hold apply for this long before every other one")
-	for _, own := range []string{"scenario", "nodes", "shards", "replicas", "short"} {
+	for _, own := range []string{"scenario", "nodes", "shards", "replicas", "set", "short"} {
 		cmd.MarkFlagsMutuallyExclusive("topology", own)
 	}
 	return cmd
