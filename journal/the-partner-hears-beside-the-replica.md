@@ -1,0 +1,69 @@
+# The partner hears beside the replica
+
+2027-01-10
+
+**The problem.** With one synchronous replica a commit took twice as long as stock PostgreSQL's. Let F be a flush and R a round trip in the region. Stock waits 2F + R. We then asked the partner, and waited 3F + 2R.
+An earlier trial had switched each cause off in turn: the partner was nine tenths of the added wait, half by its sync and half by its trip. The floor is stock's wait, plus the jitter of the later of two answers.
+
+## What was built
+
+1. **Four slots at the partner.** A note no longer waits for the sync of the one before. The trial had four files. Then an operator who removes a damaged file, as the error advises, would leave an older note that passes for the newest.
+   So it is one file, with one opening for each slot, since Linux reports a failed write once for each opening. The trial also had four threads receive. Here one does, so that a stalled disk cannot silence the port, which the timekeeper shares.
+2. **One question for each flush,** also with a replica. All processes share one socket, and one waiting commit reads for all.
+3. **The overlap.** The replica's WAL sender asks about each flush just after it has sent it. `extension/src/node/overlap.c` has the rules.
+
+## Why the plain overlap is unsafe
+
+The partner then knows of log that the replica may never get. If that counts, a sound successor is refused at most failovers under load. If it does not, a replica with an old disk is admitted.
+So a note has `through`, as before, and `ahead` with the lives of the replicas. A disk between the two is sound only if it was promoted in one of those lives.
+
+`model/overlap.pml` holds in 1.7 million states, with one commit, two questions, one restart and one change of partner. Each of nine variants without one safeguard fails, and so does one in which a replica goes back with its memory.
+These were missing from the first design, and were found by reading while it was built:
+
+| Hole | Mend |
+|---|---|
+| Renewals replace the partner between the question and the replica's word. etcd then has neither the position nor that partner's name. | A new partner counts as a change of replicas. |
+| A replica that is cut off or promoted beside a living leader leaves the note, and `ahead` stays. That one fault would need an operator. | `ahead` starts anew with each change of replicas. |
+| A PREPARE's position is its record's start. A second replica at the end of a page may have only a part of that record. | A position at the end of a page counts for nothing. |
+| A partner keeps a former leader's note for good. After a later restart and a rebuilt etcd, the successor could no longer show its life. | `tidemark.lives.promoted` records it on the disk. |
+| Replay stops at a damaged record, so a replica that has run on may still lack what it confirmed. | Its life counts only if its log reaches what its WAL receiver flushed. |
+
+The last check is skipped if the stream ended with a page, since that may be within a record. So damage in the last 20 ms of WAL, together with the leader's loss at such a moment, passes. Refusing those would ask for consent after a single fault.
+The model has only the first two rows.
+
+## How a replica states its life
+
+`PGOPTIONS` in the postmaster would reach every `dblink` and `archive_command`, and PgBouncer refuses it. So only the WAL receiver sets it, in the wrapper that B401 brought. The setting is `tidemark_replica.life`, because release 3 has reserved
+the prefix `tidemark.` and would refuse the connection. `options` in `primary_conninfo` hide it. The partner is then asked in turn, and `doctor` says why.
+
+## The default
+
+A replica that is reverted with its memory, by under 20 ms and just as its leader dies, still has its life. Asking in turn catches that. So a replica states a life only if one of these holds:
+
+- The processor reports no hypervisor, which only x86 does.
+- The hypervisor counts restored snapshots. Linux does not show the ACPI generation id to programs, but the VMClock device has such a counter. **That was tried only against a file of the same layout,** since no machine here has the device.
+- The operator has set `tidemark.memory_snapshots = never`.
+
+So **on most virtual machines the default is still to ask in turn,** and all figures below were taken on such machines.
+
+## The price
+
+If the leader is lost and its replica restarts before the promotion, an operator may have to consent. It takes a commit in flight, or one in the leader's last 20 ms: after that the marker sends a note without `ahead`.
+No design that overlaps can tell that case from an old disk, for the reason in [K5b](bugs/K5b-the-machine-restarts-too.md). A datagram grows from 232 to 288 bytes, and takes a fourth HMAC.
+
+## The wait after COMMIT PREPARED stays
+
+It looked needless, since the home has decided. `model/finishing.pml` shows that the decision does keep the part: a disk that has lost only the part's commit has it prepared again, and an agent commits it.
+But until then the node serves reads without rows whose `COMMIT PREPARED` has succeeded, and a client that looks before it pays again would pay twice. Today that disk is refused. Holding reads until every recovered part is settled would close that,
+but would make each node's restart depend on the others. With the overlap the wait costs nearly nothing.
+
+## A slow partner
+
+On 60 real machines, some of which stalled for 50 to 300 ms many times a minute, nodes changed partner 10 to 35 times in 90 s, and many ended up on one coordinator. Three things were changed from reading those logs. **None was measured at that size.**
+
+- A node stays with a neighbour that answers. It used to go back to its first choice after 10 s, and meet the next stall.
+- Nodes without replicas spread over the coordinators.
+- A commit goes on listening for its datagram's answer after 10 ms. The line counts as down only if the other way was quicker.
+
+A busy neighbour is still a slow partner. **Asking two and taking the first answer** would lift that, and was not built. Both must then be named in etcd, dismissed, and heard before any admission, which doubles the machines whose absence holds one up.
+And a partner that has missed the last notes could answer a leader that was reverted with its memory (B400), so each question would have to name what the other has confirmed.
