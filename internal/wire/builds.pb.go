@@ -25,7 +25,9 @@ type SpareReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Twin  *Twin                  `protobuf:"bytes,1,opt,name=twin,proto3" json:"twin,omitempty"`
 	// The numbers of the builds that need not wait for the caller.
-	Settled       []int64 `protobuf:"varint,2,rep,packed,name=settled,proto3" json:"settled,omitempty"`
+	Settled []int64 `protobuf:"varint,2,rep,packed,name=settled,proto3" json:"settled,omitempty"`
+	// Absent if there is nothing in it.
+	Backlog       *Backlog `protobuf:"bytes,3,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,6 +76,77 @@ func (x *SpareReport) GetSettled() []int64 {
 	return nil
 }
 
+func (x *SpareReport) GetBacklog() *Backlog {
+	if x != nil {
+		return x.Backlog
+	}
+	return nil
+}
+
+// Backlog is the work that the caller is making progress with, and for which the primary's statements should wait.
+type Backlog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is well behind with what has been committed.
+	IsBehind bool `protobuf:"varint,1,opt,name=is_behind,json=isBehind,proto3" json:"is_behind,omitempty"`
+	// The ids of the open transactions of which it has much left to apply.
+	Xids []int64 `protobuf:"varint,2,rep,packed,name=xids,proto3" json:"xids,omitempty"`
+	// The numbers of the builds whose spares are under way.
+	Builds        []int64 `protobuf:"varint,3,rep,packed,name=builds,proto3" json:"builds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backlog) Reset() {
+	*x = Backlog{}
+	mi := &file_internal_wire_builds_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backlog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backlog) ProtoMessage() {}
+
+func (x *Backlog) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_builds_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
+func (*Backlog) Descriptor() ([]byte, []int) {
+	return file_internal_wire_builds_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Backlog) GetIsBehind() bool {
+	if x != nil {
+		return x.IsBehind
+	}
+	return false
+}
+
+func (x *Backlog) GetXids() []int64 {
+	if x != nil {
+		return x.Xids
+	}
+	return nil
+}
+
+func (x *Backlog) GetBuilds() []int64 {
+	if x != nil {
+		return x.Builds
+	}
+	return nil
+}
+
 type BuildList struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Builds []*Build               `protobuf:"bytes,1,rep,name=builds,proto3" json:"builds,omitempty"`
@@ -85,7 +158,7 @@ type BuildList struct {
 
 func (x *BuildList) Reset() {
 	*x = BuildList{}
-	mi := &file_internal_wire_builds_proto_msgTypes[1]
+	mi := &file_internal_wire_builds_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -97,7 +170,7 @@ func (x *BuildList) String() string {
 func (*BuildList) ProtoMessage() {}
 
 func (x *BuildList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_builds_proto_msgTypes[1]
+	mi := &file_internal_wire_builds_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -110,7 +183,7 @@ func (x *BuildList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildList.ProtoReflect.Descriptor instead.
 func (*BuildList) Descriptor() ([]byte, []int) {
-	return file_internal_wire_builds_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_builds_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BuildList) GetBuilds() []*Build {
@@ -140,7 +213,7 @@ type Build struct {
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_internal_wire_builds_proto_msgTypes[2]
+	mi := &file_internal_wire_builds_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -152,7 +225,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_builds_proto_msgTypes[2]
+	mi := &file_internal_wire_builds_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -165,7 +238,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_internal_wire_builds_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_builds_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Build) GetNumber() int64 {
@@ -193,10 +266,15 @@ var File_internal_wire_builds_proto protoreflect.FileDescriptor
 
 const file_internal_wire_builds_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/builds.proto\x12\vtidemark.v1\x1a\x18internal/wire/feed.proto\"N\n" +
+	"\x1ainternal/wire/builds.proto\x12\vtidemark.v1\x1a\x18internal/wire/feed.proto\"~\n" +
 	"\vSpareReport\x12%\n" +
 	"\x04twin\x18\x01 \x01(\v2\x11.tidemark.v1.TwinR\x04twin\x12\x18\n" +
-	"\asettled\x18\x02 \x03(\x03R\asettled\"M\n" +
+	"\asettled\x18\x02 \x03(\x03R\asettled\x12.\n" +
+	"\abacklog\x18\x03 \x01(\v2\x14.tidemark.v1.BacklogR\abacklog\"R\n" +
+	"\aBacklog\x12\x1b\n" +
+	"\tis_behind\x18\x01 \x01(\bR\bisBehind\x12\x12\n" +
+	"\x04xids\x18\x02 \x03(\x03R\x04xids\x12\x16\n" +
+	"\x06builds\x18\x03 \x03(\x03R\x06builds\"M\n" +
 	"\tBuildList\x12*\n" +
 	"\x06builds\x18\x01 \x03(\v2\x12.tidemark.v1.BuildR\x06builds\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\"U\n" +
@@ -221,23 +299,25 @@ func file_internal_wire_builds_proto_rawDescGZIP() []byte {
 	return file_internal_wire_builds_proto_rawDescData
 }
 
-var file_internal_wire_builds_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_wire_builds_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_wire_builds_proto_goTypes = []any{
 	(*SpareReport)(nil), // 0: tidemark.v1.SpareReport
-	(*BuildList)(nil),   // 1: tidemark.v1.BuildList
-	(*Build)(nil),       // 2: tidemark.v1.Build
-	(*Twin)(nil),        // 3: tidemark.v1.Twin
+	(*Backlog)(nil),     // 1: tidemark.v1.Backlog
+	(*BuildList)(nil),   // 2: tidemark.v1.BuildList
+	(*Build)(nil),       // 3: tidemark.v1.Build
+	(*Twin)(nil),        // 4: tidemark.v1.Twin
 }
 var file_internal_wire_builds_proto_depIdxs = []int32{
-	3, // 0: tidemark.v1.SpareReport.twin:type_name -> tidemark.v1.Twin
-	2, // 1: tidemark.v1.BuildList.builds:type_name -> tidemark.v1.Build
-	0, // 2: tidemark.v1.Builds.Follow:input_type -> tidemark.v1.SpareReport
-	1, // 3: tidemark.v1.Builds.Follow:output_type -> tidemark.v1.BuildList
-	3, // [3:4] is the sub-list for method output_type
-	2, // [2:3] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 0: tidemark.v1.SpareReport.twin:type_name -> tidemark.v1.Twin
+	1, // 1: tidemark.v1.SpareReport.backlog:type_name -> tidemark.v1.Backlog
+	3, // 2: tidemark.v1.BuildList.builds:type_name -> tidemark.v1.Build
+	0, // 3: tidemark.v1.Builds.Follow:input_type -> tidemark.v1.SpareReport
+	2, // 4: tidemark.v1.Builds.Follow:output_type -> tidemark.v1.BuildList
+	4, // [4:5] is the sub-list for method output_type
+	3, // [3:4] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_builds_proto_init() }
@@ -252,7 +332,7 @@ func file_internal_wire_builds_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_builds_proto_rawDesc), len(file_internal_wire_builds_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

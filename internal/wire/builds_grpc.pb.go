@@ -28,7 +28,7 @@ const (
 //
 // Builds is served by the agent of a primary node's leader, to its twin.
 type BuildsClient interface {
-	// Follow answers each report with the concurrent index builds that are in progress.
+	// Follow answers each report with the index builds that are in progress.
 	Follow(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SpareReport, BuildList], error)
 }
 
@@ -59,7 +59,7 @@ type Builds_FollowClient = grpc.BidiStreamingClient[SpareReport, BuildList]
 //
 // Builds is served by the agent of a primary node's leader, to its twin.
 type BuildsServer interface {
-	// Follow answers each report with the concurrent index builds that are in progress.
+	// Follow answers each report with the index builds that are in progress.
 	Follow(grpc.BidiStreamingServer[SpareReport, BuildList]) error
 	mustEmbedUnimplementedBuildsServer()
 }

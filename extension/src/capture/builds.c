@@ -47,6 +47,13 @@ tm_note_logged_change(void)
 	logged_a_change = true;
 }
 
+/* In this transaction, though perhaps under a savepoint that was rolled back. */
+bool
+tm_has_logged_change(void)
+{
+	return logged_a_change;
+}
+
 static void
 transaction_event(XactEvent event, void *arg)
 {

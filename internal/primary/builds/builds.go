@@ -1,7 +1,10 @@
-// Package builds tells a primary node's twin which indexes are being built concurrently, so that it can build spares meanwhile.
+// Package builds tells a primary node's twin which indexes are being built, so that it can build spares meanwhile. It tells the
+// server of the twin's backlog, for which long statements wait.
 package builds
 
 import (
+	"context"
+
 	"github.com/jackc/pgx/v5"
 	"google.golang.org/grpc"
 
@@ -24,6 +27,7 @@ func Register(to *grpc.Server, server config.Server, admit func(*wire.Twin) erro
 // Follow implements wire.BuildsServer.
 func (s service) Follow(stream wire.Builds_FollowServer) error {
 	var conn *pgx.Conn
+	var noted *wire.Backlog
 	for {
 		report, err := stream.Recv()
 		if err != nil {
@@ -37,6 +41,12 @@ func (s service) Follow(stream wire.Builds_FollowServer) error {
 				return err
 			}
 			defer database.Close(conn)
+		}
+		if report.Backlog != nil || noted != nil {
+			if err := noteBacklog(stream.Context(), conn, report.Backlog); err != nil {
+				return err
+			}
+			noted = report.Backlog
 		}
 		var list wire.BuildList
 		var statements pgx.Batch
@@ -55,4 +65,13 @@ func (s service) Follow(stream wire.Builds_FollowServer) error {
 			return err
 		}
 	}
+}
+
+func noteBacklog(ctx context.Context, conn *pgx.Conn, backlog *wire.Backlog) error {
+	if updated, err := database.Updated(ctx, conn); err != nil || !updated {
+		return err
+	}
+	_, err := conn.Exec(ctx, `SELECT tidemark.note_backlog($1, coalesce($2::bigint[], '{}'), coalesce($3::bigint[], '{}'))`,
+		backlog.GetIsBehind(), backlog.GetXids(), backlog.GetBuilds())
+	return err
 }

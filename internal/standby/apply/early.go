@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,6 +30,8 @@ type OpenTransaction interface {
 	// Piece waits for a piece, and gives it with the timestamp of the newest commit that came before it. It gives io.EOF if the
 	// transaction has committed without that piece.
 	Piece(ctx context.Context, i int) (*wire.Frame, fleet.Timestamp, error)
+	// Pieces is how many have arrived.
+	Pieces() int
 	// Watch returns once no batch will come to the transaction any more.
 	Watch(ctx context.Context) error
 }
@@ -76,6 +79,7 @@ type guess struct {
 	giveUp context.CancelCauseFunc
 	// reliesOn is the schema under which it first wrote to one of codedTables, or nil.
 	reliesOn *earlySchema
+	progress atomic.Pointer[earlyProgress] // nil until it has dealt a piece
 
 	adopter   *batch        // set before reached is closed; it then stands still until ended is
 	reached   chan struct{} // closed once all that precedes the commit has been applied

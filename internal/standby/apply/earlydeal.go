@@ -31,6 +31,7 @@ type dealer struct {
 	coded   map[change.TableID]bool // see codedTables
 	hands   [][]dealtRow            // for each lane
 	bytes   int                     // of the messages that those point into
+	xid     uint32                  // the transaction's, on the primary
 }
 
 type dealtRow struct {
@@ -47,6 +48,7 @@ func (g *guess) deal(ctx context.Context) error {
 	defer decompressor.Close()
 	d := &dealer{guess: g, hands: make([][]dealtRow, len(g.lanes))}
 	var message []byte
+	var took time.Duration
 	for i := 0; ; i++ {
 		frame, err := d.next(ctx, i)
 		if errors.Is(err, io.EOF) {
@@ -54,6 +56,7 @@ func (g *guess) deal(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
+		began := time.Now()
 		if uint64(len(message))+frame.Remaining > change.Long {
 			return errors.New("it has a long row")
 		}
@@ -66,6 +69,8 @@ func (g *guess) deal(ctx context.Context) error {
 			}
 			message = nil
 		}
+		took += time.Since(began)
+		g.progress.Store(&earlyProgress{xid: d.xid, pieces: i + 1, took: took, dealtAt: time.Now()})
 	}
 	err = d.handOver(ctx)
 	for _, lane := range g.lanes {
@@ -159,6 +164,7 @@ func (d *dealer) dealMessage(ctx context.Context, message []byte) error {
 		case r.Kind == change.KindSchema:
 			return errors.New("it changes the schema")
 		case r.Kind != change.KindRow:
+			d.xid = r.Commit.XID
 			return nil
 		case r.Table != table.ID:
 			table = d.schema.definitions[r.Table]

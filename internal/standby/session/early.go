@@ -20,6 +20,8 @@ func (s *session) applyEarly(ctx context.Context, applier *apply.Applier, frames
 	if s.role.Paused() {
 		return nil
 	}
+	s.Monitor.applier.Store(applier)
+	defer s.Monitor.applier.CompareAndSwap(applier, nil)
 	var group errgroup.Group
 	for range mostEarly {
 		group.Go(func() error {

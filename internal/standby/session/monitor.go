@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/archive/archiver"
@@ -91,7 +92,8 @@ func (p Progress) RepeatedFailure() string {
 type Monitor struct {
 	mu        sync.Mutex
 	progress  Progress
-	receiver  *Receiver // set once, before the Monitor is shared
+	receiver  *Receiver                     // set once, before the Monitor is shared
+	applier   atomic.Pointer[apply.Applier] // nil unless a session may apply early
 	streaming bool
 	streamErr error
 	rate      float64 // of applying a backlog, in bytes of records a second; 0 until there has been one

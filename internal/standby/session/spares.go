@@ -17,7 +17,8 @@ import (
 // askEvery is how soon the standby hears of an index build, and the build of its spare.
 const askEvery = 100 * time.Millisecond
 
-// BuildSpares builds a spare for each of the twin's concurrent index builds, until ctx ends. It runs on from one session to the next.
+// BuildSpares builds a spare for each of the twin's index builds, and reports the node's backlog to it, until ctx ends. It runs on
+// from one session to the next.
 func BuildSpares(ctx context.Context, env Env, role fleet.Role) error {
 	builder := spares.NewBuilder(env.Server, env.Log, env.Monitor.appliedInSession)
 	var group errgroup.Group
@@ -52,15 +53,20 @@ func followBuilds(ctx context.Context, env Env, role fleet.Role, builder *spares
 	if err != nil {
 		return spool.StreamError(ctx, "the twin", err)
 	}
+	var lag lagWatch
+	var due fleet.Timestamp
 	return supervise.Every(ctx, askEvery, func(ctx context.Context) error {
 		// A failed send shows its reason at the next receive.
-		_ = stream.Send(&wire.SpareReport{Twin: twinID(cfg, env.Server, role), Settled: builder.Settled()})
+		_ = stream.Send(&wire.SpareReport{
+			Twin: twinID(cfg, env.Server, role), Settled: builder.Settled(), Backlog: env.Monitor.backlog(&lag, due, nil),
+		})
 		list, err := stream.Recv()
 		if err != nil {
 			return spool.StreamError(ctx, "the twin", err)
 		}
 		silence.Reset(silenceTimeout)
 		builder.Hear(list)
+		due = role.Grid.Floor(fleet.Timestamp(list.Clock))
 		return nil
 	})
 }

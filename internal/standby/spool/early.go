@@ -34,6 +34,13 @@ func (r *Reader) NextOpen(ctx context.Context) (largest *Transaction, err error)
 // ID is the one that its pieces and its outcome have.
 func (t *Transaction) ID() uint64 { return t.id }
 
+// Pieces is how many have arrived.
+func (t *Transaction) Pieces() int {
+	t.spool.mu.Lock()
+	defer t.spool.mu.Unlock()
+	return len(t.pieces)
+}
+
 // Watch returns once no batch will come to the transaction any more.
 func (t *Transaction) Watch(ctx context.Context) error {
 	s := t.spool
