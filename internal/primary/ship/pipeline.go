@@ -46,6 +46,10 @@ func (line *pipeline) sendSoon(p parcel) error {
 	if len(p.records) == 0 || len(p.records) > wire.MaxFrameRecords {
 		return line.send(p)
 	}
+	// Parcels are compressed in any order, and only this goroutine may touch an open transaction.
+	if p.of != nil {
+		p.piece, p.of = p.of.nextPiece(line.out.spooled.Load()), nil
+	}
 	p.records = append(<-line.buffers, p.records...)
 	before, done := line.last, make(chan error, 1)
 	line.last = done

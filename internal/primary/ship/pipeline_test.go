@@ -67,3 +67,27 @@ func TestParcelsLeaveInOrderAndNoneAfterAFailure(t *testing.T) {
 		t.Errorf("%d bytes arrived, which are not the %d that came before the failure", len(got), len(want))
 	}
 }
+
+func TestPiecesAreNumberedInTheirOrder(t *testing.T) {
+	stream := &failingOnce{}
+	out, err := newSender(stream, &counters{}, &word.Signer{})
+	pgtest.Must(t, err)
+	line := newPipeline(out, func(err error) { t.Error(err) })
+	open := []*openTransaction{{id: 0}, {id: 1}}
+	for i := range 120 {
+		// A small piece is compressed sooner than the large one before it, and the largest take two frames.
+		size := []int{300_000, 1, 1, 1, wire.MaxFrameRecords + 1}[i%5]
+		pgtest.Must(t, line.sendSoon(parcel{records: make([]byte, size), of: open[i%2]}))
+	}
+	pgtest.Must(t, line.send(parcel{}))
+	var arrived [2]uint64
+	for _, f := range stream.frames {
+		if f.Piece.Number != arrived[f.Piece.Transaction] {
+			t.Fatalf("piece %d came after %d others", f.Piece.Number, arrived[f.Piece.Transaction])
+		}
+		arrived[f.Piece.Transaction]++
+	}
+	if arrived != [2]uint64{open[0].pieces, open[1].pieces} || len(stream.frames) != 144 {
+		t.Errorf("%v pieces arrived, and the outcomes would name %d and %d", arrived, open[0].pieces, open[1].pieces)
+	}
+}
