@@ -1,4 +1,4 @@
--- The standby builds a spare while the primary builds an index concurrently. See src/capture/announce.c and src/replay/building.c.
+-- The standby builds a spare while the primary builds an index. See src/capture/announce.c and src/replay/building.c.
 
 -- On a primary: the builds in progress. Those that are settled stop waiting for the twin.
 CREATE FUNCTION tidemark.ask_for_builds(settled bigint[]) RETURNS TABLE (number bigint, table_id bigint, definition text)

@@ -167,6 +167,7 @@ extern int64 tm_build_of_spare(Oid spare);
 extern void tm_mark_as_spare(Oid index);
 extern TmSpareStage tm_stage_of_spare(Oid spare);
 extern void tm_set_stage_of_spare(Oid spare, TmSpareStage stage);
+extern void tm_await_builder(Oid spare);
 extern void tm_retire_spare(Oid spare);
 extern void tm_lock_spares(void);
 extern void tm_lock_as_builder(Oid spare);

@@ -3,7 +3,7 @@
  *		Which indexes are spares, and how one is put out of use.
  *
  * A spare is an index that the standby builds while the primary builds the same
- * one concurrently: see replay/building.c.  It is never unique and never valid, so
+ * one: see replay/building.c.  It is never unique and never valid, so
  * plans and dumps ignore it.  It is known by a dependency on the schema tidemark,
  * which no statement can give an index, and its name has the number of its build.
  *
@@ -36,9 +36,11 @@
 
 #include "apply/apply.h"
 #include "gate/gate.h"
+#include "node/node.h"
 
 #define NAME_PREFIX			"tidemark_spare"
-#define CANCEL_AGAIN_US		2000
+#define POLL_US				2000
+#define BETWEEN_STEPS_US	250000
 
 /* Parts of lock tags on pg_extension.  Other files use lower ones. */
 #define ALL_SPARES_LOCK		20
@@ -146,21 +148,59 @@ tm_spares(bool retired)
 	return spares;
 }
 
-static void
-cancel_builder(Oid spare)
+static LOCKTAG
+builder_lock(Oid spare)
 {
 	LOCKTAG		tag;
 
 	SET_LOCKTAG_OBJECT(tag, MyDatabaseId, ExtensionRelationId, spare, BUILDER_LOCK);
+	return tag;
+}
+
+/* The process that is taking a step for this spare, or 0. */
+static int
+find_builder(Oid spare, bool *is_blocked)
+{
+	LOCKTAG		tag = builder_lock(spare);
+	VirtualTransactionId *holders = GetLockConflicts(&tag, ExclusiveLock, NULL);
+	VirtualTransactionId holder = holders[0];
+	PGPROC	   *builder = VirtualTransactionIdIsValid(holder) ? tm_proc_of(holder) : NULL;
+	int			pid = builder != NULL ? builder->pid : 0;
+
+	pfree(holders);
+	*is_blocked = builder != NULL && builder->waitLock != NULL;
+	return pid != 0 && tm_local_xid(builder) == holder.localTransactionId ? pid : 0;
+}
+
+/* Waits for as long as somebody works on the spare.  A builder that waits for a lock does not, since that may be one of ours. */
+void
+tm_await_builder(Oid spare)
+{
+	for (int64 worked_at = tm_monotonic(); tm_stage_of_spare(spare) != TM_SPARE_COMPLETE && tm_monotonic() - worked_at < BETWEEN_STEPS_US;)
+	{
+		bool		is_blocked;
+
+		pg_usleep(POLL_US);
+		CHECK_FOR_INTERRUPTS();
+		if (find_builder(spare, &is_blocked) != 0 && !is_blocked)
+			worked_at = tm_monotonic();
+		AcceptInvalidationMessages();
+	}
+}
+
+static void
+cancel_builder(Oid spare)
+{
+	LOCKTAG		tag = builder_lock(spare);
+
 	while (LockAcquire(&tag, ExclusiveLock, false, true) == LOCKACQUIRE_NOT_AVAIL)
 	{
-		VirtualTransactionId holder = *GetLockConflicts(&tag, ExclusiveLock, NULL);
-		PGPROC	   *builder = VirtualTransactionIdIsValid(holder) ? tm_proc_of(holder) : NULL;
-		int			pid = builder != NULL ? builder->pid : 0;
+		bool		is_blocked;
+		int			pid = find_builder(spare, &is_blocked);
 
-		if (pid != 0 && tm_local_xid(builder) == holder.localTransactionId)
+		if (pid != 0)
 			(void) kill(pid, SIGINT);
-		pg_usleep(CANCEL_AGAIN_US);
+		pg_usleep(POLL_US);
 		CHECK_FOR_INTERRUPTS();
 	}
 	AcceptInvalidationMessages();

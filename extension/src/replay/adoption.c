@@ -87,9 +87,12 @@ adopt_or_build(Oid relid, Oid index, Oid spare)
 }
 
 /*
- * Runs a CREATE INDEX CONCURRENTLY whose table has a complete spare, and adds the
- * index to "created".  For any other statement it gives false.  The primary builds
- * only one index of a table at a time, so that table's spare is used up either way.
+ * Runs a CREATE INDEX whose table has a complete spare, and adds the index to
+ * "created".  For any other statement it gives false.  The primary builds only one
+ * index of a table at a time, so that table's spare is used up either way.
+ *
+ * A concurrent build has waited for its spare.  A plain one may have had writers
+ * waiting, and then commits while the spare is nearly done.
  */
 bool
 tm_create_from_spare(Node *tree, const char *sql, List **created)
@@ -100,13 +103,15 @@ tm_create_from_spare(Node *tree, const char *sql, List **created)
 	Oid			relid;
 	ListCell   *cell;
 
-	if (!IsA(tree, IndexStmt) || !statement->concurrent)
+	if (!IsA(tree, IndexStmt))
 		return false;
 	relid = RangeVarGetRelid(statement->relation, NoLock, true);
 	foreach(cell, tm_spares(false))
 	{
 		if (IndexGetRelation(lfirst_oid(cell), false) != relid)
 			continue;
+		if (!statement->concurrent)
+			tm_await_builder(lfirst_oid(cell));
 		if (tm_stage_of_spare(lfirst_oid(cell)) == TM_SPARE_COMPLETE)
 			spare = lfirst_oid(cell);
 		tm_retire_spare(lfirst_oid(cell));

@@ -14,7 +14,9 @@
 #include "postgres.h"
 
 #include "access/genam.h"
+#include "access/htup_details.h"
 #include "access/table.h"
+#include "access/tableam.h"
 #include "access/xact.h"
 #include "catalog/dependency.h"
 #include "catalog/index.h"
@@ -31,6 +33,10 @@
 #include "apply/apply.h"
 #include "gate/gate.h"
 #include "replay/replay.h"
+
+/* The spare that this session has filled last.  Every transaction below filled_before had ended when it took that snapshot. */
+static Oid	filled;
+static TransactionId filled_before;
 
 /* Apply may queue behind a lock that we hold or ask for.  So we give up soon, and the agent tries again. */
 static void
@@ -102,6 +108,8 @@ fill(Relation rel, Oid spare)
 {
 	Relation	index = index_open(spare, RowExclusiveLock);
 
+	filled = spare;
+	filled_before = GetLatestSnapshot()->xmin;
 	if (RelationGetNumberOfBlocks(index) > 0)
 		RelationSetNewRelfilenumber(index, index->rd_rel->relpersistence);
 	else
@@ -109,13 +117,44 @@ fill(Relation rel, Oid spare)
 	index_close(index, NoLock);
 }
 
+/* A frozen row may seem new, which does no harm. */
+static bool
+has_rows_from(Relation rel, TransactionId first)
+{
+	BufferAccessStrategy strategy = GetAccessStrategy(BAS_BULKREAD);
+	bool		found = rel->rd_tableam != GetHeapamTableAmRoutine();
+
+	/* New rows mostly lie at the end. */
+	for (BlockNumber left = RelationGetNumberOfBlocks(rel); !found && left > 0; left--)
+	{
+		Buffer		buffer = ReadBufferExtended(rel, MAIN_FORKNUM, left - 1, RBM_NORMAL, strategy);
+		Page		page = BufferGetPage(buffer);
+
+		LockBuffer(buffer, BUFFER_LOCK_SHARE);
+		for (OffsetNumber offset = FirstOffsetNumber; !found && offset <= PageGetMaxOffsetNumber(page); offset++)
+			found = ItemIdIsNormal(PageGetItemId(page, offset)) &&
+				TransactionIdFollowsOrEquals(HeapTupleHeaderGetRawXmin((HeapTupleHeader) PageGetItem(page, PageGetItemId(page, offset))), first);
+		UnlockReleaseBuffer(buffer);
+		CHECK_FOR_INTERRUPTS();
+	}
+	FreeAccessStrategy(strategy);
+	return found;
+}
+
+/*
+ * PostgreSQL's search for missing entries sorts the whole index, and takes half as long
+ * as the build did.  During a plain build nobody writes the table, so we look first.
+ */
 static void
 complete(Relation rel, Oid spare)
 {
 	await_users(RelationGetRelid(rel), ShareLock);
-	PushActiveSnapshot(GetLatestSnapshot());
-	validate_index(RelationGetRelid(rel), spare, GetActiveSnapshot());
-	PopActiveSnapshot();
+	if (filled != spare || has_rows_from(rel, filled_before))
+	{
+		PushActiveSnapshot(GetLatestSnapshot());
+		validate_index(RelationGetRelid(rel), spare, GetActiveSnapshot());
+		PopActiveSnapshot();
+	}
 	tm_set_stage_of_spare(spare, TM_SPARE_COMPLETE);
 }
 

@@ -58,7 +58,7 @@ func followBuilds(ctx context.Context, env Env, role fleet.Role, builder *spares
 	return supervise.Every(ctx, askEvery, func(ctx context.Context) error {
 		// A failed send shows its reason at the next receive.
 		_ = stream.Send(&wire.SpareReport{
-			Twin: twinID(cfg, env.Server, role), Settled: builder.Settled(), Backlog: env.Monitor.backlog(&lag, due, nil),
+			Twin: twinID(cfg, env.Server, role), Settled: builder.Settled(), Backlog: env.Monitor.backlog(&lag, due, builder.UnderWay()),
 		})
 		list, err := stream.Recv()
 		if err != nil {

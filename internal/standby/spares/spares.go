@@ -1,4 +1,4 @@
-// Package spares builds an index on a standby while its twin builds the same one concurrently. The batch that replays the
+// Package spares builds an index on a standby while its twin builds the same one. The batch that replays the
 // statement then adopts that spare, and holds no sync point back.
 //
 // A spare is only a guess. Whatever goes wrong here, the batch builds the index itself. Nothing is remembered but in the
@@ -7,6 +7,7 @@ package spares
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -50,6 +51,8 @@ type Builder struct {
 type worker struct {
 	stop    context.CancelFunc
 	settled atomic.Bool
+	// endedBy is 0 while the twin lists the build, and then a time by which that has committed or never will.
+	endedBy atomic.Int64
 }
 
 // NewBuilder gives a Builder that does nothing until Run. applied tells how far apply has come, or gives 0 while it is not running.
@@ -63,11 +66,16 @@ func NewBuilder(server config.Server, log *slog.Logger, applied func() fleet.Tim
 func (b *Builder) Hear(list *wire.BuildList) { b.list.Store(list) }
 
 // Settled gives the builds whose spares are complete, or have been given up.
-func (b *Builder) Settled() (numbers []int64) {
+func (b *Builder) Settled() []int64 { return b.numbers(true) }
+
+// UnderWay gives the builds whose spares are being built.
+func (b *Builder) UnderWay() []int64 { return b.numbers(false) }
+
+func (b *Builder) numbers(settled bool) (numbers []int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for number, w := range b.workers {
-		if w.settled.Load() {
+		if w.settled.Load() == settled {
 			numbers = append(numbers, number)
 		}
 	}
@@ -95,13 +103,17 @@ func numbersOf(list *wire.BuildList) []int64 {
 	return numbers
 }
 
-// assign stops the workers whose builds have ended, and starts one for each build whose start apply has passed.
+// assign starts a worker for each build whose start apply has passed, and stops it once apply has passed the end. Until then the
+// batch with the statement may be waiting for the spare.
 func (b *Builder) assign(ctx context.Context, running *sync.WaitGroup) {
 	list, applied := b.list.Load(), b.applied()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for number, w := range b.workers {
-		if applied == 0 || !slices.Contains(numbersOf(list), number) {
+		if !slices.Contains(numbersOf(list), number) {
+			w.endedBy.CompareAndSwap(0, list.Clock)
+		}
+		if endedBy := fleet.Timestamp(w.endedBy.Load()); applied == 0 || endedBy != 0 && applied >= endedBy {
 			w.stop()
 			delete(b.workers, number)
 		}
@@ -122,7 +134,7 @@ func (b *Builder) work(ctx context.Context, build *wire.Build, w *worker) {
 	defer w.settled.Store(true)
 	for failures := 1; ; failures++ {
 		err := b.keepComplete(ctx, build, w)
-		if supervise.Pause(ctx, restAfter) != nil {
+		if w.rest(ctx) != nil {
 			return
 		}
 		if failures == maxFailures {
@@ -132,6 +144,14 @@ func (b *Builder) work(ctx context.Context, build *wire.Build, w *worker) {
 			return
 		}
 	}
+}
+
+// rest fails once the build has ended. The spare may then have been adopted, and another step would begin a new one.
+func (w *worker) rest(ctx context.Context) error {
+	if err := supervise.Pause(ctx, restAfter); err != nil || w.endedBy.Load() == 0 {
+		return err
+	}
+	return errors.New("the build has ended")
 }
 
 // keepComplete returns only with an error.
@@ -146,7 +166,7 @@ func (b *Builder) keepComplete(ctx context.Context, build *wire.Build, w *worker
 		err := conn.QueryRow(ctx, `SELECT tidemark.advance_spare($1, $2, $3)`, build.Number, build.Table, build.Definition).Scan(&complete)
 		w.settled.Store(complete)
 		if complete || database.ServerError(err).Code == lockNotAvailable {
-			err = supervise.Pause(ctx, restAfter)
+			err = w.rest(ctx)
 		}
 		if err != nil {
 			return err
