@@ -18,6 +18,8 @@ type chore struct {
 	sql  []string
 	// bulk work changes every row that it touches, so no replicator can make it free. It is scored apart.
 	bulk bool
+	// copies is how many rows copyLongRows loads after the SQL.
+	copies int
 }
 
 // months is how many full partitions the large table starts with. Payments go to one more.

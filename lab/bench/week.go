@@ -39,6 +39,8 @@ type WeekOptions struct {
 	Bulk bool // do the bulk work too, after the measured window
 	// Stock first does the chores under the same load on PostgreSQL alone, to print its figures beside these.
 	Stock bool
+	// Long names some of LongChoreNames, which are then done in place of the week's chores.
+	Long []string
 }
 
 // ChoreCost is what one chore cost the primary.
@@ -88,6 +90,9 @@ func (r WeekReport) String() string {
 
 // Week measures the age of the standby while a DBA works on a large table, with every background job of Tidemark running.
 func Week(ctx context.Context, o Options, w WeekOptions) (report WeekReport, err error) {
+	if _, err := w.chosenChores(); err != nil {
+		return report, err
+	}
 	o.compressWeek(w)
 	var stock WeekReport
 	if w.Stock {
@@ -121,6 +126,10 @@ func (o *Options) compressWeek(w WeekOptions) {
 		}
 		c.Verify.Every = period
 		c.Archive.BaseEvery = period
+	}
+	if w.Long != nil {
+		o.Documents = 0
+		w.Rows = months // it only takes the payments
 	}
 	o.Populate = func(ctx context.Context, lab *rig.Lab) error {
 		return onEach(ctx, withLargeTable(lab.Leaders(topology.East)), func(ctx context.Context, _ int, server rig.Server) error {
@@ -157,10 +166,15 @@ func playWeek(ctx context.Context, o Options, w WeekOptions) (report WeekReport,
 
 	firstBulk := slices.IndexFunc(chores(), func(c chore) bool { return c.bulk })
 	ordinary, bulk := chores()[:firstBulk], chores()[firstBulk:]
+	length := o.For
+	if w.Long != nil {
+		ordinary, _ = w.chosenChores()
+		bulk, length = nil, 0
+	}
 	// A run that fails still prints the chores that it did, since they may be the reason.
 	var failure error
 	window, err := r.measureWhile(ctx, func() error {
-		report.Chores, failure = r.doChores(ctx, ordinary, w.Rows, o.For)
+		report.Chores, failure = r.doChores(ctx, ordinary, w.Rows, length)
 		return nil
 	})
 	if err != nil {
@@ -235,7 +249,7 @@ func (r *run) doChore(ctx context.Context, c chore, rows int) (report ChoreRepor
 	servers := withLargeTable(r.Lab.Leaders(r.Primary()))
 	costs := make([]ChoreCost, len(servers))
 	err = onEach(ctx, servers, func(ctx context.Context, i int, server rig.Server) (err error) {
-		costs[i], err = timeChore(ctx, server, withRows(c.sql, rows))
+		costs[i], err = timeChore(ctx, server, withRows(c.sql, rows), c.copies)
 		return err
 	})
 	for _, cost := range costs {
@@ -247,7 +261,7 @@ func (r *run) doChore(ctx context.Context, c chore, rows int) (report ChoreRepor
 	return report, trial.Until(ctx, choreCatchUp, r.replicator.catchUp)
 }
 
-func timeChore(ctx context.Context, server rig.Server, sql []string) (ChoreCost, error) {
+func timeChore(ctx context.Context, server rig.Server, sql []string, copies int) (ChoreCost, error) {
 	const position = `SELECT (pg_current_wal_insert_lsn() - '0/0')::bigint`
 	before, err := trial.Ask[int64](ctx, server.AdminConninfo, position)
 	if err != nil {
@@ -262,6 +276,9 @@ func timeChore(ctx context.Context, server rig.Server, sql []string) (ChoreCost,
 	})
 	began := time.Now()
 	failure := trial.Exec(ctx, server.Conninfo, sql...)
+	if failure == nil && copies > 0 {
+		failure = copyLongRows(ctx, server.Conninfo, copies)
+	}
 	took := time.Since(began)
 	stop()
 	after, err := trial.Ask[int64](ctx, server.AdminConninfo, position)

@@ -116,6 +116,7 @@ func benchCommand() *cobra.Command {
 	regionFlags(cmd, &o.LocalRTT, &o.Flush)
 	flags.IntVar(&week.Rows, "rows", 5_000_000, "with --workload week or bad-hour: rows in the large table")
 	flags.BoolVar(&week.Bulk, "bulk", true, "with --workload week: do the bulk work too, after the window")
+	flags.StringSliceVar(&week.Long, "long", nil, "with --workload week: in place of its chores, these of "+strings.Join(bench.LongChoreNames(), ", "))
 	flags.BoolVar(&o.SlowClients, "slow-clients", false, "one commit across nodes in 1,000 pauses for 2 s, as in the workload week")
 	flags.BoolVar(&week.Stock, "stock", true, "with --workload week or bad-hour: first measure PostgreSQL alone, for comparison")
 	flags.DurationVar(&o.For, "for", time.Minute, "length of the measured window (10m for the workload week)")
