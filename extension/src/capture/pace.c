@@ -135,7 +135,7 @@ may_sleep(void)
 
 /* Sleeps while the condition holds, for no longer than the limit, and gives the time that it took. */
 int64
-tm_pace_while(bool (*condition) (void), int64 limit)
+tm_pace_while(bool (*condition) (void), int64 limit, const char *follower)
 {
 	int64		began = tm_monotonic();
 	int64		slept = 0;
@@ -147,6 +147,8 @@ tm_pace_while(bool (*condition) (void), int64 limit)
 		CHECK_FOR_INTERRUPTS();
 		slept = tm_monotonic() - began;
 	}
+	if (slept > 0)
+		ereport(DEBUG1, (errmsg("slept %.0f ms for %s", slept / 1000.0, follower)));
 	return slept;
 }
 
@@ -208,8 +210,8 @@ take_steps(void)
 		transaction.credit += TM_SLEEP_PER_WORK * Min(tm_monotonic() - transaction.looked_at, LONGEST_WORK_US);
 	for (int i = 0; i < Min(count, DECODER_STEPS); i++)
 		step_ends[transaction.steps++ % DECODER_STEPS] = XactLastRecEnd;
-	(void) tm_pace_while(replica_lags, PG_INT64_MAX);
-	transaction.credit -= tm_pace_while(decoder_lags, transaction.credit);
+	(void) tm_pace_while(replica_lags, PG_INT64_MAX, "the replica");
+	transaction.credit -= tm_pace_while(decoder_lags, transaction.credit, "the decoder");
 	transaction.looked_at = tm_monotonic();
 }
 
@@ -231,8 +233,9 @@ end_statement(void)
 	if (likely(transaction.steps == transaction.steps_at_end) || !is_paced())
 		return;
 	transaction.steps_at_end = transaction.steps;
-	for_own = tm_pace_while(twin_lags, transaction.credit);
-	for_backlog = tm_pace_while(tm_twin_is_behind, Min(transaction.credit - for_own, LONGEST_BACKLOG_US - transaction.slept_for_backlog));
+	for_own = tm_pace_while(twin_lags, transaction.credit, "early apply");
+	for_backlog = tm_pace_while(tm_twin_is_behind, Min(transaction.credit - for_own, LONGEST_BACKLOG_US - transaction.slept_for_backlog),
+								"the twin's backlog");
 	transaction.slept_for_backlog += for_backlog;
 	transaction.credit -= for_own + for_backlog;
 	transaction.looked_at += for_own + for_backlog;
@@ -245,7 +248,7 @@ tm_pace_schema_change(void)
 	if (transaction.changing_since != 0)
 		return;
 	if (!TransactionIdIsValid(GetTopTransactionIdIfAny()))
-		schema_credit -= tm_pace_while(tm_twin_is_behind, schema_credit);
+		schema_credit -= tm_pace_while(tm_twin_is_behind, schema_credit, "the twin's backlog");
 	transaction.changing_since = tm_monotonic();
 }
 
