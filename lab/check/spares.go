@@ -24,7 +24,7 @@ const sparesGoWithin = time.Minute
 
 func spareScenarios() []Scenario {
 	return []Scenario{{
-		Name: "spares", Summary: "concurrent index builds on the load's tables, without pause, amid every kind of fault",
+		Name: "spares", Summary: "concurrent index builds on the load's tables, and plain ones beside them, without pause, amid every kind of fault",
 		Full: Extent{For: 4 * time.Minute}, Short: Extent{Faults: 1},
 		Setup: func(s *Setup) { s.Layout.Shards, s.Load.Rate = 4, 300 },
 		Play:  playSpares,
@@ -91,8 +91,30 @@ func (r *Run) buildStep(random *rand.Rand) func(context.Context, *pgx.Conn) erro
 			}
 		}
 		r.count("concurrent_builds", 1)
+		if err := buildPlainly(ctx, conn, random); err != nil {
+			return err
+		}
+		r.count("plain_builds", 1)
 		return nil
 	}
+}
+
+// buildPlainly has a table of its own, since it locks out writers. Its transaction ends before, during or after the spare's build.
+func buildPlainly(ctx context.Context, conn *pgx.Conn, random *rand.Rand) error {
+	const write = "UPDATE {s}.items SET n = n + 1 WHERE random() < 0.1; "
+	either := func(a, b string) string { return []string{a, b}[random.IntN(2)] }
+	for _, sql := range []string{
+		`CREATE SCHEMA IF NOT EXISTS {s}; CREATE TABLE IF NOT EXISTS {s}.items AS SELECT i AS id, i AS n FROM generate_series(1, 2000) i;
+			CREATE UNIQUE INDEX IF NOT EXISTS items_id ON {s}.items (id); DROP INDEX IF EXISTS {s}.plain`,
+		fmt.Sprintf("BEGIN; %sCREATE INDEX plain ON {s}.items (n); SELECT pg_sleep(%f); %s%s",
+			either(write, ""), 0.4*random.Float64(), either(write, ""), either("COMMIT", either("COMMIT", "ROLLBACK"))),
+		write,
+	} {
+		if _, err := conn.Exec(ctx, strings.ReplaceAll(sql, "{s}", migrationPrefix+"plain")); err != nil {
+			return migrate.Judge(sql, err)
+		}
+	}
+	return nil
 }
 
 // awaitNoSpares also counts the indexes that have a spare's file, which are the ones that the standby keeps from older snapshots.

@@ -36,6 +36,9 @@ var largeStatements = []string{
 		INSERT INTO {s}.coded SELECT {low} + {high} - id, code, pad FROM gone ORDER BY 1`,
 	`INSERT INTO {s}.events SELECT {low}, 'same' FROM generate_series(1, 1000)`,
 	`DELETE FROM {s}.events WHERE owner = {low}`,
+	// Enough to be paced.
+	`INSERT INTO {s}.items SELECT 100 * {high} + i, 'calm', 0, repeat('p', 1500) FROM generate_series(1, 4000) i;
+		DELETE FROM {s}.items WHERE id BETWEEN 100 * {high} AND 100 * {high} + 4000`,
 	`DO $$ BEGIN FOR i IN {low} .. {low} + 600 LOOP
 		BEGIN UPDATE {s}.items SET n = n + 1 WHERE id = i; PERFORM 1 / (i % 3); EXCEPTION WHEN division_by_zero THEN END; END LOOP; END $$`,
 }

@@ -3,6 +3,7 @@ package migrate_test
 import (
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
@@ -15,7 +16,7 @@ var gameTables = []string{"accounts", "payments", "events"}
 
 // rounds are played once each, in a random order, with a sync point after each.
 var rounds = []func(*game){
-	(*game).load, (*game).buildConcurrently,
+	(*game).load, (*game).buildConcurrently, (*game).buildPlainly, (*game).outrunTwin, (*game).changeWithoutPause,
 	func(g *game) { g.migration(g.table(), pick(g, alterations)) },
 	func(g *game) {
 		for _, table := range gameTables {
@@ -95,6 +96,56 @@ func (g *game) load() {
 
 func (g *game) buildConcurrently() {
 	g.run("CREATE INDEX CONCURRENTLY %s ON %s (%s)", g.name("built"), g.table(), pick(g, []string{"n", "code, n", "kind(code), id"}))
+}
+
+// buildPlainly leaves its transaction open until the standby has begun the spare, and does anything at all in the rest of it.
+func (g *game) buildPlainly() {
+	table := g.table()
+	g.catchUp()
+	g.run("BEGIN")
+	if g.random.IntN(2) == 0 {
+		g.touch(table)
+	}
+	g.run("CREATE INDEX %s ON %s (%s)", g.name("plain"), table, pick(g, []string{"n", "code, n", "kind(code), id"}))
+	build := g.ask(g.truth, `SELECT number::text FROM tidemark.ask_for_builds('{}')`)[0]
+	pgtest.Eventually(g.t, "the spare is begun", func() bool {
+		return len(g.ask(g.reader, `SELECT index::text FROM tidemark.spares() WHERE index::text ~ '`+build+`'`)) > 0
+	})
+	if g.random.IntN(2) == 0 {
+		g.steps(table, 1)
+	}
+	g.run("COMMIT")
+}
+
+// slowTable makes a table whose rows take the standby half a millisecond each.
+func (g *game) slowTable() string {
+	table := g.name("slow")
+	g.run(`CREATE FUNCTION %[1]s(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+			IF id %% 50 = 0 AND current_setting('application_name') ~ '^tidemark' THEN PERFORM pg_sleep(0.025); END IF; RETURN id;
+		END $$; CREATE TABLE %[1]s (id int PRIMARY KEY, pad text); CREATE INDEX ON %[1]s (%[1]s(id))`, table)
+	g.catchUp()
+	return table
+}
+
+// outrunTwin writes rows faster than the standby can, in a transaction that touches one of the game's tables too.
+func (g *game) outrunTwin() {
+	table := g.slowTable()
+	g.run("BEGIN; SET LOCAL client_min_messages = debug1")
+	g.touch(g.table())
+	for i := 0; i < 24 && (i < 3 || !strings.Contains(g.sleeps, "early apply")); i++ {
+		g.run("INSERT INTO %s SELECT 2000 * %d + i, repeat('p', 1500) FROM generate_series(1, 2000) i; SELECT pg_sleep(0.05)", table, i)
+	}
+	g.run("COMMIT; DROP TABLE %s", table)
+}
+
+// changeWithoutPause commits schema changes faster than the standby can apply the rows that come with them.
+func (g *game) changeWithoutPause() {
+	table := g.slowTable()
+	g.run("SET client_min_messages = debug1")
+	for i := range 30 {
+		g.run("ALTER TABLE %s ALTER pad SET DEFAULT '%d'; INSERT INTO %[1]s SELECT 200 * %[2]d + 50 * i FROM generate_series(1, 4) i; SELECT pg_sleep(0.03)", table, i)
+	}
+	g.run("RESET client_min_messages; DROP TABLE %s", table)
 }
 
 // migration tries a change of a table and takes it back, writes every row, and changes the table after all. The last two come in one

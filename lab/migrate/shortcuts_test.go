@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/lab/labtest"
 	"github.com/tidemark-db/tidemark/lab/migrate"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
@@ -34,6 +36,9 @@ var shortcuts = []shortcut{
 	{"pieces of an open transaction", true, `EXISTS (SELECT FROM pg_stat_replication_slots WHERE stream_txns > 0)`, (*game).load},
 	{"early apply", false, `EXISTS (SELECT FROM unnest(current_setting('test.lanes')::xid8[]) x WHERE pg_xact_status(x) = 'committed')`, (*game).load},
 	{"a spare index", false, `EXISTS (SELECT FROM pg_class WHERE relname ~ '^built' AND relfilenode < oid)`, (*game).buildConcurrently},
+	{"the spare of a plain build", false, `EXISTS (SELECT FROM pg_class WHERE relname ~ '^plain' AND relfilenode < oid)`, (*game).buildPlainly},
+	{"a paced transaction", false, `current_setting('test.sleeps') ~ 'early apply'`, (*game).outrunTwin},
+	{"a paced schema change", false, `current_setting('test.sleeps') ~ 'backlog'`, (*game).changeWithoutPause},
 	{"a birth value", false, `EXISTS (SELECT FROM tidemark.tables WHERE births IS NOT NULL)`, nil},
 	{"files set aside", false, `EXISTS (TABLE tidemark.set_aside_tables)`, nil},
 	{"an unlogged drop", false, `EXISTS (TABLE tidemark.dropped_columns)`, nil},
@@ -51,6 +56,7 @@ type game struct {
 	reader *pgx.Conn // a superuser's on the standby, which prefers them
 	names  int       // how many have been made up
 	lanes  []string  // the ids of transactions that were applying early
+	sleeps string    // for whom the application's statements have slept
 	taken  map[string]bool
 	points []point
 }
@@ -99,8 +105,18 @@ func startGame(t *testing.T, seed uint64) *game {
 	primary := f.Leaders(f.primary)[0]
 	g := &game{
 		fleet: f, random: rand.New(rand.NewPCG(seed, 0)), taken: map[string]bool{},
-		app: f.connect(primary.Conninfo), truth: f.connect(primary.AdminConninfo), reader: f.connect(f.Leaders(f.standby)[0].AdminConninfo),
+		truth: f.connect(primary.AdminConninfo), reader: f.connect(f.Leaders(f.standby)[0].AdminConninfo),
 	}
+	config, err := pgx.ParseConfig(primary.Conninfo)
+	pgtest.Must(t, err)
+	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) {
+		if _, follower, found := strings.Cut(notice.Message, " ms for "); found && !strings.Contains(g.sleeps, follower) {
+			g.sleeps += follower + ";"
+		}
+	}
+	g.app, err = pgx.ConnectConfig(t.Context(), config)
+	pgtest.Must(t, err)
+	t.Cleanup(func() { database.Close(g.app) })
 	g.exec(g.truth, `ALTER ROLE app CREATEROLE; SET enable_indexscan = off; SET enable_bitmapscan = off`)
 	g.exec(g.reader, `SET enable_seqscan = off; SET jit = off`)
 	g.setUp()
@@ -204,7 +220,7 @@ func (g *game) checkRestore(p point) {
 
 func (g *game) noteShortcuts() {
 	g.t.Helper()
-	g.exec(g.reader, `SET test.lanes = '{`+strings.Join(g.lanes, ",")+`}'`)
+	g.exec(g.reader, `SET test.lanes = '{`+strings.Join(g.lanes, ",")+`}'; SET test.sleeps = $$`+g.sleeps+`$$`)
 	for _, s := range shortcuts {
 		conn := g.reader
 		if s.onPrimary {
