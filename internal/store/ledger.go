@@ -3,7 +3,9 @@ package store
 import (
 	"context"
 	"fmt"
+	"slices"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -25,13 +27,6 @@ func (s *Store) Head(ctx context.Context) (head fleet.Marker, err error) {
 // WatchHead yields the newest marker as it changes. A slow reader skips some; Markers fills the gaps.
 func (s *Store) WatchHead(ctx context.Context) <-chan fleet.Marker {
 	return watch(ctx, s, s.headKey(), func(*fleet.Marker, int64) {})
-}
-
-// WatchMarkers yields the newest marker and then each one after it. A reader who falls far behind, or a lost connection,
-// skips some. Filling such a gap takes longer than a marker does, so a follower that used WatchHead would never catch up.
-func (s *Store) WatchMarkers(ctx context.Context) <-chan fleet.Marker {
-	const backlog = 1024
-	return watchQueued(ctx, s, s.headKey(), backlog, func(*fleet.Marker, int64) {})
 }
 
 // Authority is what a coordinator acts on. It lapses when the role record changes, other than by an announcement, or another coordinator is elected.
@@ -70,18 +65,33 @@ func (s *Store) headIs(number uint64) []clientv3.Cmp {
 	}
 }
 
-// Append publishes a marker. This is the commit point of a sync point. It is safe to repeat.
-func (s *Store) Append(ctx context.Context, a Authority, m fleet.Marker) error {
+// Append publishes a run of markers, each of which follows the one before. This is the commit point of a sync point. It is safe to repeat.
+//
+// Earlier requests may have published any number of the first markers, or may still do so. So the transaction has one branch for each
+// head that it can meet, and that branch writes exactly the markers which the ledger lacks.
+func (s *Store) Append(ctx context.Context, a Authority, run ...fleet.Marker) error {
 	if !a.Role.Publishes() {
 		return lapsed(a) // nodes are already undoing what lies beyond the head
 	}
-	reply, err := s.txnUnder(ctx, a, s.headIs(m.Predecessor()),
-		[]clientv3.Op{put(s.headKey(), Tip{Marker: m, Under: a.Role.Revision}), put(s.markerKey(m.Number), m)}, clientv3.OpGet(s.markerKey(m.Number)))
-	if err != nil || reply.Succeeded {
+	last := run[len(run)-1]
+	writes := []clientv3.Op{put(s.headKey(), Tip{Marker: last, Under: a.Role.Revision})}
+	readLast := clientv3.OpGet(s.markerKey(last.Number))
+	branches := readLast
+	for _, m := range slices.Backward(run) {
+		writes = append(writes, put(s.markerKey(m.Number), m))
+		branches = clientv3.OpTxn(s.headIs(m.Predecessor()), writes, []clientv3.Op{branches})
+	}
+	reply, err := s.txnUnder(ctx, a, nil, []clientv3.Op{branches}, readLast)
+	if err != nil {
 		return err
 	}
+	for reply.Responses[0].GetResponseTxn() != nil {
+		if reply = (*clientv3.TxnResponse)(reply.Responses[0].GetResponseTxn()); reply.Succeeded {
+			return nil
+		}
+	}
 	var stored fleet.Marker
-	if _, err := decodeReply(reply, 0, &stored); err != nil || stored.Hash() == m.Hash() {
+	if _, err := decodeReply(reply, 0, &stored); err != nil || stored.Hash() == last.Hash() {
 		return err
 	}
 	return lapsed(a)
@@ -108,7 +118,10 @@ func (s *Store) Markers(ctx context.Context, from uint64, limit int) ([]fleet.Ma
 	if err != nil {
 		return nil, err
 	}
-	found := reply.Responses[0].GetResponseRange().GetKvs()
+	return decodeMarkers(reply.Responses[0].GetResponseRange().GetKvs())
+}
+
+func decodeMarkers(found []*mvccpb.KeyValue) ([]fleet.Marker, error) {
 	markers := make([]fleet.Marker, len(found))
 	for i, kv := range found {
 		if err := decode(kv.Key, kv.Value, &markers[i]); err != nil {

@@ -3,36 +3,38 @@ package coordinator
 import (
 	"context"
 	"log/slog"
-	"time"
+	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
-// sendGap keeps two appends from racing each other through the client and the server.
-const sendGap = 2 * time.Millisecond
-
 // publisher sends markers to the ledger without waiting for the ones before.
 //
-// etcd takes them in order as a rule. One that overtakes fails its comparison with the head, and so do all that follow
-// it. They are then all sent again, together. If each were sent again only in its turn, every new marker would fail
-// behind them too, and one accident would leave the ledger at one marker a round trip for good.
+// Requests may overtake each other, or be lost. So each one also carries the earlier markers that are not known to be in the ledger,
+// and whichever arrives first publishes them. model/ledger.pml checks that.
 type publisher struct {
-	// append must be safe to repeat, and must refuse a marker that does not follow the head.
-	append    func(context.Context, fleet.Marker) error
+	// append is store.Store.Append.
+	append    func(context.Context, ...fleet.Marker) error
 	vet       func(context.Context, fleet.Marker) error // may be nil; an error ends the run before the marker is sent
 	proposed  func(fleet.Marker) error                  // may be nil
 	published func(fleet.Marker)
 	log       *slog.Logger
 
-	flights  []flight // oldest first; the barrier bounds how many
-	lastSent time.Time
+	flights []flight // oldest first; the barrier bounds how many
+	answers chan answer
 }
 
+// flight is a marker that is not known to be in the ledger. Until it has been refused, a request that ends with it is under way.
 type flight struct {
-	marker fleet.Marker
-	inTurn bool // all before it were in the ledger when it was sent, so a refusal is final
-	result chan error
+	marker  fleet.Marker
+	refusal error
+}
+
+// answer is the outcome of the request that ended with the marker of this number.
+type answer struct {
+	number uint64
+	err    error
 }
 
 // run calls published for each marker, in order. It keeps trying until it knows the outcome, because no node can be
@@ -41,14 +43,14 @@ type flight struct {
 // An earlier run, here or in another coordinator, may have proposed a rival to the first marker, so that one is not sent unless it
 // has been recorded. The others follow markers of this run and can have no earlier rival, so they go out even if the disk hangs.
 func (p *publisher) run(ctx context.Context, proposals <-chan fleet.Marker) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	p.answers = make(chan answer)
 	first := true
-	for ctx.Err() == nil {
-		var oldest flight
-		if len(p.flights) > 0 {
-			oldest = p.flights[0]
-		}
+	for len(p.flights) == 0 || p.flights[0].refusal == nil {
 		select {
 		case <-ctx.Done():
+			return context.Cause(ctx)
 		case m := <-proposals:
 			if p.vet != nil {
 				if err := p.vet(ctx, m); err != nil {
@@ -61,33 +63,44 @@ func (p *publisher) run(ctx context.Context, proposals <-chan fleet.Marker) erro
 				}
 			}
 			first = false
-			p.send(ctx, m)
-		case err := <-oldest.result:
-			if err == nil {
-				p.flights = p.flights[1:]
-				p.published(oldest.marker)
-				continue
-			}
-			if problem.Has(err, problem.Unreachable) {
-				p.log.Warn("could not publish yet", "point", oldest.marker.Number, "error", err)
-			} else if oldest.inTurn {
-				return err
-			}
-			again := p.flights
-			p.flights = nil
-			for _, f := range again {
-				p.send(ctx, f.marker)
-			}
+			p.flights = append(p.flights, flight{marker: m})
+			p.send(ctx, p.flights)
+		case a := <-p.answers:
+			p.hear(ctx, a)
 		}
 	}
-	return context.Cause(ctx)
+	return p.flights[0].refusal
 }
 
-func (p *publisher) send(ctx context.Context, m fleet.Marker) {
-	f := flight{marker: m, inTurn: len(p.flights) == 0, result: make(chan error, 1)}
-	if !f.inTurn {
-		time.Sleep(sendGap - time.Since(p.lastSent))
+func (p *publisher) hear(ctx context.Context, a answer) {
+	i := slices.IndexFunc(p.flights, func(f flight) bool { return f.marker.Number == a.number })
+	switch {
+	case i < 0: // a later request has published it
+	case a.err == nil:
+		for _, f := range p.flights[:i+1] {
+			p.published(f.marker)
+		}
+		p.flights = p.flights[i+1:]
+	case problem.Has(a.err, problem.Unreachable):
+		if i == 0 {
+			p.log.Warn("could not publish yet", "point", a.number, "error", a.err)
+		}
+		p.send(ctx, p.flights[:i+1])
+	default:
+		p.flights[i].refusal = a.err // those before it may still turn out to be published
 	}
-	p.flights, p.lastSent = append(p.flights, f), time.Now()
-	go func() { f.result <- p.append(ctx, m) }()
+}
+
+func (p *publisher) send(ctx context.Context, flights []flight) {
+	run := make([]fleet.Marker, len(flights))
+	for i, f := range flights {
+		run[i] = f.marker
+	}
+	go func() {
+		a := answer{run[len(run)-1].Number, p.append(ctx, run...)}
+		select {
+		case p.answers <- a:
+		case <-ctx.Done():
+		}
+	}()
 }

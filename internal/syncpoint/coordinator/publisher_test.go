@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -23,7 +24,8 @@ func publishAll(t *testing.T, markers uint64, mishap func(number uint64, attempt
 	defer time.Sleep(time.Minute) // for requests that were given up
 	defer cancel()
 	p := publisher{log: slog.New(slog.DiscardHandler)}
-	p.append = func(_ context.Context, m fleet.Marker) error {
+	p.append = func(_ context.Context, run ...fleet.Marker) error {
+		m := run[len(run)-1]
 		mu.Lock()
 		attempts[m.Number]++
 		attempt := attempts[m.Number]
@@ -35,7 +37,7 @@ func publishAll(t *testing.T, markers uint64, mishap func(number uint64, attempt
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		if m.Number > head+1 {
+		if run[0].Number > head+1 {
 			return problem.New(problem.Superseded, "out of turn")
 		}
 		head = max(head, m.Number)
@@ -82,6 +84,22 @@ func TestPublisherRegainsItsPace(t *testing.T) {
 	}
 }
 
+func TestALateRequestDelaysNoLaterMarker(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		took, err := publishAll(t, 30, func(number uint64, _ int) error {
+			if number == 5 {
+				time.Sleep(time.Second)
+			}
+			return nil
+		})
+		// Marker 6 is proposed one interval later, and brings it along.
+		if len(took) != 30 || took[4] != took[0]+20*time.Millisecond || slices.Max(took[5:]) != took[0] {
+			t.Errorf("markers took %v, then: %v", took, err)
+		}
+	})
+}
+
 func TestPublisherStopsWhenItsAuthorityLapses(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -105,7 +123,7 @@ func TestOnlyTheFirstMarkerOfARunWaitsForTheDisk(t *testing.T) {
 			defer cancel()
 			published := 0
 			p := publisher{
-				append:    func(context.Context, fleet.Marker) error { return nil },
+				append:    func(context.Context, ...fleet.Marker) error { return nil },
 				published: func(fleet.Marker) { published++ },
 				proposed: func(m fleet.Marker) error {
 					if m.Number >= hangsFrom {
