@@ -61,6 +61,8 @@ type recentPoints struct {
 	file    *os.File // nil if there is none
 	serial  uint64   // of the last slot that was written
 	log     *slog.Logger
+	// written has the markers that this process has put into the slots.
+	written [keptPoints]*wire.Marker
 }
 
 // StorePoints has the service keep its recent markers in a folder, and takes up those that an earlier process left there. It must be
@@ -141,34 +143,37 @@ func (s *Service) KeepRecentPoints(ctx context.Context, from *store.Store) error
 }
 
 // NoteProposal must be told of a marker before etcd is, so that nobody can learn of a sync point that this process does not know.
-// It returns once the marker is durable, or the disk has been given up.
+// It returns once the marker is durable, or the disk has been given up. It also erases earlier proposals that were never sent.
 //
 // It fails if the disk has taken neither the marker nor the removal of the files. The next process may then find a list that looks
 // complete and is not. A rebuild would go by that list, and take a rival of the marker for the sync point that was published.
-func (s *Service) NoteProposal(m fleet.Marker) error {
+func (s *Service) NoteProposal(m fleet.Marker, retracted ...fleet.Marker) error {
 	r := &s.proposed
-	if r.add(m, true) || r.onDisk == nil || !r.onDisk.Load() {
+	if r.add(m, true, retracted...) || r.onDisk == nil || !r.onDisk.Load() {
 		return nil
 	}
 	return problem.New(problem.Unreachable, "could not store the proposal of sync point %d in %s, nor remove the files there", m.Number, r.dir).
 		WithHint("Another coordinator takes over if there is one. Otherwise mend that disk, or start this coordinator with another state_dir.")
 }
 
-// add reports whether the marker has reached the file.
-func (r *recentPoints) add(m fleet.Marker, durably bool) bool {
+// add reports whether the marker has reached the file, and the retracted ones have left it.
+func (r *recentPoints) add(m fleet.Marker, durably bool, retracted ...fleet.Marker) bool {
 	message := wire.NewMarker(m)
 	r.mu.Lock()
+	for _, gone := range retracted {
+		r.points = slices.DeleteFunc(slices.Clone(r.points), sameAs(gone))
+	}
 	r.points = append(r.points[max(0, len(r.points)-keptPoints+1):], message)
 	r.mu.Unlock()
 
 	if r.patient {
-		return r.store(message, durably)
+		return r.store(message, durably, retracted)
 	}
 	if r.hung.Load() {
 		return false
 	}
 	result := make(chan bool, 1)
-	go func() { result <- r.store(message, durably) }()
+	go func() { result <- r.store(message, durably, retracted) }()
 	select {
 	case stored := <-result:
 		return stored
@@ -180,13 +185,18 @@ func (r *recentPoints) add(m fleet.Marker, durably bool) bool {
 	}
 }
 
-func (r *recentPoints) store(m *wire.Marker, durably bool) bool {
+func sameAs(m fleet.Marker) func(*wire.Marker) bool {
+	hash := m.Hash()
+	return func(other *wire.Marker) bool { return other != nil && other.Value().Hash() == hash }
+}
+
+func (r *recentPoints) store(m *wire.Marker, durably bool, retracted []fleet.Marker) bool {
 	r.writing.Lock()
 	defer r.writing.Unlock()
 	if r.file == nil {
 		return false
 	}
-	err := r.write(m, durably)
+	err := errors.Join(r.erase(retracted), r.write(m, durably))
 	if err != nil {
 		r.giveUpFile(err)
 	}
@@ -202,7 +212,7 @@ func (r *recentPoints) abandon() {
 	}
 }
 
-// list may share its array with later calls, since points are only ever appended.
+// list may share its array with later calls, since points are never changed in place.
 func (r *recentPoints) list() []*wire.Marker {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -258,12 +268,26 @@ func parseSlots(text []byte) (points []*wire.Marker, last uint64) {
 	return points, last
 }
 
+// erase empties the slots of some markers. That is durable with the next write.
+func (r *recentPoints) erase(markers []fleet.Marker) error {
+	for _, m := range markers {
+		if i := slices.IndexFunc(r.written[:], sameAs(m)); i >= 0 {
+			r.written[i] = nil
+			if _, err := r.file.WriteAt(make([]byte, slotBytes), int64(i)*slotBytes); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 func (r *recentPoints) write(m *wire.Marker, durably bool) error {
 	text, err := proto.Marshal(m)
 	if err != nil {
 		return err
 	}
 	r.serial++
+	r.written[r.serial%keptPoints] = m
 	slot := make([]byte, slotBytes)
 	binary.BigEndian.PutUint64(slot[4:], r.serial)
 	binary.BigEndian.PutUint16(slot[12:], uint16(copy(slot[slotHeader:], text)))

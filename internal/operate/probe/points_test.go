@@ -46,6 +46,26 @@ func TestProposalsOutliveTheirProcess(t *testing.T) {
 	}
 }
 
+func TestAProposalThatWasTakenBackIsNoRival(t *testing.T) {
+	dir := t.TempDir()
+	s, successor := New(nil, nil), New(nil, nil)
+	s.StorePoints(dir, slog.New(slog.DiscardHandler))
+	after := func(m fleet.Marker, u fleet.Timestamp) fleet.Marker { return m.Next(1, u, 1, fleet.Digest{1}, time.Now()) }
+	sent := after(fleet.Marker{}, 1)
+	retracted := after(sent, 2)
+	next, replacement := after(retracted, 3), after(sent, 4)
+	for _, m := range []fleet.Marker{sent, retracted, next} {
+		pgtest.Must(t, s.NoteProposal(m))
+	}
+	pgtest.Must(t, s.NoteProposal(replacement, retracted, next))
+	successor.StorePoints(dir, slog.New(slog.DiscardHandler))
+	for _, process := range []*Service{s, successor} {
+		if kept := process.proposed.list(); len(kept) != 2 || !sameAs(sent)(kept[0]) || !sameAs(replacement)(kept[1]) {
+			t.Errorf("the proposals are %v", kept)
+		}
+	}
+}
+
 func TestADiskThatHangsHoldsAProposalBackOnlySoLong(t *testing.T) {
 	s := New(nil, nil)
 	s.StorePoints(t.TempDir(), slog.New(slog.DiscardHandler))

@@ -29,8 +29,8 @@ type Coordinator struct {
 	// OnPublish is told of each marker once it is in the ledger, and of the one before. It must not block, or be changed after Run.
 	OnPublish func(previous, m fleet.Marker)
 	// OnPropose is told of each marker before it is first sent to the ledger, which waits for it. It must not be changed after Run.
-	// An error says that the marker could not be recorded. See publisher.run.
-	OnPropose func(fleet.Marker) error
+	// It is also given earlier ones that will never be sent. An error says that the marker could not be recorded. See recorded.go.
+	OnPropose func(m fleet.Marker, retracted ...fleet.Marker) error
 	// Now gives the time of publication, from which D follows. D never goes back, so this should not be one machine's own.
 	Now func() time.Time
 	// Keys checks the primary's word. It is nil in plain text.
@@ -55,7 +55,7 @@ type Coordinator struct {
 
 // New gives a coordinator that does nothing until Run.
 func New(self config.Coordinator, s *store.Store, log *slog.Logger) *Coordinator {
-	return &Coordinator{OnPublish: func(_, _ fleet.Marker) {}, OnPropose: func(fleet.Marker) error { return nil }, Now: time.Now, self: self, store: s, log: log}
+	return &Coordinator{OnPublish: func(_, _ fleet.Marker) {}, OnPropose: func(fleet.Marker, ...fleet.Marker) error { return nil }, Now: time.Now, self: self, store: s, log: log}
 }
 
 // currentConfig reads the file again, since a node or a server may have been added.
@@ -111,11 +111,8 @@ func (c *Coordinator) publish(ctx context.Context, authority store.Authority) er
 			published = m
 		}
 		r.onPropose = c.OnPropose
-		previous := head
-		r.vet = func(ctx context.Context, m fleet.Marker) error {
-			err := c.askUnheard(ctx, authority.Role, previous, m)
-			previous = m
-			return err
+		r.vet = func(ctx context.Context, previous, m fleet.Marker) error {
+			return c.askUnheard(ctx, authority.Role, previous, m)
 		}
 		r.now = c.Now
 		r.mostSecured = &c.mostSecured

@@ -16,8 +16,6 @@ import (
 type publisher struct {
 	// append is store.Store.Append.
 	append    func(context.Context, ...fleet.Marker) error
-	vet       func(context.Context, fleet.Marker) error // may be nil; an error ends the run before the marker is sent
-	proposed  func(fleet.Marker) error                  // may be nil
 	published func(fleet.Marker)
 	log       *slog.Logger
 
@@ -39,30 +37,15 @@ type answer struct {
 
 // run calls published for each marker, in order. It keeps trying until it knows the outcome, because no node can be
 // welcomed before then.
-//
-// An earlier run, here or in another coordinator, may have proposed a rival to the first marker, so that one is not sent unless it
-// has been recorded. The others follow markers of this run and can have no earlier rival, so they go out even if the disk hangs.
 func (p *publisher) run(ctx context.Context, proposals <-chan fleet.Marker) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	p.answers = make(chan answer)
-	first := true
 	for len(p.flights) == 0 || p.flights[0].refusal == nil {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case m := <-proposals:
-			if p.vet != nil {
-				if err := p.vet(ctx, m); err != nil {
-					return err
-				}
-			}
-			if p.proposed != nil {
-				if err := p.proposed(m); err != nil && first {
-					return err
-				}
-			}
-			first = false
 			p.flights = append(p.flights, flight{marker: m})
 			p.send(ctx, p.flights)
 		case a := <-p.answers:

@@ -114,31 +114,3 @@ func TestPublisherStopsWhenItsAuthorityLapses(t *testing.T) {
 		}
 	})
 }
-
-func TestOnlyTheFirstMarkerOfARunWaitsForTheDisk(t *testing.T) {
-	t.Parallel()
-	for hangsFrom, want := range map[uint64]int{1: 0, 2: 3} {
-		synctest.Test(t, func(t *testing.T) {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			published := 0
-			p := publisher{
-				append:    func(context.Context, ...fleet.Marker) error { return nil },
-				published: func(fleet.Marker) { published++ },
-				proposed: func(m fleet.Marker) error {
-					if m.Number >= hangsFrom {
-						return problem.New(problem.Unreachable, "the disk hangs")
-					}
-					return nil
-				},
-			}
-			proposals := make(chan fleet.Marker, 3)
-			for number := range uint64(3) {
-				proposals <- fleet.Marker{Number: number + 1}
-			}
-			if err := p.run(ctx, proposals); published != want {
-				t.Errorf("with a disk that hangs from marker %d on, %d were published, then: %v", hangsFrom, published, err)
-			}
-		})
-	}
-}
