@@ -99,7 +99,7 @@ func Run(ctx context.Context, o Options) (_ Report, err error) {
 		end(ledger.NewCursor(r.store, r.store, 1).Follow(ctx, each, func(error) {}))
 	})
 	r.say(fmt.Sprintf("starting %d stand-ins", 2*o.Pairs))
-	if err := r.gather(ctx, &background, slog.New(slog.NewTextHandler(log, nil))); err != nil {
+	if err := r.gather(ctx, end, &background, slog.New(slog.NewTextHandler(log, nil))); err != nil {
 		return Report{}, err
 	}
 	for _, act := range []func(context.Context) error{r.steady, r.replaceCoordinator, r.switchOver} {
@@ -132,7 +132,7 @@ func (r *run) enrol(ctx context.Context, cfg *config.Config) error {
 	})
 }
 
-func (r *run) gather(ctx context.Context, background *sync.WaitGroup, log *slog.Logger) error {
+func (r *run) gather(ctx context.Context, end context.CancelCauseFunc, background *sync.WaitGroup, log *slog.Logger) error {
 	for _, site := range topology.Clusters() {
 		cfg, err := config.Load(r.lab.SiteConfigPath(site))
 		if err != nil {
@@ -143,7 +143,7 @@ func (r *run) gather(ctx context.Context, background *sync.WaitGroup, log *slog.
 			if err != nil {
 				return err
 			}
-			background.Go(func() { a.run(ctx) })
+			background.Go(func() { end(a.run(ctx)) })
 		}
 	}
 	_, err := r.await(ctx, func(point) bool { return true })

@@ -3,6 +3,7 @@ package crowd
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,7 +16,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/primary/resolver"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
 	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // standIn is an agent without a database. It has its own certificate and its own connections, and asks of etcd and of
@@ -27,6 +30,7 @@ type standIn struct {
 	store     *store.Store
 	log       *slog.Logger
 	journal   *journal
+	status    *probe.Service
 	twin      *identity.Keyring // signs what the twin's stream would carry
 
 	// These belong to the duty.
@@ -52,10 +56,18 @@ func newStandIn(cfg *config.Config, server config.Server, j *journal, log *slog.
 	return a, err
 }
 
-func (a *standIn) run(ctx context.Context) {
+// run ends with ctx, or if the stand-in cannot listen.
+func (a *standIn) run(ctx context.Context) error {
 	defer a.store.Close()
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return probe.New(a.transport, nil).Run(ctx, a.store) })
+	// Coordinators ask an agent for the last sync point that it has seen, and whether it steers its clock. They wait for a silent
+	// one, or take over its work.
+	server := a.transport.NewServer()
+	a.status = probe.New(a.transport, func(context.Context, *wire.ProcessStatus) {})
+	a.status.Register(server)
+	wire.RegisterGossipServer(server, steering{})
+	group.Go(func() error { return transport.Serve(ctx, server, a.server.Listen) })
+	group.Go(func() error { return a.status.Run(ctx, a.store) })
 	// Backups ask nothing of etcd but the role record while their wards are well.
 	group.Go(func() error {
 		return lease.BackUp(ctx, lease.Env{Config: a.config, Store: a.store, Log: a.log, Memory: new(lease.Memory)},
@@ -66,7 +78,14 @@ func (a *standIn) run(ctx context.Context) {
 			return supervise.Retry(ctx, a.log, "the duty", func(ctx context.Context) error { return a.serve(ctx, role) })
 		})
 	})
-	_ = group.Wait() // only the end of ctx ends it
+	return group.Wait()
+}
+
+// steering answers as an agent does that keeps its server's clock level with the others.
+type steering struct{ wire.UnimplementedGossipServer }
+
+func (steering) Exchange(context.Context, *wire.ClockReading) (*wire.ClockReading, error) {
+	return &wire.ClockReading{Steering: true}, nil
 }
 
 func (a *standIn) serve(ctx context.Context, role fleet.Role) error {
@@ -103,6 +122,9 @@ func (a *standIn) serve(ctx context.Context, role fleet.Role) error {
 }
 
 func (a *standIn) startPrimary(ctx context.Context, group *errgroup.Group, role fleet.Role) {
+	if slices.Contains(coordinator.Listeners(role), a.server.Node) {
+		group.Go(func() error { return a.status.KeepRecentPoints(ctx, a.store) })
+	}
 	leased := make(chan struct{})
 	group.Go(func() error { return a.renew(ctx, role, leased) })
 	group.Go(func() error {
