@@ -251,8 +251,8 @@ func JudgeRate(verdict *oracle.Verdict, traffic measure.Traffic, offered float64
 	}
 }
 
-// Drain builds a backlog on one node pair while its standby side is stopped, and measures how fast that catches up.
-// The clock starts before the standby side is started again, so connecting counts too.
+// Drain builds a backlog on one node pair while replication is stopped, and measures how fast the standby catches up.
+// The clock starts before replication is started again, so connecting counts too.
 func Drain(ctx context.Context, o Options, backlog int64) (report Report, err error) {
 	o.Nodes = 1
 	r, err := start(ctx, o)

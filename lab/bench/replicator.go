@@ -33,7 +33,7 @@ type replicator interface {
 	progress() map[string][]measure.Progress
 	// catchUp waits until all that was committed is safe on the standby.
 	catchUp(context.Context) error
-	// halt and resume stop and start the standby's side, for a backlog.
+	// halt and resume stop and start replication, for a backlog in the primary's log.
 	halt(context.Context) error
 	resume(context.Context) error
 	// conclude records the evidence for the oracle, about a window that is over.
@@ -95,8 +95,9 @@ func (t tidemark) catchUp(ctx context.Context) error {
 	return err
 }
 
-func (t tidemark) halt(ctx context.Context) error   { return t.Lab.Kill(ctx, "agent:"+topology.West) }
-func (t tidemark) resume(ctx context.Context) error { return t.Lab.Start(ctx, "agent:"+topology.West) }
+// The primary's agent stops too. It would send the backlog to the standby's partner meanwhile, and decoding would not be timed.
+func (t tidemark) halt(ctx context.Context) error   { return t.Lab.Kill(ctx, "agent:all") }
+func (t tidemark) resume(ctx context.Context) error { return t.Lab.Start(ctx, "agent:all") }
 
 // pointsRead is how many sync points from inside the window are compared row for row, beside the last of the run.
 const pointsRead = 4
