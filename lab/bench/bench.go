@@ -66,6 +66,7 @@ type Options struct {
 	Interval    time.Duration // of the grid, if not 0
 	LocalRTT    time.Duration // as in rig.Options
 	Flush       time.Duration // likewise
+	WitnessRTT  time.Duration // between the standby and the witness, if not 0
 	Series      string        // a file for age over time, if not empty
 	Commit      string        // of this build
 	Log         io.Writer
@@ -128,6 +129,9 @@ func start(ctx context.Context, o Options) (*run, error) {
 	r.replicator = o.Peer.replicator(r.Trial, o.standbys())
 	if err = r.replicator.start(ctx); err == nil {
 		err = r.replicator.catchUp(ctx)
+	}
+	if err == nil && o.WitnessRTT != 0 {
+		err = r.Lab.MoveWitness(ctx, o.WitnessRTT)
 	}
 	if err == nil {
 		// Or else the writing-back of the data load would be measured.

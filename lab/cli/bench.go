@@ -123,6 +123,7 @@ func benchCommand() *cobra.Command {
 	flags.DurationVar(&o.Warmup, "warmup", 10*time.Second, "load before the window")
 	flags.StringVar((*string)(&o.Peer), "peer", "", "measure PostgreSQL's own replication instead: logical or physical")
 	flags.DurationVar(&o.Interval, "interval", 0, "the grid of sync points (default: Tidemark's)")
+	flags.DurationVar(&o.WitnessRTT, "witness-rtt", 0, "round trip between the standby and the witness, which lies between the regions (default: half of theirs)")
 	flags.StringArrayVar(&o.Settings, "set", nil, "a line for every postgresql.conf")
 	flags.StringVar(&o.Series, "series", "", "write age over time to this file, as CSV")
 	flags.BoolVar(&drain, "drain", false, "measure how fast one node pair works off a backlog")

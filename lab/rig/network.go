@@ -188,6 +188,22 @@ func (l *Lab) SetLink(ctx context.Context, rtt time.Duration, bandwidth int64) e
 	return l.changeLink(ctx, func(c *link.Conditions) { c.Paths = paths(rtt, bandwidth) })
 }
 
+// MoveWitness puts the witness site on the line between the regions, at a round trip from west, until the next SetLink.
+func (l *Lab) MoveWitness(ctx context.Context, fromWest time.Duration) error {
+	if fromWest < 0 || fromWest > l.RTT() {
+		return problem.New(problem.BadConfig, "cannot put the witness %v from west", fromWest).
+			WithHint("Give a round trip of at most the %v between the regions.", l.RTT())
+	}
+	rtt := map[string]time.Duration{topology.West: fromWest, topology.East: l.RTT() - fromWest}
+	return l.changeLink(ctx, func(c *link.Conditions) {
+		for i, p := range c.Paths {
+			if p.From == topology.Witness || p.To == topology.Witness {
+				c.Paths[i].Delay = (rtt[p.From] + rtt[p.To]) / 2
+			}
+		}
+	})
+}
+
 // ServeLink is the body of the link's process.
 func (l *Lab) ServeLink(ctx context.Context, log *slog.Logger) error {
 	reload := make(chan os.Signal, 1)
