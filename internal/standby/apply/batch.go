@@ -5,9 +5,7 @@ import (
 	"io"
 	"slices"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/klauspost/compress/zstd"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/checksum"
@@ -34,7 +32,7 @@ type batch struct {
 	chunk   chunk
 	log     commitLog
 	step    int32
-	flight  *flight          // the chunk before, while its lanes work
+	crew    crew             // applies the chunks before
 	changed checksum.Effects // by the chunks that are done
 
 	schemaChanges checksum.Sum // of those that were replayed, as rows of change.SchemaChanges
@@ -45,11 +43,6 @@ type batch struct {
 	rewritten map[change.TableID]bool
 	renewed   map[change.TableID]bool // those that have been given new files
 	repaired  bool
-}
-
-type flight struct {
-	lanes *errgroup.Group
-	sums  []checksum.Effects // one for each lane
 }
 
 func (b *batch) addFrame(ctx context.Context, f *wire.Frame) error {
@@ -164,82 +157,28 @@ func (b *batch) addMessage(ctx context.Context, f *wire.Frame) error {
 	return b.flush(ctx)
 }
 
-// take empties the chunk into shares, and waits until they may be applied.
-func (b *batch) take(ctx context.Context, lanes int) ([]share, error) {
+// take gives the chunk, as the next step, and begins another.
+func (b *batch) take(ctx context.Context) (chunk, error) {
 	whole, err := b.takeWholeTables()
 	if err == nil {
 		err = b.replace(ctx, whole)
 	}
-	if err != nil {
-		return nil, err
-	}
-	for id, f := range b.chunk.tables {
-		b.changes[b.state.Definitions[id].Schema] += f.changes
-	}
-	shares, err := b.chunk.divide(lanes, b.state.Definitions, func(id change.TableID) (guarded []change.ColumnID, err error) {
-		// Of the standby's own indexes, which are the ones that the lanes will meet.
-		err = b.conn.QueryRow(ctx, `SELECT tidemark.guarded_columns($1)`, int64(id)).Scan(&guarded)
-		return guarded, err
-	})
-	if err != nil {
-		return nil, err
+	c := b.chunk
+	for id, r := range c.tables {
+		b.changes[b.state.Definitions[id].Schema] += r.changes
 	}
 	b.chunk = chunk{}
 	b.step++
-	return shares, b.join()
+	return c, err
 }
 
-// flush starts applying the chunk.
-func (b *batch) flush(ctx context.Context) error {
-	lanes := b.limits.Lanes
-	if b.inTransaction {
-		lanes = 1
-	}
-	shares, err := b.take(ctx, lanes)
+// takeRest folds the chunk for the batch's own connection, and waits until it may be applied.
+func (b *batch) takeRest(ctx context.Context) ([]share, error) {
+	c, err := b.take(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if len(shares) == 0 { // the changes have cancelled each other
-		shares = make([]share, min(1, len(b.log.full)))
-	}
-	pages := b.log.deal(len(shares))
-	f := &flight{sums: make([]checksum.Effects, len(shares))}
-	f.lanes, ctx = errgroup.WithContext(ctx)
-	b.flight = f
-	for i, s := range shares {
-		var statements pgx.Batch
-		s.queue(&statements, b.term, b.end.U, b.step)
-		conn := b.conn
-		if !b.inTransaction {
-			if conn, err = b.lane(ctx, i); err != nil {
-				return err
-			}
-		}
-		f.sums[i] = b.blankEffects(s.tables...)
-		f.lanes.Go(func() error {
-			if err := pages[i].store(ctx, conn, b.term, b.end.U); err != nil || len(s.tables) == 0 {
-				return err
-			}
-			results := conn.SendBatch(ctx, &statements)
-			s.hash(f.sums[i]) // while the server works
-			return results.Close()
-		})
-	}
-	return nil
-}
-
-// join waits for the chunk in flight.
-func (b *batch) join() error {
-	f := b.flight
-	if f == nil {
-		return nil
-	}
-	b.flight = nil
-	err := f.lanes.Wait()
-	for _, sums := range f.sums {
-		b.count(sums)
-	}
-	return err
+	return c.whole(b.countTag), b.join()
 }
 
 func (b *batch) changeSchema(ctx context.Context, committed fleet.Timestamp, text []byte) error {

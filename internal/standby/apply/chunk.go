@@ -1,9 +1,6 @@
 package apply
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/change"
@@ -15,85 +12,78 @@ import (
 // laneBytes is the least work that is worth a connection and a commit of its own.
 const laneBytes = 128 << 10
 
-// chunk is as much of a batch as is folded in memory at once. Chunks are applied one after another, in log order.
+// chunk is as much of a batch as is folded in memory at once. A table's changes are applied chunk by chunk, in log order.
 type chunk struct {
-	tables map[change.TableID]*fold
+	tables map[change.TableID]*run
 	bytes  int // of images
 	memory int // held, with the messages that the images point into
-	// storesLookups says that it stores a row which the types of later rows may look up.
-	storesLookups bool
+	// hasLookups says that it changes one of lookupTables, and storesLookups that it stores a row which the types of later rows may look up.
+	hasLookups, storesLookups bool
 	// isOfReader says that its only table is one of readerTables.
 	isOfReader bool
 }
 
-// add gives what fold.add does.
-func (c *chunk) add(table change.TableID, p change.Pair) (lacking checksum.Tag) {
-	f := c.tables[table]
-	if f == nil {
+// run is a chunk's changes to one table. They are only collected at first, so that tables can be folded side by side.
+type run struct {
+	fold
+	unfolded []change.Pair
+	bytes    int
+}
+
+// add keeps pointers into the pair's images, which must not change afterwards.
+func (c *chunk) add(table change.TableID, p change.Pair) {
+	r := c.tables[table]
+	if r == nil {
 		if c.tables == nil {
-			c.tables = map[change.TableID]*fold{}
+			c.tables = map[change.TableID]*run{}
 		}
-		f = &fold{byImage: map[string]int32{}}
-		c.tables[table] = f
+		r = &run{}
+		c.tables[table] = r
 	}
-	f.changes++
+	r.changes++
+	r.unfolded = append(r.unfolded, p)
+	r.bytes += len(p.Old) + len(p.New)
 	c.bytes += len(p.Old) + len(p.New)
 	c.memory += rowOverhead
-	return f.add(p)
+}
+
+// foldAll folds what has been collected, and gives the sum of what fold.add does.
+func (r *run) foldAll() (lacking checksum.Tag) {
+	if r.byImage == nil {
+		r.byImage, r.rows = make(map[string]int32, len(r.unfolded)), make([]foldedRow, 0, len(r.unfolded))
+	}
+	for _, p := range r.unfolded {
+		if tag := r.add(p); tag != (checksum.Tag{}) {
+			lacking = lacking.Plus(tag)
+		}
+	}
+	r.unfolded = nil
+	return lacking
+}
+
+// whole folds the chunk into one share, or none if its changes cancel each other. It gives each table's tag from foldAll to count.
+func (c *chunk) whole(count func(change.TableID, checksum.Tag)) []share {
+	var s share
+	for id, r := range c.tables {
+		count(id, r.foldAll())
+		s.add(id, r.delta())
+	}
+	if len(s.tables) == 0 {
+		return nil
+	}
+	return []share{s}
 }
 
 // share is the part of a chunk that one connection applies, in one transaction.
 type share struct {
 	tables []int64
 	deltas [][]byte
-	bytes  int
 }
 
-// divide spreads the chunk evenly over at most n shares. A table that outweighs a share is split, if it may be.
-func (c *chunk) divide(n int, definitions map[change.TableID]change.Definition, guardedIn func(change.TableID) ([]change.ColumnID, error)) ([]share, error) {
-	n = max(1, min(n, c.bytes/laneBytes))
-	type piece struct {
-		table change.TableID
-		delta change.Delta
+func (s *share) add(table change.TableID, delta change.Delta) {
+	if len(delta) > 0 {
+		s.tables, s.deltas = append(s.tables, int64(table)), append(s.deltas, delta)
 	}
-	var pieces []piece
-	for id, f := range c.tables {
-		var deltas []change.Delta
-		if n > 1 && len(f.rows) > n && f.size() > c.bytes/n {
-			guarded, err := guardedIn(id)
-			if err != nil {
-				return nil, err
-			}
-			if f.independent(guarded) {
-				deltas = f.runs(n)
-			} else if d := definitions[id]; d.Splittable {
-				deltas = f.split(n, d.Key)
-			}
-		}
-		if deltas == nil {
-			deltas = []change.Delta{f.delta()}
-		}
-		for _, delta := range deltas {
-			pieces = append(pieces, piece{id, delta})
-		}
-	}
-	slices.SortFunc(pieces, func(a, b piece) int { return cmp.Compare(len(b.delta), len(a.delta)) })
-	shares := make([]share, n)
-	for _, p := range pieces {
-		if len(p.delta) == 0 {
-			break
-		}
-		lightest := &shares[0]
-		for i := range shares {
-			if shares[i].bytes < lightest.bytes {
-				lightest = &shares[i]
-			}
-		}
-		lightest.tables = append(lightest.tables, int64(p.table))
-		lightest.deltas = append(lightest.deltas, p.delta)
-		lightest.bytes += len(p.delta)
-	}
-	return slices.DeleteFunc(shares, func(s share) bool { return s.bytes == 0 }), nil
 }
 
 func (s share) queue(statements *pgx.Batch, term history.Term, u fleet.Timestamp, step int32) {

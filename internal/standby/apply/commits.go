@@ -40,6 +40,16 @@ func (pages pages) queue(statements *pgx.Batch, u fleet.Timestamp) {
 	}
 }
 
+// deal moves the pages into n lists.
+func (all pages) deal(n int) []pages {
+	hands := make([]pages, n)
+	for i, p := range all {
+		hands[i%n] = append(hands[i%n], p)
+	}
+	clear(all)
+	return hands
+}
+
 // store sends one page at a time, and lets go of it, so that a chunk's commits add little to its memory.
 func (pages pages) store(ctx context.Context, conn *pgx.Conn, term history.Term, u fleet.Timestamp) error {
 	for i := range pages {
@@ -129,12 +139,9 @@ func (l *commitLog) endPage() {
 	}
 }
 
-// deal gives out the pages that are full, to n connections.
+// deal gives out the pages that are full, to n tasks.
 func (l *commitLog) deal(n int) []pages {
-	hands := make([]pages, n)
-	for _, p := range l.full {
-		hands[int(p.number)%n] = append(hands[int(p.number)%n], p)
-	}
+	hands := l.full.deal(n)
 	l.full = nil
 	return hands
 }

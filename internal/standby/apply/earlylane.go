@@ -84,14 +84,14 @@ func (l *earlyLane) apply(ctx context.Context, server config.Server, term histor
 			effect = &checksum.Effect{Table: checksum.NewTableByColumn(table.Binding)}
 			l.effects[row.table] = effect
 		}
-		effect.Tag = effect.Tag.Plus(c.add(row.table, row.Pair))
+		c.add(row.table, row.Pair)
 	}
 	for id, f := range c.tables {
 		l.rows[id] += f.changes
 	}
-	shares, err := c.divide(1, nil, nil)
-	if err != nil || len(shares)+len(step.pages) == 0 {
-		return err
+	shares := c.whole(func(id change.TableID, tag checksum.Tag) { l.effects[id].Tag = l.effects[id].Tag.Plus(tag) })
+	if len(shares)+len(step.pages) == 0 {
+		return nil
 	}
 	if err := l.begin(ctx, server); err != nil {
 		return err

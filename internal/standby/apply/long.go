@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"io"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/checksum"
@@ -14,18 +14,12 @@ import (
 
 // startLong makes a long row a step of its own, after all that came before it. The row is never held: each frame of it
 // is hashed and sent to the server as it is written to b.long.
-func (b *batch) startLong(ctx context.Context, row *change.LongRow) (err error) {
+func (b *batch) startLong(ctx context.Context, row *change.LongRow) error {
 	if err := b.flush(ctx); err != nil {
 		return err
 	}
 	if err := b.join(); err != nil {
 		return err
-	}
-	conn := b.conn
-	if !b.inTransaction {
-		if conn, err = b.lane(ctx, 0); err != nil {
-			return err
-		}
 	}
 	b.step++
 	b.changes[b.state.Definitions[row.Table].Schema]++
@@ -33,11 +27,9 @@ func (b *batch) startLong(ctx context.Context, row *change.LongRow) (err error) 
 
 	rest, long := io.Pipe()
 	row.Delta.Rest, b.long = rest, hashing{long, &b.log.Open}
-	page, keeps, step := b.log.startLong(row), b.log.keeps, b.step
-	sums := b.blankEffects(int64(row.Table))
-	b.flight = &flight{lanes: &errgroup.Group{}, sums: []checksum.Effects{sums}}
-	b.flight.lanes.Go(func() error {
-		defer context.AfterFunc(ctx, func() { long.CloseWithError(context.Cause(ctx)) })()
+	page, keeps, u, step := b.log.startLong(row), b.log.keeps, b.end.U, b.step
+	sums, inTransaction := b.blankEffects(int64(row.Table)), b.inTransaction
+	store := func(conn *pgx.Conn) error {
 		err := database.ExecLong(ctx, conn, sql, row.Size, func(server io.Writer) error {
 			return sums[row.Table].ApplyFrom(io.TeeReader(row.Delta.Reader(), server))
 		})
@@ -46,9 +38,17 @@ func (b *batch) startLong(ctx context.Context, row *change.LongRow) (err error) 
 			return err
 		}
 		statements := b.term.Statements()
-		statements.Queue(`INSERT INTO tidemark.commits SELECT u, $3, delta FROM tidemark.history WHERE u = $1 AND step = $2`, int64(b.end.U), step, page)
+		statements.Queue(`INSERT INTO tidemark.commits SELECT u, $3, delta FROM tidemark.history WHERE u = $1 AND step = $2`, int64(u), step, page)
 		return conn.SendBatch(ctx, statements).Close()
-	})
+	}
+	t := &task{done: make(chan struct{}), sums: []checksum.Effects{sums}}
+	b.crew.flights = append(b.crew.flights, flight{tasks: []*task{t}, alone: true})
+	go func() {
+		defer close(t.done)
+		defer context.AfterFunc(ctx, func() { long.CloseWithError(context.Cause(ctx)) })()
+		b.onLane(inTransaction, store)
+		rest.CloseWithError(context.Cause(b.crew.ctx)) // there may have been no lane to read it
+	}()
 	return nil
 }
 

@@ -49,7 +49,8 @@ func (b *batch) addRow(ctx context.Context, table change.TableID, p change.Pair)
 			return err
 		}
 	}
-	b.countTag(table, b.chunk.add(table, p))
+	b.chunk.add(table, p)
+	b.chunk.hasLookups = b.chunk.hasLookups || isLookup
 	b.chunk.storesLookups = b.chunk.storesLookups || isLookup && len(p.New) > 0
 	b.chunk.isOfReader = isReader
 	return nil

@@ -50,6 +50,7 @@ func (b *batch) takeWholeTables() (whole share, _ error) {
 		if err := b.join(); err != nil {
 			return whole, err
 		}
+		b.countTag(id, f.foldAll())
 		sealed := b.state.Sums.Rows(id)
 		if f.replaced() != b.soFar(id).Rows() || max(sealed, int64(len(f.rows))) < rewriteRows {
 			continue
@@ -60,10 +61,8 @@ func (b *batch) takeWholeTables() (whole share, _ error) {
 		b.renewed[id] = true
 		delete(b.chunk.tables, id)
 		b.changes[b.state.Definitions[id].Schema] += f.changes
-		b.chunk.bytes = max(0, b.chunk.bytes-f.size())
-		if delta := f.delta(); len(delta) > 0 {
-			whole.tables, whole.deltas = append(whole.tables, int64(id)), append(whole.deltas, delta)
-		}
+		b.chunk.bytes -= f.bytes
+		whole.add(id, f.delta())
 	}
 	return whole, nil
 }
