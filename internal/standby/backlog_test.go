@@ -23,7 +23,7 @@ func TestABacklogKeepsTheOrderOfEachTable(t *testing.T) {
 	pgtest.Eventually(t, "init succeeds, which needs etcd to be up", func() bool { return w.command("init", "--primary", "east").Run() == nil })
 	w.pointAfter(w.commit(`UPDATE light SET round = 1`))
 	stopStandby()
-	const terms = `SELECT term FROM tidemark.apply_term`
+	const terms = `SELECT apply_term FROM tidemark.node`
 	var before, after, found int
 	standby := w.standby.Connect(pgserver.Superuser)
 	pgtest.Must(t, standby.QueryRow(t.Context(), terms).Scan(&before))

@@ -50,7 +50,9 @@ func TestAProposalThatWasTakenBackIsNoRival(t *testing.T) {
 	dir := t.TempDir()
 	s, successor := New(nil, nil), New(nil, nil)
 	s.StorePoints(dir, slog.New(slog.DiscardHandler))
-	after := func(m fleet.Marker, u fleet.Timestamp) fleet.Marker { return m.Next(1, u, 1, fleet.Digest{1}, time.Now()) }
+	after := func(m fleet.Marker, u fleet.Timestamp) fleet.Marker {
+		return m.Next(1, u, 1, fleet.Digest{1}, time.Now())
+	}
 	sent := after(fleet.Marker{}, 1)
 	retracted := after(sent, 2)
 	next, replacement := after(retracted, 3), after(sent, 4)
