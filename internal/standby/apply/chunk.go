@@ -9,8 +9,13 @@ import (
 	"github.com/tidemark-db/tidemark/internal/history"
 )
 
-// laneBytes is the least work that is worth a connection and a commit of its own.
-const laneBytes = 128 << 10
+const (
+	// laneBytes is the least work that is worth a connection and a commit of its own. Twice as much takes one connection about half an
+	// interval. So a node that keeps up stays on one, and the larger batch that follows a delay is spread.
+	laneBytes = 32 << 10
+	// taskBytes is the size to which a large chunk's small tables are put together.
+	taskBytes = 128 << 10
+)
 
 // chunk is as much of a batch as is folded in memory at once. A table's changes are applied chunk by chunk, in log order.
 type chunk struct {

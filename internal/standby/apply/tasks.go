@@ -112,9 +112,10 @@ func (b *batch) divide(ctx context.Context, c chunk) (jobs []job, _ error) {
 	if b.inTransaction || lanes < 2 {
 		return []job{{tables: c.tables}}, nil
 	}
-	bytes := laneBytes
+	enough := min(c.bytes/lanes, taskBytes)
+	bytes := enough
 	for _, id := range slices.SortedFunc(maps.Keys(c.tables), func(x, y change.TableID) int { return cmp.Compare(c.tables[y].bytes, c.tables[x].bytes) }) {
-		if bytes >= laneBytes {
+		if bytes >= enough {
 			jobs, bytes = append(jobs, job{tables: map[change.TableID]*run{}}), 0
 		}
 		j, r := &jobs[len(jobs)-1], c.tables[id]
