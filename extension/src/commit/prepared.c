@@ -578,23 +578,40 @@ tm_prepared_floor(int64 limit)
 }
 
 /*
- * Adds the gids of the parts that have waited for a span of time since their
- * PREPARE, and since they were last reported.  Returns when the next can be due.
+ * When a part's home should next be asked, on the monotonic clock.  "lead" is how
+ * far the node's clock is ahead of that.  A client is left alone for one interval.
+ *
+ * A promise lets a mark pass only if it is given after that mark's line.  So the
+ * question is put just after the line, when the home's commits from before it
+ * have ended too.  If the answer falls short, it is repeated at growing pauses.
  */
-int64
-tm_prepared_report_slow(int64 patience, ArrayBuildState *gids)
+static int64
+next_question(const Participant *entry, int64 grid, int64 lead)
 {
+	int64		line = entry->floor - entry->floor % grid + grid - lead;
+	int64		pause = Min(Max(entry->reported_at - line, grid / 4), grid);
+
+	return Max(Max(entry->since + grid, line + grid / 8), entry->reported_at + pause);
+}
+
+/* Adds the gids of the parts whose homes should be asked now.  Returns when the next can be due. */
+int64
+tm_prepared_report_slow(ArrayBuildState *gids)
+{
+	int64		grid = Max(tm_get(&tm_shared->grid), 1);
 	int64		now = tm_monotonic();
-	int64		next = now + patience;
+	int64		lead = tm_clock_peek() - now;
+	int64		next = now + grid;
 
 	LWLockAcquire(tm_shared->prepared_lock, LW_EXCLUSIVE);
 	for (int i = 0; i < participants->used; i++)
 	{
 		Participant *entry = &participants->entries[i];
-		int64		due = Max(entry->since, entry->reported_at) + patience;
+		int64		due;
 
 		if (!TransactionIdIsValid(entry->xid) || !entry->prepared || entry->claimed)
 			continue;
+		due = next_question(entry, grid, lead);
 		if (due > now)
 			next = Min(next, due);
 		else
