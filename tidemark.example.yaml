@@ -33,7 +33,7 @@ agent:
   memory_mib: 512  # for changes in flight; what does not fit waits in the spool
   spool_mib: 4096  # on disk, on each server; what does not fit waits in the primary's WAL, where a failover loses it
   second_spool_mib: 32768 # what the archive lacks of a node, on its leader and on its partner; when that is full, sync points wait
-  apply_workers: 4 # connections that apply changes on the standby
+  apply_workers: 0 # connections that apply changes on the standby; 0 takes 4, and up to 8 if superuser_reserved_connections is 35
   copy_workers: 4  # connections that make the first copy
   reader_patience: 2s # then a session on the standby that holds up a schema change or a copy is ended
   keep_idle_transactions: false # true never ends one that sits idle on the primary while it holds half of max_slot_wal_keep_size

@@ -50,7 +50,7 @@ type Agent struct {
 	MemoryMiB      int `yaml:"memory_mib,omitempty"`
 	SpoolMiB       int `yaml:"spool_mib,omitempty"`
 	SecondSpoolMiB int `yaml:"second_spool_mib,omitempty"`
-	ApplyWorkers   int `yaml:"apply_workers,omitempty"`
+	ApplyWorkers   int `yaml:"apply_workers,omitempty"` // or 0, for as many as the server has room for
 	CopyWorkers    int `yaml:"copy_workers,omitempty"`
 	// ReaderPatience is how long a reader on the standby may keep a schema change or a copy waiting before its session is ended.
 	ReaderPatience time.Duration `yaml:"reader_patience,omitempty"`
@@ -58,6 +58,14 @@ type Agent struct {
 	// That spares the application's session; the gain was not measured. It is off because a lost slot means a new copy of the
 	// whole node. Turn it on only if such a transaction matters more than the standby does. See journal/forks.md.
 	KeepIdleTransactions bool `yaml:"keep_idle_transactions,omitempty"`
+}
+
+// ApplyRange gives how many connections an agent needs for applying changes, and how many it may use.
+func (a Agent) ApplyRange() (least, most int) {
+	if a.ApplyWorkers == 0 {
+		return 4, 8
+	}
+	return a.ApplyWorkers, a.ApplyWorkers
 }
 
 // Retention says how long sync points can be read.

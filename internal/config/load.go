@@ -67,7 +67,7 @@ func Parse(text []byte) (*Config, error) {
 		StateDir:  "/var/lib/tidemark",
 		Interval:  20 * time.Millisecond,
 		Lease:     6 * time.Second,
-		Agent:     Agent{MemoryMiB: 512, SpoolMiB: 4096, SecondSpoolMiB: 32768, ApplyWorkers: 4, CopyWorkers: 4, ReaderPatience: 2 * time.Second},
+		Agent:     Agent{MemoryMiB: 512, SpoolMiB: 4096, SecondSpoolMiB: 32768, CopyWorkers: 4, ReaderPatience: 2 * time.Second},
 		Retention: Retention{History: time.Hour, Archive: 35 * 24 * time.Hour},
 		Archive:   Archive{Every: 5 * time.Second, BaseEvery: 24 * time.Hour, RateMiB: 64, MergeAfter: 3 * time.Minute},
 		Verify:    Verify{Every: time.Hour, RateMiB: 8},
@@ -157,8 +157,8 @@ func (c *Config) check() error {
 		"interval must be whole milliseconds from 1ms to 10s, not %v", c.Interval)
 	k.require(c.Lease >= time.Second, "lease must be at least 1s, not %v", c.Lease)
 	k.require(c.Agent.MemoryMiB >= 64, "agent.memory_mib must be at least 64")
-	k.require(c.Agent.SpoolMiB >= 1 && c.Agent.ApplyWorkers >= 1 && c.Agent.CopyWorkers >= 1,
-		"agent.spool_mib, apply_workers and copy_workers must be at least 1")
+	k.require(c.Agent.SpoolMiB >= 1 && c.Agent.ApplyWorkers >= 0 && c.Agent.CopyWorkers >= 1,
+		"agent.spool_mib and copy_workers must be at least 1, and apply_workers at least 0")
 	k.require(c.Agent.ReaderPatience > 0, "agent.reader_patience must be above 0")
 	k.require(c.Retention.History >= time.Second, "retention.history must be at least 1s")
 	k.require(c.Retention.Archive >= time.Second, "retention.archive must be at least 1s")

@@ -8,8 +8,21 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
-// AgentConnections is the most that an agent opens to its server, on either side and during a copy.
-func AgentConnections(agent config.Agent) int { return agent.ApplyWorkers + 2*agent.CopyWorkers + 16 }
+// AgentConnections is the most that an agent needs to open to its server, on either side and during a copy.
+func AgentConnections(agent config.Agent) int {
+	lanes, _ := agent.ApplyRange()
+	return lanes + 2*agent.CopyWorkers + 16
+}
+
+// SpareLanes gives how many more connections than it needs an agent may apply changes on. They too must be reserved, since
+// a batch that failed for want of one would fail again. PostgreSQL's default of three is left to administrators.
+func SpareLanes(ctx context.Context, q Querier, agent config.Agent) (int, error) {
+	const forAdministrators = 3
+	var reserved int
+	err := q.QueryRow(ctx, `SELECT current_setting('superuser_reserved_connections')::int`).Scan(&reserved)
+	least, most := agent.ApplyRange()
+	return min(max(reserved-forAdministrators-AgentConnections(agent), 0), most-least), err
+}
 
 // ReserveFix gives the statements that reserve an agent's connections and leave applications as many as they have.
 func ReserveFix(agent config.Agent, maxConnections, reserved int) string {

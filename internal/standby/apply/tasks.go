@@ -108,7 +108,7 @@ func (f flight) before(j job, alone bool) (tasks []*task) {
 
 // divide gives at least one job, the largest first. Small tables are put together until they are worth a commit.
 func (b *batch) divide(ctx context.Context, c chunk) (jobs []job, _ error) {
-	lanes := min(b.limits.Lanes, c.bytes/laneBytes)
+	lanes := min(b.limits.Lanes+b.limits.SpareLanes, c.bytes/laneBytes)
 	if b.inTransaction || lanes < 2 {
 		return []job{{tables: c.tables}}, nil
 	}

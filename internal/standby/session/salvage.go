@@ -217,7 +217,7 @@ func (s *session) replay(ctx context.Context, batch history.Batch, missed []flee
 	if err != nil {
 		return err
 	}
-	applier, err := s.newApplier(state)
+	applier, err := s.newApplier(ctx, state)
 	if err != nil {
 		return err
 	}
