@@ -150,7 +150,7 @@ extern PlannedStmt *tm_prepared_begin_finish(PlannedStmt *statement);
 extern void tm_prepared_end_finish(void);
 extern int64 tm_prepared_floor(int64 limit);
 extern bool tm_prepared_before(int64 monotonic);
-extern int64 tm_prepared_report_slow(ArrayBuildState *gids);
+extern int64 tm_prepared_report_slow(int64 patience, ArrayBuildState *gids);
 extern void tm_prepared_raise_floor(const char *gid, int64 floor);
 
 /* promise.c */

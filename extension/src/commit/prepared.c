@@ -596,9 +596,9 @@ next_question(const Participant *entry, int64 grid, int64 lead)
 
 /* Adds the gids of the parts whose homes should be asked now.  Returns when the next can be due. */
 int64
-tm_prepared_report_slow(ArrayBuildState *gids)
+tm_prepared_report_slow(int64 interval, ArrayBuildState *gids)
 {
-	int64		grid = Max(tm_get(&tm_shared->grid), 1);
+	int64		grid = Max(interval, 1);
 	int64		now = tm_monotonic();
 	int64		lead = tm_clock_peek() - now;
 	int64		next = now + grid;
