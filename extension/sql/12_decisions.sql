@@ -70,20 +70,27 @@ CREATE FUNCTION tidemark.await_slow_parts(wait_ms integer) RETURNS text[]
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_await_slow_parts';
 CREATE FUNCTION tidemark.promise() RETURNS bigint
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_promise';
+CREATE FUNCTION tidemark.confirm_visible() RETURNS boolean
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_confirm_visible';
 CREATE FUNCTION tidemark.raise_floor(gid text, promised bigint) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_raise_floor';
 
 -- On the home: a decision, or else a timestamp that any will be above. It refuses nothing, and keeps no row for longer. The promise
--- is taken before the snapshot in which the decision is missing. One that exists is written again, as in settle.
+-- is taken before the snapshot in which the decision is missing. One that exists is told once it is as safe as an acknowledged commit.
+-- As a rule that takes no write, so a home with a slow disk still answers soon. Otherwise it is written again, as in settle.
 CREATE FUNCTION tidemark.inquire(gid text, OUT promised bigint, OUT ts bigint, OUT parts bigint[])
 LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET tidemark.internal = on SET enable_seqscan = off AS $$
 BEGIN
     PERFORM tidemark.require_home(gid);
     promised := tidemark.promise();
-    UPDATE tidemark.decisions d SET ts = d.ts WHERE d.gid = inquire.gid RETURNING d.ts, d.parts INTO ts, parts;
-    IF FOUND THEN
+    SELECT d.ts, d.parts INTO ts, parts FROM tidemark.decisions d WHERE d.gid = inquire.gid;
+    IF NOT FOUND THEN
+        RETURN;
+    END IF;
+    promised := NULL;
+    IF NOT tidemark.confirm_visible() THEN
+        UPDATE tidemark.decisions d SET ts = d.ts WHERE d.gid = inquire.gid;
         PERFORM tidemark.require_durable(true);
-        promised := NULL;
     END IF;
 END $$;
 
@@ -110,5 +117,5 @@ SET search_path = pg_catalog, pg_temp SET tidemark.internal = on SET enable_seqs
     DELETE FROM tidemark.taken_over WHERE ts <= $1 - 600000000; -- a client has ten minutes to come back
 $$;
 
-REVOKE ALL ON FUNCTION tidemark.await_slow_parts, tidemark.promise, tidemark.raise_floor, tidemark.inquire, tidemark.take_over FROM PUBLIC;
+REVOKE ALL ON FUNCTION tidemark.await_slow_parts, tidemark.promise, tidemark.confirm_visible, tidemark.raise_floor, tidemark.inquire, tidemark.take_over FROM PUBLIC;
 REVOKE ALL ON FUNCTION tidemark.require_home, tidemark.settle, tidemark.resolve, tidemark.prepared_part, tidemark.forget_decisions FROM PUBLIC;

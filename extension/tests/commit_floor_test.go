@@ -3,6 +3,8 @@ package extension_test
 import (
 	"fmt"
 	"testing"
+
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
 func TestAPromiseLiesBelowADecisionThatIsLoggedAndNotYetVisible(t *testing.T) {
@@ -87,4 +89,45 @@ func TestALateCommitSucceedsOnlyIfAnAgentHasCommittedThatPartAtThatTimestamp(t *
 	commitExpect(t, app, commit, "42704")
 	commitExpect(t, admin, `UPDATE tidemark.taken_over SET reign = reign + 1`, "", `SELECT tidemark.void_lease(false)`, "")
 	commitExpect(t, app, commit, "55000")
+}
+
+func TestAHomeTellsADecisionWithoutAWriteAndOnlyOnceThePartnerHasHeard(t *testing.T) {
+	s, admin, app := commitPrimary(t)
+	peer, asker := hearingPeer(s), s.Connect("tidemark_peer")
+	hearingGrant(t, admin, "p", hearingSecret)
+	decided := frozenSend(t, app, `BEGIN; `+commitDecide("tidemark:n0:a")+`; COMMIT; SELECT ''`)
+	// Questions may also come before the commit.
+	note := hearingNext(t, peer, hearingNote{})
+	for commitAsk(t, admin, `SELECT count(*) FROM tidemark.decisions`) != "1" {
+		hearingCall(t, peer, hearingSecret, note.Question, 0)
+		note = hearingNext(t, peer, note)
+	}
+	version := commitAsk(t, admin, `SELECT xmin FROM tidemark.decisions`)
+	answer := frozenSend(t, asker, `SELECT ts > 0 FROM tidemark.peer_inquire('tidemark:n0:a')`)
+	frozenAwaitWait(t, admin, asker, "Extension", answer)
+	pgtest.Eventually(t, "both are answered once the partner has heard", func() bool {
+		note = hearingCall(t, peer, hearingSecret, note.Question, 0)
+		return len(decided) > 0 && len(answer) > 0
+	})
+	hearingExpect(t, answer, "t")
+	commitExpect(t, admin, `SELECT xmin FROM tidemark.decisions`, version)
+}
+
+func TestAHomeTellsNoDecisionThatItsReplicaLacks(t *testing.T) {
+	s, admin, _ := commitPrimary(t)
+	// A ceiling far ahead lets a commit go on to its wait for the replica.
+	s.Exec(`SET tidemark.internal = on; UPDATE tidemark.clock_ceiling SET ceiling = ceiling + 600e6`)
+	commitAsk(t, admin, `SELECT tidemark.advance_clock(tidemark.clock() + 500000)`)
+	commitAwait(t, admin, `ceiling > clock + 300e6 FROM tidemark.state()`)
+	replica := commitReplica(t, s, admin)
+	replica.Crash()
+	decided := commitStart(t, s.Connect("app"), `BEGIN; `+commitDecide("tidemark:n0:a")+`; COMMIT`)
+	commitAwait(t, admin, `EXISTS (SELECT FROM pg_stat_activity WHERE usename = 'app' AND wait_event = 'SyncRep')`)
+	commitExpect(t, admin, `SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE usename = 'app' AND wait_event = 'SyncRep'`, "t")
+	hearingExpect(t, decided, "cut off")
+	asker := s.Connect("postgres")
+	answer := frozenSend(t, asker, `SELECT ts > 0 FROM tidemark.inquire('tidemark:n0:a')`)
+	frozenAwaitWait(t, admin, asker, "SyncRep", answer)
+	replica.Boot()
+	hearingExpect(t, answer, "t")
 }

@@ -34,6 +34,7 @@
 
 #include "access/xlog.h"
 #include "executor/spi.h"
+#include "fmgr.h"
 #include "libpq/libpq-be.h"
 #include "miscadmin.h"
 #include "replication/logicalworker.h"
@@ -184,18 +185,14 @@ await_listener(XLogRecPtr doubted)
 	return tm_reply_is_heard_anew(goal);
 }
 
-/* Takes steps 1 and 2, and gives NULL if they have succeeded.  It raises no error. */
+/* Waits until the replica and a listener have every visible commit, and gives NULL if they do.  It raises no error. */
 static const char *
-why_unconfirmed(void)
+why_unheard(void)
 {
 	bool		has_replica = tm_has_replica() || tm_require_replica;
 	bool		has_listener = tm_hearing_is_required();
 	XLogRecPtr	doubted;
 
-	if (tm_wants_stale_reads() && !tm_writes().fenced)
-		return NULL;
-	/* First, since the wait for the partner is then over as a rule. */
-	tm_order_await_others();
 	if (tm_mode() == TM_ARMED && (has_replica || has_listener))
 	{
 		if (!await_visible_flights())
@@ -207,8 +204,38 @@ why_unconfirmed(void)
 		if (has_listener && !await_listener(doubted))
 			return "It may show a commit that no other machine has heard of.";
 	}
-	finding.unconfirmed = false;
 	return NULL;
+}
+
+/* Takes steps 1 and 2, and gives NULL if they have succeeded.  It raises no error. */
+static const char *
+why_unconfirmed(void)
+{
+	const char *why;
+
+	if (tm_wants_stale_reads() && !tm_writes().fenced)
+		return NULL;
+	/* First, since the wait for the partner is then over as a rule. */
+	tm_order_await_others();
+	if ((why = why_unheard()) == NULL)
+		finding.unconfirmed = false;
+	return why;
+}
+
+/*
+ * Says whether every commit that is visible now is as safe as one whose client has had its reply.  This writes
+ * nothing.  If it says no, a synchronous commit of the caller's own still shows the same.
+ */
+PG_FUNCTION_INFO_V1(tm_confirm_visible);
+Datum
+tm_confirm_visible(PG_FUNCTION_ARGS)
+{
+	int64		reign;
+
+	tm_node_require();
+	reign = tm_get(&tm_shared->reign);
+	PG_RETURN_BOOL(tm_mode() == TM_ARMED && !tm_commit_awaits_renewal && why_unheard() == NULL &&
+				   tm_fence_verdict(TM_NEED_LEASE, 0) == TM_ALLOWED && !tm_reign_was_lost(reign));
 }
 
 static void

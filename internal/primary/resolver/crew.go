@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// localConnections are shared by the workers, however many homes there are.
-	localConnections = 3
+	// finishingConnections are shared by the workers, however many homes there are. The parts that they commit at once share a flush.
+	finishingConnections = 5
 	// strayHome stands for every home that is not a member. Clients choose these names, so they share one worker.
 	strayHome fleet.NodeName = ""
 )
@@ -32,8 +32,11 @@ type worker struct{ slow, overdue chan []string }
 // crew has a worker for each home that it has been handed a transaction of.
 type crew struct {
 	Env
-	local   *puddle.Pool[*pgx.Conn]
-	workers map[fleet.NodeName]worker
+	// Both lead to our own server. Raising a floor takes no flush, so it must not queue behind the commits of parts.
+	raising, finishing *puddle.Pool[*pgx.Conn]
+	workers            map[fleet.NodeName]worker
+	// committing has the identifiers of the slow parts that are being committed. Their homes have no more to say.
+	committing sync.Map
 
 	life    context.Context
 	end     context.CancelFunc
@@ -41,15 +44,22 @@ type crew struct {
 }
 
 func startCrew(ctx context.Context, env Env) (*crew, error) {
-	local, err := puddle.NewPool(&puddle.Config[*pgx.Conn]{
-		Constructor: func(ctx context.Context) (*pgx.Conn, error) { return connectToFinish(ctx, env.Server) },
-		Destructor:  database.Close,
-		MaxSize:     localConnections,
-	})
+	pool := func(size int32) (*puddle.Pool[*pgx.Conn], error) {
+		return puddle.NewPool(&puddle.Config[*pgx.Conn]{
+			Constructor: func(ctx context.Context) (*pgx.Conn, error) { return connectToFinish(ctx, env.Server) },
+			Destructor:  database.Close,
+			MaxSize:     size,
+		})
+	}
+	raising, err := pool(1)
 	if err != nil {
 		return nil, err
 	}
-	c := &crew{Env: env, local: local, workers: map[fleet.NodeName]worker{}}
+	finishing, err := pool(finishingConnections)
+	if err != nil {
+		return nil, err
+	}
+	c := &crew{Env: env, raising: raising, finishing: finishing, workers: map[fleet.NodeName]worker{}}
 	c.life, c.end = context.WithCancel(ctx)
 	return c, nil
 }
@@ -57,7 +67,8 @@ func startCrew(ctx context.Context, env Env) (*crew, error) {
 func (c *crew) stop() {
 	c.end()
 	c.running.Wait()
-	c.local.Close()
+	c.raising.Close()
+	c.finishing.Close()
 }
 
 // hand gives each home's worker its share of a list. That replaces one which a busy worker has not taken yet.
@@ -119,13 +130,20 @@ func (c *crew) serve(ctx context.Context, name fleet.NodeName, w worker) (err er
 
 // pass lets the marks pass transactions whose clients may still be at work.
 func (c *crew) pass(ctx context.Context, h *home, gids []string) error {
+	gids = slices.DeleteFunc(gids, func(gid string) bool {
+		_, found := c.committing.Load(gid)
+		return found
+	})
+	if len(gids) == 0 {
+		return nil
+	}
 	answers, err := h.inquire(ctx, gids)
 	if err != nil {
 		return err
 	}
 	var committed []decision
 	var doomed []string
-	err = c.withLocal(ctx, func(local *pgx.Conn) error {
+	err = withConn(ctx, c.raising, func(local *pgx.Conn) error {
 		var batch pgx.Batch
 		for _, a := range answers {
 			if a.Promised != nil {
@@ -147,12 +165,25 @@ func (c *crew) pass(ctx context.Context, h *home, gids []string) error {
 		}
 		return local.SendBatch(ctx, &batch).Close()
 	})
-	_, unfinished := c.finishAll(ctx, committed)
-	if err := errors.Join(err, unfinished); err != nil || len(doomed) == 0 {
+	for _, d := range committed {
+		c.commitAside(d)
+	}
+	if err != nil || len(doomed) == 0 {
 		return err
 	}
 	// Before a part is rolled back, the home must agree to keep its decision for good.
 	return c.resolve(ctx, h.node.Name, h, doomed)
+}
+
+// commitAside commits a slow part while its worker goes on asking. A part that cannot be committed is soon overdue, and resolve then reports why.
+func (c *crew) commitAside(d decision) {
+	c.committing.Store(d.GID, true)
+	c.running.Go(func() {
+		defer c.committing.Delete(d.GID)
+		if _, err := c.finishAll(c.life, []decision{d}); err != nil {
+			_ = supervise.Pause(c.life, listEvery)
+		}
+	})
 }
 
 // resolve ends transactions. Their home refuses those that it has not decided.
@@ -180,21 +211,27 @@ func (c *crew) resolve(ctx context.Context, name fleet.NodeName, h *home, gids [
 
 // finishAll gives those that it has ended itself.
 func (c *crew) finishAll(ctx context.Context, decisions []decision) (ended []decision, err error) {
-	var failures []error
-	for _, d := range decisions {
-		failures = append(failures, c.withLocal(ctx, func(local *pgx.Conn) error {
-			won, err := finish(ctx, local, d, c.Log)
-			if won {
-				ended = append(ended, d)
-			}
-			return err
-		}))
+	won, failures := make([]bool, len(decisions)), make([]error, len(decisions))
+	var all sync.WaitGroup
+	for i, d := range decisions {
+		all.Go(func() {
+			failures[i] = withConn(ctx, c.finishing, func(local *pgx.Conn) (err error) {
+				won[i], err = finish(ctx, local, d, c.Log)
+				return err
+			})
+		})
+	}
+	all.Wait()
+	for i, d := range decisions {
+		if won[i] {
+			ended = append(ended, d)
+		}
 	}
 	return ended, errors.Join(failures...)
 }
 
 func (c *crew) closeIdle() {
-	for _, local := range c.local.AcquireAllIdle() {
+	for _, local := range slices.Concat(c.raising.AcquireAllIdle(), c.finishing.AcquireAllIdle()) {
 		if local.IdleDuration() >= hangUpAfter(len(c.Members)) {
 			local.Destroy()
 		} else {
@@ -203,8 +240,8 @@ func (c *crew) closeIdle() {
 	}
 }
 
-func (c *crew) withLocal(ctx context.Context, work func(*pgx.Conn) error) error {
-	local, err := c.local.Acquire(ctx)
+func withConn(ctx context.Context, pool *puddle.Pool[*pgx.Conn], work func(*pgx.Conn) error) error {
+	local, err := pool.Acquire(ctx)
 	if err != nil {
 		return err
 	}

@@ -42,7 +42,9 @@ func TestAHomeIsAskedWhileAMarkIsDueAndNotBefore(t *testing.T) {
 	p := startPair(t)
 	p.local.Exec(`SELECT tidemark.grant_lease(tidemark.begin_lease(), 1, 600000, $1)`, grid)
 	admin := p.local.Connect("postgres")
-	isSlowWithin := func(ms int) bool { return p.lastValue(admin, `SELECT cardinality(tidemark.await_slow_parts(%d))`, ms) == "1" }
+	isSlowWithin := func(ms int) bool {
+		return p.lastValue(admin, `SELECT cardinality(tidemark.await_slow_parts(%d))`, ms) == "1"
+	}
 	p.prepare()
 	pgtest.Eventually(t, "the part is found slow", func() bool { return isSlowWithin(1000) })
 	p.lastValue(admin, `SELECT tidemark.raise_floor('%s', tidemark.clock())`, gid)
