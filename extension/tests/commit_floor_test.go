@@ -124,7 +124,9 @@ func TestAHomeTellsNoDecisionThatItsReplicaLacks(t *testing.T) {
 	decided := commitStart(t, s.Connect("app"), `BEGIN; `+commitDecide("tidemark:n0:a")+`; COMMIT`)
 	commitAwait(t, admin, `EXISTS (SELECT FROM pg_stat_activity WHERE usename = 'app' AND wait_event = 'SyncRep')`)
 	commitExpect(t, admin, `SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE usename = 'app' AND wait_event = 'SyncRep'`, "t")
-	hearingExpect(t, decided, "cut off")
+	if got := <-decided; got != "cut off" {
+		t.Fatalf("the cancelled commit gave %q", got)
+	}
 	asker := s.Connect("postgres")
 	answer := frozenSend(t, asker, `SELECT ts > 0 FROM tidemark.inquire('tidemark:n0:a')`)
 	frozenAwaitWait(t, admin, asker, "SyncRep", answer)
