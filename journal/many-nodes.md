@@ -117,3 +117,9 @@ in flight. The rate rose to nearly 600 by itself, with the queue still full. The
 
 [Three alternating runs](../docs/performance.md#500-pairs) put p99 age at two to three and a half times that of d7e65c0c. We took no profile. The primary's coordinators went from 0.35 to 1.05 cores.
 They now ask every node's agent once a second whether it steers its clock, and try to gossip in its place if not. Stand-ins may set that off for every node. That is a guess.
+
+## The 21 s were the stand-ins'
+
+A new coordinator asks the agents of the primary's first five nodes for the last sync point that they saw, in case etcd has been restored. If one sends changes and does not answer, it waits 20 s. The stand-ins listened on no port, so every election and every switchover
+ran into that wait, at any size of the fleet. The guess above was right too, by reading: coordinators stood in for the gossip of all 500 nodes. Stand-ins now answer both calls, and the first five follow the ledger. The product did not change.
+A real fleet meets that wait only if the standby's coordinators cannot reach the primary's agents while the twins can.

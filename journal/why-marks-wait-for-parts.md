@@ -19,8 +19,6 @@ so a mark waits for a whole life of a part, and not for half. Three things added
 | A decision is told without a write | The home waits as it does for an application's read, until the replica and the partner have every visible commit, and then checks its lease. If it cannot, it writes as before. This takes effect at `tidemark upgrade`. |
 | Parts are committed side by side, and the questions go on | Five connections, and a sixth for raising floors, in place of three. A mark needs only that the commit is logged. |
 
-MEASURED
-
 **Not built.**
 
 - **A floor taken after the PREPARE's flush.** It would take one flush out of the part's life. But the floor is in the ticket, whose hash the PREPARE record stores.
