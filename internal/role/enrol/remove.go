@@ -153,7 +153,7 @@ func (r *Removal) RequireConsent(ctx context.Context) error {
 	if r.Role.AwaitsRejoin(head) && !r.DiscardUnreported {
 		return problem.New(rejoin.Unreported, "cannot remove Tidemark: %q has not rejoined since the failover, and may hold commits that nothing has listed", r.Role.Standby).
 			WithDetail("After a removal no command could list them. Nothing was changed.").
-			WithHint(`Run "tidemark rejoin --lost-writes FILE" first. If it cannot rejoin, save what you need with pg_dump, and pass --discard-unreported.`)
+			WithHint(`Run "tidemark rejoin --lost-writes FILE" first. If it cannot rejoin, save what you need with %s, and pass --discard-unreported.`, database.StaleDump)
 	}
 	return nil
 }

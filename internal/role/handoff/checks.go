@@ -201,7 +201,7 @@ func (f Facts) findUnreported() *problem.Error {
 	}
 	return refusal("cannot fail over to %q: it holds commits that no rejoin has listed", f.Promoted).
 		WithDetail("%s", describeUnreported(f.unreported, f.Promoted)).
-		WithHint(`"tidemark status" says whether it can still rejoin. If not, save what you need with pg_dump, and pass --discard-unreported.`)
+		WithHint(`"tidemark status" says whether it can still rejoin. If not, save what you need with %s, and pass --discard-unreported.`, database.StaleDump)
 }
 
 func (f Facts) findDamage() *problem.Error {

@@ -344,7 +344,7 @@ func (f *follower) giveUp(ctx context.Context, why string) error {
 func (f *follower) unreported(why string) error {
 	return problem.New(Unreported, "cannot list all that server %q lost: %s", f.Server.Name, why).
 		WithDetail("Its tables may be the only record of some writes. A new copy would replace them.").
-		WithHint(`Save what you need with pg_dump, then run "tidemark rejoin --discard-unreported".`)
+		WithHint(`Save what you need with %s, then run "tidemark rejoin --discard-unreported".`, database.StaleDump)
 }
 
 func (f *follower) fetchBase(ctx context.Context) (base promote.Base, err error) {

@@ -27,7 +27,8 @@ func Retract(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role
 	err := retract(ctx, env, conn, role, refill)
 	if problem.Has(err, Unreported) {
 		err = problem.New(Unreported, "%w", err).WithDetail("Its tables may be the only record of some writes. To open, it must be restored from the archive.").
-			WithHint(`Save what you need with pg_dump, then run "tidemark failover --to %s --point %d --accept-loss --discard-unreported".`,
+			WithHint(`Save what you need with %s, then run "tidemark failover --to %s --point %d --accept-loss --discard-unreported".`,
+				database.StaleDump,
 				role.Primary, role.Origin().Number)
 	}
 	return promote.Explain(ctx, env, role.Epoch, store.Opened, err)
