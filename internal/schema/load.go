@@ -45,23 +45,22 @@ type Loader struct {
 	// Judge, if set, is told how the result compares with the dump's fingerprint, and may fail the load. Otherwise the
 	// differences are recorded as findings on the standby, and the load goes on.
 	Judge func(context.Context, Proof) error
-	// LeaveOut, if set, is asked about each step that needs something which this server lacks. If it agrees, the load goes on without
-	// that step, and the comparison with the fingerprint names its object. It is called by several goroutines.
+	// LeaveOut, if set, is asked about each step that fails. If it agrees, the load goes on without that step, and the comparison with the
+	// fingerprint names its object. Until that comparison has passed, each new run tries the step again. It is called by several goroutines.
 	LeaveOut func(kind, name string, cause error) bool
 }
 
 // lacking has the codes for a schema, an extension and a file that are not there.
 var lacking = []string{"3F000", "0A000", "58P01"}
 
-// strikeOffIfLacking gives the failure of a step back, unless the step is left out for it.
-func (l *Loader) strikeOffIfLacking(ctx context.Context, q database.Querier, s step, failure error) error {
+// IsLacking reports whether a step has failed because it needs something which the server does not have.
+func IsLacking(failure error) bool {
 	code := database.ServerError(failure).Code
-	if l.LeaveOut == nil || !slices.Contains(undefinedName, code) && !slices.Contains(lacking, code) || !l.LeaveOut(s.Kind, s.Name, failure) {
-		return failure
-	}
-	statements := l.Term.Statements()
-	statements.Queue(`DELETE FROM tidemark.copy_steps WHERE number = $1`, s.Number)
-	return q.SendBatch(ctx, statements).Close()
+	return slices.Contains(undefinedName, code) || slices.Contains(lacking, code)
+}
+
+func (l *Loader) leavesOut(s step, failure error) bool {
+	return failure != nil && l.LeaveOut != nil && l.LeaveOut(s.Kind, s.Name, failure)
 }
 
 func (l *Loader) ran(steps int) {
@@ -183,8 +182,9 @@ func storeSteps(ctx context.Context, tx pgx.Tx, steps []*wire.CopyStep) error {
 	return err
 }
 
+// pendingSteps gives those that come before the rows, or else all. An earlier one is still there after the rows only if it was left out.
 func pendingSteps(ctx context.Context, q database.Querier, beforeRows bool) ([]step, error) {
-	rows, _ := q.Query(ctx, `SELECT number, kind, schema, name, owner, sql, key_choices FROM tidemark.copy_steps WHERE before_rows = $1 ORDER BY number`, beforeRows)
+	rows, _ := q.Query(ctx, `SELECT number, kind, schema, name, owner, sql, key_choices FROM tidemark.copy_steps WHERE before_rows OR NOT $1 ORDER BY number`, beforeRows)
 	steps, err := pgx.CollectRows(rows, pgx.RowToStructByPos[step])
 	for i := 0; i < len(steps) && err == nil; i++ {
 		err = steps[i].takeNotes()
@@ -369,7 +369,9 @@ func (l *Loader) runStep(ctx context.Context, conn *pgx.Conn, s step) error {
 	} else {
 		err = s.try(func(w way) error { return l.attempt(ctx, conn, s, w) })
 	}
-	err = l.strikeOffIfLacking(ctx, conn, s, err)
+	if l.leavesOut(s, err) {
+		err = nil
+	}
 	if e := database.ServerError(err); e.SeverityUnlocalized == "ERROR" && e.Code != database.StaleTerm {
 		return &RefusedStep{s, problem.New(DumpFailed, "could not create %s %s: %w", s.Kind, s.Name, err).WithDetail("%s", e.Detail).
 			WithHint("Server %q needs what the primary's schemas depend on: extensions, locales, and objects in excluded schemas.", l.Server.Name)}

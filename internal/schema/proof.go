@@ -104,7 +104,7 @@ func (l *Loader) prove(ctx context.Context, s step) error {
 	} else if err := l.Judge(ctx, proof); err != nil {
 		return err
 	}
-	statements.Queue(`DELETE FROM tidemark.copy_steps WHERE number = $1`, s.Number)
+	statements.Queue(`DELETE FROM tidemark.copy_steps WHERE number <= $1`, s.Number) // with those that were left out
 	if err := l.Workers[0].SendBatch(ctx, statements).Close(); err != nil {
 		return err
 	}

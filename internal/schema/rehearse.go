@@ -120,7 +120,10 @@ func (r *Rehearsal) runSteps(ctx context.Context, beforeRows bool) error {
 				return r.Attempt(ctx, statements)
 			})
 		}
-		if err = r.loader.strikeOffIfLacking(ctx, r.tx, s, err); err != nil {
+		if r.loader.leavesOut(s, err) {
+			_, err = r.tx.Exec(ctx, `DELETE FROM tidemark.copy_steps WHERE number = $1`, s.Number)
+		}
+		if err != nil {
 			return fmt.Errorf("could not create %s %s: %w", s.Kind, s.Name, err)
 		}
 	}

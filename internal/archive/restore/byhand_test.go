@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -249,4 +250,49 @@ func TestBaseSnapshotsGoOnWhileNoDumpCanEnd(t *testing.T) {
 	s.awaitBaseAfter(s.archived().Number)
 	stop()
 	s.expect(s.note("after that base snapshot"))
+}
+
+func TestARestoreGoesOnOnceItsTargetHasWhatATableNeeds(t *testing.T) {
+	s := startSite(t, rig.Options{}, createNotes)
+	const collation = `CREATE COLLATION pg_catalog.mine FROM "C"`
+	s.locally("east", collation)
+	s.locally("west", collation)
+	s.write(`CREATE DOMAIN public.label AS text COLLATE pg_catalog.mine`, `CREATE TABLE public.labels (label public.label PRIMARY KEY)`,
+		`INSERT INTO public.labels VALUES ('a')`)
+	s.byHand("east", createReference)
+	s.awaitDump()
+	after := s.note("after the dump")
+	s.archived()
+	into := s.into()
+	if code, said := s.try(nil, "restore --point", after.Number, into); code == 0 {
+		t.Fatalf("the restore needed no collation:\n%s", said)
+	}
+	pgtest.Must(t, trial.Exec(t.Context(), s.target().AdminConninfo, `SET tidemark.internal = on`, collation))
+	s.run(nil, "restore --point", after.Number, into)
+	s.restoreHas(map[string]bool{"public.labels": true, "public.labels_pkey": true})
+}
+
+// The primary has lost the index while nothing was logged. A restore makes the index after the rows, or builds it again if it has replayed a statement.
+func TestRowsThatBreakAnIndexWhichThePrimaryHasLostAreRestoredWithConsent(t *testing.T) {
+	s := startSite(t, rig.Options{}, createNotes, createObstacle, `INSERT INTO shard_0000.notes (note) SELECT i FROM generate_series(1, 3000) i`,
+		`CREATE UNIQUE INDEX once ON shard_0000.notes (note)`)
+	s.note("twice")
+	s.archived()
+	s.holdDumps()
+	s.locally("east", `DROP INDEX shard_0000.once`)
+	s.byHand("west", `DROP INDEX shard_0000.once`)
+	first := s.note("twice")
+	s.write(`CREATE VIEW public.later AS SELECT`)
+	second := s.note("after a statement")
+	s.archived()
+	for _, m := range []moment{first, second} {
+		into := s.into()
+		if code, said := s.try(nil, "restore --point", m.Number, into); code == 0 || !strings.Contains(said, "--accept-schema-differences") {
+			t.Fatalf("the restore of sync point %d ended with %d:\n%s", m.Number, code, said)
+		}
+		s.run(nil, "restore --accept-schema-differences --point", m.Number, into)
+		if s.digest(s.target(), "shard_0000.notes") != m.notes {
+			t.Errorf("sync point %d has other notes than the primary had", m.Number)
+		}
+	}
 }

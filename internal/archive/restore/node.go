@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"sync"
 
 	"github.com/jackc/pgx/v5"
@@ -222,18 +223,34 @@ func (n *node) seedEnv() initcopy.Env {
 	} else {
 		env.Judge = n.judgeSchema
 	}
-	// An operator may have made an object by hand on the primary just because no other server can have it. That must not cost the rows.
-	if n.Manifest.GetSchema().GetLogged() {
-		env.LeaveOut = func(kind, name string, cause error) bool {
-			if n.forAgent && (kind == "INDEX" || kind == "CONSTRAINT") {
-				return false // a node that is to take writes cannot do without its keys
-			}
-			n.log.Warn("left out an object of the primary that this server cannot have", "node", n.Base.Node, "object", kind+" "+name, "error", cause)
-			return true
-		}
-	}
+	env.LeaveOut = n.leaveOut
 	return env
 }
+
+// leaveOut is schema.Loader.LeaveOut.
+func (n *node) leaveOut(kind, name string, cause error) bool {
+	switch {
+	case n.acceptsConflict(cause):
+		n.log.Warn("left out an object that the rows do not fit", "node", n.Base.Node, "object", kind+" "+name, "error", cause)
+		return true
+	case !n.Manifest.GetSchema().GetLogged() || !schema.IsLacking(cause):
+		return false
+	case n.forAgent && (kind == "INDEX" || kind == "CONSTRAINT"):
+		return false // a node that is to take writes cannot do without its keys
+	}
+	// An operator may have made an object by hand on the primary just because no other server can have it. That must not cost the rows.
+	n.log.Warn("left out an object of the primary that this server cannot have", "node", n.Base.Node, "object", kind+" "+name, "error", cause)
+	return true
+}
+
+// acceptsConflict reports whether the rows are restored although they break an index or a constraint. The primary may have lost that while
+// nothing was logged, and the archive learns so only from its next dump. The rows are still checked against the sync point's checksum.
+func (n *node) acceptsConflict(cause error) bool {
+	const noKeyToReferTo = "42830" // a foreign key's unique index has been left out
+	return n.acceptsDifferences && (isViolation(cause) || database.ServerError(cause).Code == noKeyToReferTo)
+}
+
+func isViolation(err error) bool { return strings.HasPrefix(database.ServerError(err).Code, "23") }
 
 // createSchema leaves the indexes until the rows are in. A schema change may name them, however, and so may the statements
 // of another shard, so with either it creates them at once. It does so too if rows could conflict in one, or if one may have to stay

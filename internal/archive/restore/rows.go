@@ -169,7 +169,7 @@ func (n *node) reindex(ctx context.Context, conn *pgx.Conn, i index) error {
 		return conn.SendBatch(ctx, statements).Close()
 	}
 	err := build(true)
-	if i.CallsFunctions && schema.IsConflict(err) {
+	if schema.IsConflict(err) && (i.CallsFunctions || n.acceptsConflict(err)) {
 		n.log.Warn("rows conflict in an index, and are all restored; REINDEX will fail until they are mended",
 			"node", n.Base.Node, "index", i.Name, "first", database.ServerError(err).Detail)
 		err = build(false)
@@ -329,15 +329,19 @@ func work[T any](ctx context.Context, n *node, things []T, do func(context.Conte
 // rejected explains an error that the rows themselves have caused, and that no retry will get past.
 func (n *node) rejected(err error) error {
 	e := database.ServerError(err)
-	if e.Code != database.RowDiverged && !strings.HasPrefix(e.Code, "22") && !strings.HasPrefix(e.Code, "23") {
+	if e.Code != database.RowDiverged && !strings.HasPrefix(e.Code, "22") && !isViolation(err) {
 		return err
 	}
 	what := "a table"
 	if e.TableName != "" {
 		what = e.SchemaName + "." + e.TableName
 	}
+	hint := whoseFault
+	if isViolation(err) && !n.forAgent {
+		hint += " Or the primary had lost that index or constraint while Tidemark was not loaded. To get the rows without it, pass --accept-schema-differences."
+	}
 	return problem.New(archive.Damaged, "cannot restore %s of node %q: the target rejects its archived rows", what, n.Base.Node).
-		WithDetail("%s (%s)", e.Message, e.Where).WithHint(whoseFault, n.Point)
+		WithDetail("%s (%s)", e.Message, e.Where).WithHint(hint, n.Point)
 }
 
 // whoseFault is the hint for rows that the target does not store as they were.
