@@ -22,7 +22,7 @@ CREATE FUNCTION tidemark.end_blockers(pid int, patience interval, spares_own boo
                AND mxid_age(datminmxid) < current_setting('vacuum_multixact_failsafe_age')::int
             FROM pg_database WHERE datname = current_database())
         WHEN a.application_name = 'tidemark archive dump' AND NOT spares_own THEN true
-        WHEN a.application_name = 'tidemark spare' AND a.usename = session_user THEN true
+        WHEN a.application_name IN ('tidemark spare', 'tidemark index check') AND a.usename = session_user THEN true
         WHEN a.application_name LIKE 'tidemark %' AND a.usename = session_user THEN
             too_long AND NOT spares_own AND a.backend_type = 'client backend' AND l.locktype IN ('relation', 'object')
         ELSE too_long

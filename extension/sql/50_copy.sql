@@ -322,6 +322,8 @@ CREATE FUNCTION tidemark.clear_table(regclass) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_clear_table';
 CREATE FUNCTION tidemark.rebuild_index(index regclass, checked boolean) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_rebuild_index';
+CREATE FUNCTION tidemark.check_index(index regclass, against_rows boolean) RETURNS void
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_check_index';
 CREATE FUNCTION tidemark.rewrite_table(regclass) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_rewrite_table';
 CREATE FUNCTION tidemark.owners_path(owner name, schema name) RETURNS text
@@ -335,7 +337,7 @@ REVOKE ALL ON FUNCTION tidemark.page_images, tidemark.run_dumped, tidemark.key_f
     tidemark.run_dumped_key, tidemark.own_roles, tidemark.note_local_roles, tidemark.rebuild_index, tidemark.owners_path,
     tidemark.local_roles_in, tidemark.supply_local_roles, tidemark.admit_pages, tidemark.note_replicated_roles,
     tidemark.hold_a_grant_option, tidemark.lend_rights, tidemark.take_back_rights,
-    tidemark.rewrite_table, tidemark.clear_table, tidemark.announce_extension_tables, tidemark.hold_schema FROM PUBLIC;
+    tidemark.check_index, tidemark.rewrite_table, tidemark.clear_table, tidemark.announce_extension_tables, tidemark.hold_schema FROM PUBLIC;
 
 -- Has an enum or a composite type that the table stores changed its text since the transaction's snapshot?
 CREATE FUNCTION tidemark.types_have_changed(table_id bigint) RETURNS boolean LANGUAGE c STABLE STRICT AS 'MODULE_PATHNAME', 'tidemark_types_have_changed';

@@ -43,6 +43,7 @@
 #include "image/image.h"
 #include "tables/tables.h"
 
+PG_FUNCTION_INFO_V1(tidemark_check_index);
 PG_FUNCTION_INFO_V1(tidemark_clear_table);
 PG_FUNCTION_INFO_V1(tidemark_hold_schema);
 PG_FUNCTION_INFO_V1(tidemark_owners_path);
@@ -83,6 +84,38 @@ tidemark_rebuild_index(PG_FUNCTION_ARGS)
 	tm_rebuild_index(index, !checked, table->rd_rel->relpersistence);
 	tm_gate_leave(gate);
 	relation_close(table, NoLock);
+	PG_RETURN_VOID();
+}
+
+/*
+ * amcheck's bt_index_check, with the index's functions inside the gate.  It
+ * needs amcheck's library, but not its extension, which would be an object of
+ * this server alone.  An index that has been dropped meanwhile passes.
+ */
+Datum
+tidemark_check_index(PG_FUNCTION_ARGS)
+{
+	Oid			index = PG_GETARG_OID(0);
+	PGFunction	check = (PGFunction) load_external_function("$libdir/amcheck", "bt_index_check", true, NULL);
+	Oid			relid = IndexGetRelation(index, true);
+	Relation	table = OidIsValid(relid) ? try_table_open(relid, AccessShareLock) : NULL;
+	Relation	locked;
+
+	if (table == NULL)
+		PG_RETURN_VOID();
+	locked = try_relation_open(index, AccessShareLock);
+	if (locked != NULL)
+	{
+		if (locked->rd_index->indisvalid)
+		{
+			int			gate = tm_enter_code_of(table);
+
+			(void) DirectFunctionCall2(check, ObjectIdGetDatum(index), PG_GETARG_DATUM(1));
+			tm_gate_leave(gate);
+		}
+		relation_close(locked, NoLock);
+	}
+	table_close(table, NoLock);
 	PG_RETURN_VOID();
 }
 

@@ -256,7 +256,11 @@ func (a *audit) reportStored(ctx context.Context, tables []int64, c comparison) 
 			a.report(d.Mismatch)
 		}
 	}
-	return nil
+	return a.checkIndexes(ctx, without(tables, a.foundIn(tables)), c.contents)
+}
+
+func without(tables, others []int64) []int64 {
+	return slices.DeleteFunc(slices.Clone(tables), func(id int64) bool { return slices.Contains(others, id) })
 }
 
 // difference is how a table differs between the twins.

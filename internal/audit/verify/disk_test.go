@@ -20,8 +20,17 @@ const pageSize = 8192
 // spoilCold changes the file of shard_0000.cold while the leader of n0 is down.
 func (s site) spoilCold(cluster string, spoil func(heap []byte)) {
 	s.Helper()
-	server := s.Leaders(cluster)[0]
-	path := filepath.Join(server.DataDir, ask[string](s, cluster, `SELECT pg_relation_filepath('shard_0000.cold')`))
+	s.spoil(cluster, "shard_0000.cold", spoil)
+}
+
+func (s site) pathOf(cluster, relation string) string {
+	return filepath.Join(s.Leaders(cluster)[0].DataDir, ask[string](s, cluster, `SELECT pg_relation_filepath($1::text::regclass)`, relation))
+}
+
+// spoil is spoilCold for that table or one of its indexes.
+func (s site) spoil(cluster, relation string, spoil func(heap []byte)) {
+	s.Helper()
+	server, path := s.Leaders(cluster)[0], s.pathOf(cluster, relation)
 	pgtest.Must(s.T, trial.Exec(s.Context(), server.AdminConninfo, `VACUUM FREEZE shard_0000.cold`, `CHECKPOINT`))
 	pgtest.Must(s.T, s.Kill(s.Context(), "server:"+server.Name))
 	heap, err := os.ReadFile(path)
@@ -74,6 +83,39 @@ func TestABadPageOfTheStandbyIsNeverPromoted(t *testing.T) {
 		t.Errorf("its hint is %q", found[0].Hint())
 	}
 	s.refuses("failover", "--dry-run")
+}
+
+func TestADamagedIndexOfTheStandbyIsFoundAndNeverPromoted(t *testing.T) {
+	s := startSite(t, rig.Options{})
+	// The check has to run a function that finds another only by its owner's search path.
+	s.write(`CREATE FUNCTION shard_0000.inner_part(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT upper($1)';
+		SET search_path = shard_0000;
+		CREATE FUNCTION outer_part(text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN inner_part($1); END';
+		CREATE INDEX by_note ON cold (outer_part(note))`)
+	s.fresh()
+	s.expect("--deep")
+	expectMended := func(index string) {
+		t.Helper()
+		if found := s.expect("--deep", "standby shard_0000.cold")[0]; !found.OfIndex || !strings.Contains(found.Detail, index) {
+			t.Errorf("it found %+v", found)
+		}
+		s.refuses("failover", "--dry-run")
+		s.repair()
+		s.expect("--deep")
+	}
+
+	t.Log("a page of zeroes")
+	s.spoil("west", "shard_0000.cold_code_key", func(index []byte) { clear(index[5*pageSize : 6*pageSize]) })
+	expectMended("cold_code_key")
+
+	t.Log("a write that the disk has lost")
+	pgtest.Must(t, trial.Exec(t.Context(), s.Leaders("west")[0].AdminConninfo, `CHECKPOINT`))
+	former, err := os.ReadFile(s.pathOf("west", "shard_0000.cold_pkey"))
+	pgtest.Must(t, err)
+	s.write(`INSERT INTO shard_0000.cold VALUES (0, 'code-0', 'note-0')`)
+	s.fresh()
+	s.spoil("west", "shard_0000.cold_pkey", func(index []byte) { copy(index, former) })
+	expectMended("cold_pkey")
 }
 
 func TestABadPageOfThePrimaryIsAFindingAndIsNotFollowed(t *testing.T) {

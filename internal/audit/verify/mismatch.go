@@ -41,6 +41,8 @@ type Mismatch struct {
 	Last  uint64 `json:"last_point,omitempty"`
 	// Unreadable says that a twin cannot read some page of the table, so its rows can be neither listed nor mended.
 	Unreadable bool `json:"unreadable,omitempty"`
+	// OfIndex says that the rows are right, and one of the table's indexes is not.
+	OfIndex bool `json:"of_index,omitempty"`
 	// Differing counts the rows that differ. Rows has the first few.
 	Differing int            `json:"differing_rows,omitempty"`
 	Rows      []Row          `json:"rows,omitempty"`
@@ -84,6 +86,8 @@ func (m Mismatch) Hint() string {
 		return `Look at that server's disk, and move the node's leader to a replica. If it has none, the standby has the only good copy: switch over, and then run ` + recopy + `.`
 	case m.Unreadable:
 		return `Look at that server's disk. Move the node's leader to a replica if it has one, or else run ` + recopy + `.`
+	case m.OfIndex:
+		return `Look at that server's disk, and run "tidemark repair", which builds the table's indexes anew.`
 	case m.In == InStandby && m.Differing == 0:
 		return `"tidemark verify --deep" finds the rows, and "tidemark repair" mends them.`
 	case m.In == InStandby || m.In == InMarkers:

@@ -236,6 +236,16 @@ func (a *audit) examineOnce(ctx context.Context, tables []int64) (damaged []int6
 			damaged = append(damaged, id)
 		}
 	}
+	look.meter.bytesPerSecond = 0 // the verdict must not wait, and the guard rests afterwards
+	indexes, err := look.damagedIndexes(ctx, without(tables, damaged))
+	if err != nil {
+		return nil, err
+	}
+	for table := range indexes {
+		if contents.Definitions[table].IsTable() {
+			damaged = append(damaged, int64(table))
+		}
+	}
 	return damaged, a.amendQuarantine(ctx, func(statements *pgx.Batch) {
 		for _, id := range tables {
 			table := change.TableID(id)

@@ -54,6 +54,11 @@ func (m *meter) spend(ctx context.Context, bytes int) error {
 // charge counts bytes, and leaves the wait until m.due to the caller.
 func (m *meter) charge(bytes int) {
 	m.bytes.Add(int64(bytes))
+	m.rest(int64(bytes), 0)
+}
+
+// rest moves m.due on by as long as the rate asks for some bytes, or by least if that is longer.
+func (m *meter) rest(bytes int64, least time.Duration) {
 	if m.bytesPerSecond <= 0 {
 		return
 	}
@@ -61,7 +66,7 @@ func (m *meter) charge(bytes int) {
 	if earliest := time.Now().Add(-burst); m.due.Before(earliest) {
 		m.due = earliest
 	}
-	m.due = m.due.Add(time.Duration(int64(bytes) * int64(time.Second) / m.bytesPerSecond))
+	m.due = m.due.Add(max(least, time.Duration(float64(bytes)/float64(m.bytesPerSecond)*float64(time.Second))))
 }
 
 // gauge counts the bytes of a delta that have been read.

@@ -170,6 +170,10 @@ func (s *Service) Mend(ctx context.Context, request *wire.MendRequest) (*wire.Ch
 	var mends []history.Mend
 	var u fleet.Timestamp
 	var rewriteLater []change.TableID
+	indexes, err := a.damagedIndexes(ctx, request.Tables)
+	if err != nil {
+		return nil, err
+	}
 	for _, id := range request.Tables {
 		d, err := a.locate(ctx, change.TableID(id))
 		if err != nil {
@@ -179,10 +183,10 @@ func (s *Service) Mend(ctx context.Context, request *wire.MendRequest) (*wire.Ch
 			mends, u = append(mends, history.Mend{Table: d.TableID, Delta: d.delta, IsChange: d.In == InPrimary}), d.u
 			a.Log.Warn("mending a table", "shard", d.Shard, "table", d.Table, "rows", d.Differing, "damaged", d.In)
 		}
-		if d.delta != nil && d.In == InStandby {
-			err := a.rewrite(ctx, d.TableID)
+		if table := change.TableID(id); d.delta != nil && d.In == InStandby || indexes[table] != "" && (d.In == "" || d.In == InPrimary) {
+			err := a.rewrite(ctx, table)
 			if database.ServerError(err).Code == uniqueViolation {
-				rewriteLater = append(rewriteLater, d.TableID) // once the mend has taken the wrong rows out
+				rewriteLater = append(rewriteLater, table) // once the mend has taken the wrong rows out
 			} else if err != nil {
 				return nil, err
 			}

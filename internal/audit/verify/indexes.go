@@ -1,0 +1,144 @@
+package verify
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/history"
+)
+
+// A page of zeroes passes PostgreSQL's page checksum, and so does one whose last write was lost. In an index, either makes lookups miss rows
+// that a scan of the table finds. So the standby's B-trees are checked with amcheck, and a table with a damaged one counts as damaged.
+//
+// amcheck reads an index at full speed, under one snapshot. An old snapshot slows apply, so the background scan compares an index with its
+// rows only if the table is small, and otherwise checks its structure alone. It rests after each index.
+
+const (
+	smallTableBytes = 1 << 30
+	// A check that is held to a rate rests for at least indexRest times as long as it took.
+	indexRest = 4
+)
+
+const (
+	selectIndexes = `
+		SELECT t.id, indexrelid, relname::text, coalesce(pg_relation_size(indexrelid), 0), coalesce(pg_relation_size(relid), 0)
+		FROM tidemark.tables t JOIN pg_index ON indrelid = relid JOIN pg_class c ON c.oid = indexrelid JOIN pg_am am ON am.oid = relam
+		WHERE t.id = ANY ($1) AND indisvalid AND relkind = 'i' AND amname = 'btree' ORDER BY 1, 2`
+	undefinedFile = "58P01"
+)
+
+type btree struct {
+	Table             change.TableID
+	OID               uint32
+	Name              string
+	Bytes, TableBytes int64
+}
+
+// withIndexChecker runs a step on a connection that tidemark.end_blockers knows by its name, and lets no schema change wait for.
+func (a *audit) withIndexChecker(ctx context.Context, step func(*pgx.Conn) error) error {
+	return a.persist(ctx, func() error {
+		conn, err := database.Connect(ctx, a.Server, "index check")
+		if err != nil {
+			return err
+		}
+		defer database.Close(conn)
+		if _, err := conn.Exec(ctx, `SET lock_timeout = '5s'; SET client_connection_check_interval = 1000`); err != nil {
+			return err
+		}
+		return step(conn)
+	})
+}
+
+// damagedIndexes describes the first damaged index of each of the tables that has one. It finds none before format 4, or on a server
+// without amcheck's library, of which "tidemark doctor" warns.
+func (a *audit) damagedIndexes(ctx context.Context, tables []int64) (map[change.TableID]string, error) {
+	damaged := map[change.TableID]string{}
+	if len(tables) == 0 {
+		return damaged, nil
+	}
+	var left []btree
+	listed := false
+	// Each attempt goes on with the index at which the last one failed, and each index that is done renews the patience.
+	for !listed || len(left) > 0 {
+		before := len(left)
+		err := a.withIndexChecker(ctx, func(conn *pgx.Conn) (err error) {
+			if !listed {
+				left, err = listIndexes(ctx, conn, tables)
+				listed = err == nil
+				return err
+			}
+			for ; len(left) > 0; left = left[1:] {
+				if index := left[0]; damaged[index.Table] == "" {
+					complaint, err := a.checkIndex(ctx, conn, index)
+					if err != nil && len(left) < before {
+						return nil
+					} else if err != nil {
+						return err
+					} else if complaint != "" {
+						damaged[index.Table] = "Its index " + index.Name + " is damaged: " + complaint + "."
+					}
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return damaged, nil
+}
+
+func listIndexes(ctx context.Context, conn *pgx.Conn, tables []int64) ([]btree, error) {
+	if updated, err := database.Updated(ctx, conn); err != nil || !updated {
+		return nil, err
+	}
+	if _, err := conn.Exec(ctx, `LOAD '$libdir/amcheck'`); database.ServerError(err).Code == undefinedFile {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	rows, _ := conn.Query(ctx, selectIndexes, tables)
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[btree])
+}
+
+// checkIndex gives amcheck's complaint, if it has one.
+func (a *audit) checkIndex(ctx context.Context, conn *pgx.Conn, index btree) (complaint string, err error) {
+	if err := a.meter.spend(ctx, 0); err != nil {
+		return "", err
+	}
+	began := time.Now()
+	_, err = conn.Exec(ctx, `SELECT tidemark.check_index($1::oid, $2)`, index.OID, a.progress == nil || index.TableBytes <= smallTableBytes)
+	a.meter.rest(index.Bytes, indexRest*time.Since(began))
+	switch e := database.ServerError(err); {
+	case e.Code == "XX001" || e.Code == "XX002": // corrupted data, and a corrupted index
+		return e.Message, nil
+	case e.SeverityUnlocalized == "ERROR" && e.Where != "" && !strings.HasPrefix(e.Code, "55") && !strings.HasPrefix(e.Code, "40"):
+		// An application's function has failed, which says nothing about the disk, and would fail again.
+		a.Log.Warn("could not check an index", "index", index.Name, "sqlstate", e.Code)
+		return "", nil
+	}
+	return "", err
+}
+
+// checkIndexes reports those of the tables whose index is damaged, and has them put in quarantine. Their rows have been found right.
+func (a *audit) checkIndexes(ctx context.Context, tables []int64, contents history.Contents) error {
+	damaged, err := a.damagedIndexes(ctx, tables)
+	var suspects []int64
+	for id := range damaged {
+		suspects = append(suspects, int64(id))
+	}
+	if err == nil {
+		suspects, err = a.examine(ctx, suspects)
+	}
+	for _, id := range suspects {
+		m := inTable(contents.Definitions[change.TableID(id)], InStandby, damaged[change.TableID(id)])
+		m.OfIndex = true
+		a.report(m)
+	}
+	return err
+}
