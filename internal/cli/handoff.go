@@ -75,7 +75,8 @@ It is refused while a node of the standby lacks its synchronous replica, unless 
 
 It also checks that every node of the standby can reach the point, from its tables or from the archive. If one cannot, it offers
 the newest point that all can, and --accept-loss takes that. --point and --at choose an earlier point, as after a bad DELETE or
-DROP. The ledger then gets a record that names it. The sync points in between stay listed, and can be restored.
+DROP. The ledger then gets a record that names it. The sync points in between stay listed, and can be restored. If a role has
+been altered or dropped since that point, its old password comes back, so you must also pass --accept-old-passwords.
 
 If a node cannot open after all, there are two ways out. --to with the old primary returns there, with all that it had committed.
 --to with the new primary, and --point, starts again from an earlier point. If the new primary is lost before the old one has
@@ -120,6 +121,8 @@ type handoffResult struct {
 	Forecast *handoff.Forecast `json:"forecast,omitempty"`
 	// Gaps are the sequences that, by a dry run, a failover would move by less than their whole gap.
 	Gaps handoff.Gaps `json:"gaps,omitzero"`
+	// Unlogged are the tables that, by a dry run, would be empty afterwards.
+	Unlogged handoff.UnloggedTables `json:"unlogged_tables,omitempty"`
 	// Fork is the number of the record that a failover to an earlier point appended to the ledger.
 	Fork   uint64       `json:"fork,omitempty"`
 	Course fleet.Course `json:"course,omitempty"`
@@ -151,6 +154,8 @@ var consentFlags = []struct {
 	{handoff.FlagLoss, fleet.Failover, "go ahead although more than what was in flight would be lost"},
 	// See journal/bugs/H2-rejoin-trusted-a-short-log.md.
 	{handoff.FlagDiscard, fleet.Failover, "restore a node from the archive even if it holds commits that no report can list"},
+	// See journal/bugs/U1301-a-failover-brought-back-revoked-passwords.md.
+	{handoff.FlagOldPasswords, fleet.Failover, "go ahead although the earlier point has passwords that may have been revoked since"},
 	// See journal/sequences-skip-what-is-known-to-fit.md.
 	{handoff.FlagShortGaps, fleet.Failover, "go ahead although sequences whose room is not known could repeat lost values"},
 	// See journal/bugs/W4-damage-met-while-catching-up.md.

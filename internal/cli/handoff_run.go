@@ -139,6 +139,7 @@ func (r *handoffRun) describe() {
 	if passwords := r.plan.Ways.DescribePasswords(); passwords != "" {
 		fmt.Fprintln(w, passwords)
 	}
+	r.facts.Unlogged.Describe(w)
 	r.facts.Gaps.Describe(w)
 	r.facts.DescribeAccepted(w, r.wish)
 	if r.kind == fleet.Failover && !r.plan.Needless && !r.plan.Unfit() {
@@ -160,6 +161,7 @@ func (r *handoffRun) printPlan(objections handoff.Objections) error {
 	now := handoffResult{
 		Primary: plan.Role.Primary, Epoch: plan.Role.Epoch, Point: plan.Head.Number, SyncPoint: plan.Head, Kind: r.kind, DryRun: r.dryRun,
 		Losses: plan.Losses, Forecast: plan.Forecast, Gaps: r.facts.Gaps, Ways: plan.Ways, Advice: plan.Advice, Course: plan.Course, Objections: objections,
+		Unlogged: r.facts.Unlogged,
 	}
 	if plan.Target.Number != 0 {
 		now.Point, now.SyncPoint = plan.Target.Number, plan.Target

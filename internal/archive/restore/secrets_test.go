@@ -46,7 +46,8 @@ func TestWhatWasDroppedAfterThePointReturnsWithItsSecrets(t *testing.T) {
 	if !strings.Contains(plan, "On n0, n1, passwords") || !strings.Contains(plan, "revoked since may log in again") || strings.Contains(plan, "without the passwords") {
 		t.Errorf("the plan should say that revoked passwords come back, and that none is lacking:\n%s", plan)
 	}
-	code, said := s.try(nil, "failover --yes --to west --accept-loss --point", point.Number, "--deadline", trial.Patience)
+	s.fails(refused, "n0, n1 would get back the roles", "failover --yes --to west --accept-loss --point", point.Number, "--deadline", trial.Patience)
+	code, said := s.try(nil, "failover --yes --to west --accept-loss --accept-old-passwords --point", point.Number, "--deadline", trial.Patience)
 	if code != 0 {
 		t.Fatalf("the failover ended with %d:\n%s", code, said)
 	}

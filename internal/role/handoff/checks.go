@@ -38,6 +38,8 @@ type Facts struct {
 	differences []verify.Mismatch
 	nodes       []inspected
 	Gaps        Gaps
+	// Unlogged are the tables that will be empty, since their rows are not replicated. They are no reason to object.
+	Unlogged UnloggedTables
 	// alone has a sentence for each node that lacks its synchronous replica.
 	alone string
 	// unarchived says why archiving stands in the way of a switchover, or of going back. The nodes in uncovered have a copy that no sync
@@ -73,6 +75,8 @@ const (
 	FlagClosedNodes = "--accept-closed-nodes"
 	FlagDifferences = "--accept-schema-differences"
 	FlagForce       = "--force"
+
+	FlagOldPasswords = "--accept-old-passwords"
 )
 
 // Field gives the part of a wish that a flag sets.
@@ -80,7 +84,7 @@ func (w *Wish) Field(flag string) *bool {
 	return map[string]*bool{
 		FlagLoss: &w.AcceptLoss, FlagDiscard: &w.Discard, FlagUnarchived: &w.AcceptUnarchived, FlagDamage: &w.AcceptDamage,
 		FlagIndexes: &w.AcceptOutdatedIndexes, FlagShortGaps: &w.AcceptShortGaps, FlagClosedNodes: &w.AcceptClosedNodes,
-		FlagDifferences: &w.AcceptDifferences, FlagForce: &w.Force,
+		FlagDifferences: &w.AcceptDifferences, FlagForce: &w.Force, FlagOldPasswords: &w.AcceptOldPasswords,
 	}[flag]
 }
 
@@ -117,6 +121,7 @@ var checks = []check{
 	{"too_few_locks", flags{FlagClosedNodes}, nil, Facts.findTooFewLocks},
 	{"archive_undecrypted", flags{FlagUnarchived}, nil, Facts.findUndecrypted},
 	{"loss", flags{FlagLoss}, nil, Facts.findLosses},
+	{"revoked_passwords", flags{FlagOldPasswords}, nil, Facts.findRevokedPasswords},
 	{"short_gaps", flags{FlagShortGaps}, nil, Facts.findGuessedGaps},
 	// With --accept-loss alone the failover goes ahead, and such a node takes its base snapshot before it opens.
 	{"uncovered_copy", flags{FlagUnarchived, FlagLoss}, nil, Facts.findUncoveredCopies},

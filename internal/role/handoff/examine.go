@@ -32,6 +32,7 @@ func (p Planner) Examine(ctx context.Context, plan Plan, wish Wish, patience tim
 	var group errgroup.Group
 	group.Go(func() (err error) { f.Damaged, err = p.damaged(ctx, plan); return err })
 	group.Go(func() error { f.alone = p.loneLeaders(ctx, plan); return nil })
+	group.Go(func() error { f.Unlogged = p.unloggedTables(ctx, plan); return nil })
 	if plan.Kind == fleet.Failover {
 		group.Go(func() error { f.Gaps = p.gaps(ctx, plan); return nil })
 	} else if !wish.AcceptDifferences && plan.unfit == nil {

@@ -27,6 +27,8 @@ type Wish struct {
 	Disbelieve fleet.NodeName
 	// Force is the operator's word that the primary is down.
 	Force bool
+	// AcceptOldPasswords is the consent to an earlier point at which a role had a password that may have been revoked since.
+	AcceptOldPasswords bool
 	// Rehearsal asks what would happen if the primary were lost now. What would be lost only by leaving one that is alive is then listed, and
 	// is no objection.
 	Rehearsal bool

@@ -118,7 +118,7 @@ func (p Planner) choosePoint(ctx context.Context, plan *Plan, wish Wish, cluster
 		}
 	}
 	if wish.namesPoint() || point.Number < s.head.Number {
-		plan.Ways.noteEarlierSecrets()
+		s.noteEarlierSecrets(ctx, plan.Ways, point)
 	}
 	// A node that is refilled only once it is promoted applies nothing, so the standby cannot catch up either.
 	if wish.namesPoint() || point.Number < s.head.Number || ways.needRefill() {

@@ -86,6 +86,8 @@ type Way struct {
 	leaderLacksKey bool
 	keysUnknown    bool // the agent of its leader did not answer
 	archiveErr     error
+	// revoked says why a password that has been revoked may come back, if one may.
+	revoked string
 	// locksWanted is the max_locks_per_transaction that its refill needs, if its server has less.
 	locksWanted int
 }
