@@ -16,3 +16,16 @@ If it left the entry out it would give wrong answers after a handoff, so it stop
 
 **The hold on migrations lets `TRUNCATE` through.** No promise rests on that hold. A standby that stays behind has the switchover refused before anything is changed. A payment that waits behind a held migration
 waits no longer than the hold, which ends within the switchover's deadline.
+
+## From the known issues to the assumptions
+
+2027-01-10. Six known issues became [assumptions](../docs/concepts/promises.md#what-they-assume). Nothing was mended by that, and their scripts still show them.
+
+| Id | Why no code can mend it | What could still narrow it |
+|---|---|---|
+| [F20d](bugs/F20d-a-rebuild-without-one-nodes-batch.md) | Every holder of a marker is destroyed. | More holders |
+| [U1c](bugs/U1c-a-disk-that-the-archive-still-needs.md) | Both holders of a row are destroyed while the archive is away, or the operator has asked for no log of it. | With the archive up, a copy that is also the base snapshot would shorten the risk from hours to seconds. |
+| [U21](bugs/U21-a-leaders-digest.md) | A thief of the machine can change its rows after any check. | Digests that the primary signs would make the checksum show it. One attempt failed, and there is no proof that all must. |
+| [V10b](bugs/V10b-a-body-that-computes-an-oid.md), [D33b](bugs/D33b-a-type-that-looks-up-a-row.md), [N53](bugs/N53-a-function-that-fails-on-the-standby.md) | What code will later do cannot be told from its text. | |
+
+[N55b](bugs/N55b-a-repair-after-a-dropped-column.md) stays a known issue, since the archive has what a fix needs.

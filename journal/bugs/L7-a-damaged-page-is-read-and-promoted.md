@@ -1,6 +1,6 @@
 # L7: a changed byte on the standby's disk was read at a sync point, and promoted
 
-2027-01-10. Mended for tables. Scans do not yet check indexes with `amcheck`.
+2027-01-10. Mended for tables, and for B-tree indexes.
 
 **How it showed.** One byte of a stopped standby's table was changed. `tidemark.at` gave the wrong account, and a switchover promoted it. Only the background scan would have found it, which takes 22 hours for a full node.
 
@@ -22,6 +22,23 @@ It is now a finding about that table, a repair does not follow it, and the hint 
 
 Four older tests change a byte on the primary and expect it to be read. They now run in a lab that waives the checksums, and are otherwise unchanged.
 
-**What is left.** A page of zeroes and a lost write pass PostgreSQL's checksum. Scans find those in a table, and nothing finds them in an index.
-
 **Tests.** `TestAChangedByteOnTheStandbyIsNotRead`, `TestANewDiskWithoutPageChecksumsIsNotFilled`, `TestABadPageOfThePrimaryIsAFindingAndIsNotFollowed`, and a step of `TestTheFormatRisesOnlyOnceEverythingRunsThisRelease`.
+
+## Indexes
+
+A page of zeroes and a lost write pass PostgreSQL's checksum. Scans found those in a table, and nothing found them in an index.
+
+| Option | Verdict |
+|---|---|
+| `CREATE EXTENSION amcheck` on the standby | It is an object that the primary lacks, it would be in the way of the application's own, and an index's functions would run outside the gate. |
+| Look each row up in its indexes, a piece at a time | It keeps snapshots short, but a random key costs one random read for each row. |
+| A finding of its own kind, as for outdated collations | Reads at a sync point would go on using the index. |
+| **Call amcheck's library inside the gate, and put the table in quarantine** | Chosen. Reads, proofs and handoffs already consult that list, and `repair` already builds a table's indexes anew. |
+
+Only the chosen one was built. amcheck cannot be paced, and holds one snapshot, which [slows apply on busy rows](../short-snapshots.md). So the scan rests after each index, for as long as its rate asks for the index's bytes
+and at least four times as long as the check took. The background scan compares an index with the rows only up to 1 GiB of table. That bound is a judgement, and was not measured. A replayed statement ends a check at once.
+
+**What is left.** In a larger table only `verify --deep` finds a lost write that leaves the tree whole. Nothing checks other kinds of index, the primary's, or a replica's, or finds an entry too many.
+A server without amcheck's library gets a warning from `doctor` and no check; that path was not run. The function is new, so checks begin at `tidemark upgrade`.
+
+**Test.** `TestADamagedIndexOfTheStandbyIsFoundAndNeverPromoted`.

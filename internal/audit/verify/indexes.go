@@ -2,7 +2,6 @@ package verify
 
 import (
 	"context"
-	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -29,7 +28,8 @@ const (
 		SELECT t.id, indexrelid, relname::text, coalesce(pg_relation_size(indexrelid), 0), coalesce(pg_relation_size(relid), 0)
 		FROM tidemark.tables t JOIN pg_index ON indrelid = relid JOIN pg_class c ON c.oid = indexrelid JOIN pg_am am ON am.oid = relam
 		WHERE t.id = ANY ($1) AND indisvalid AND relkind = 'i' AND amname = 'btree' ORDER BY 1, 2`
-	undefinedFile = "58P01"
+	undefinedFile    = "58P01"
+	lockNotAvailable = "55P03"
 )
 
 type btree struct {
@@ -114,15 +114,19 @@ func (a *audit) checkIndex(ctx context.Context, conn *pgx.Conn, index btree) (co
 	began := time.Now()
 	_, err = conn.Exec(ctx, `SELECT tidemark.check_index($1::oid, $2)`, index.OID, a.progress == nil || index.TableBytes <= smallTableBytes)
 	a.meter.rest(index.Bytes, indexRest*time.Since(began))
-	switch e := database.ServerError(err); {
-	case e.Code == "XX001" || e.Code == "XX002": // corrupted data, and a corrupted index
-		return e.Message, nil
-	case e.SeverityUnlocalized == "ERROR" && e.Where != "" && !strings.HasPrefix(e.Code, "55") && !strings.HasPrefix(e.Code, "40"):
-		// An application's function has failed, which says nothing about the disk, and would fail again.
-		a.Log.Warn("could not check an index", "index", index.Name, "sqlstate", e.Code)
-		return "", nil
+	e := database.ServerError(err)
+	if e.SeverityUnlocalized != "ERROR" {
+		return "", err
 	}
-	return "", err
+	switch class, inFunction := e.Code[:2], e.Where != ""; {
+	case e.Code == "XX001" || e.Code == "XX002" || !inFunction && (class == "XX" || class == "58"): // corruption, or a file that cannot be read
+		return e.Message, nil
+	case class == "40" || class == "53" || e.Code == lockNotAvailable || class == "57" && !inFunction:
+		return "", err
+	}
+	// The index's expression has failed, which says nothing about the disk, and would fail again.
+	a.Log.Warn("could not check an index", "index", index.Name, "sqlstate", e.Code)
+	return "", nil
 }
 
 // checkIndexes reports those of the tables whose index is damaged, and has them put in quarantine. Their rows have been found right.

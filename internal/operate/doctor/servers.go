@@ -115,6 +115,9 @@ func (c serverCheck) checkExtension() {
 	if _, loaded := c.Settings["tidemark.database"]; !c.Available && !loaded {
 		c.fail(Extension, "the extension's files are not installed", `Install the package postgresql-15-tidemark, or run "make -C extension install".`)
 	}
+	if !slices.Contains(c.Installable, "amcheck") {
+		c.warn(Extension, "amcheck is not installed, so scans cannot notice a damaged index", "Install PostgreSQL's contrib package. The extension need not be created.")
+	}
 	if c.unloadable != "" {
 		c.fail(Extension, "the library cannot be loaded, so the server would not start with it: "+c.unloadable,
 			"Keep it out of shared_preload_libraries. Upgrade PostgreSQL to the minor release that it was built for, or build it on this machine.")

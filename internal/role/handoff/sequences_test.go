@@ -30,6 +30,13 @@ func TestASwitchoverLeavesEachSequenceJustWhereItStood(t *testing.T) {
 	o.awaitPoint("east")
 	run("east", "ALTER TABLE public.imported ALTER id SET START WITH 1000 RESTART", "TRUNCATE public.daily RESTART IDENTITY",
 		"ALTER SEQUENCE public.spent RESTART", "SELECT setval('public.uncalled', 10, false)")
+	run("east", "CREATE UNLOGGED TABLE public.sessions AS SELECT 1", "CREATE UNLOGGED TABLE public.unused (id int)")
+	o.awaitPoint("east")
+	for command, want := range map[string]string{"switchover": "public.sessions on n0.", "failover": "public.sessions on n0, public.unused on n0."} {
+		if said, _ := o.Tidemark(t.Context(), command, "--dry-run").CombinedOutput(); !strings.Contains(string(said), "these will be empty: "+want) {
+			t.Errorf("the plan of a %s does not name %s\n%s", command, want, said)
+		}
+	}
 	o.expect("west", 2, "switchover --yes")
 	expect("west", map[string]int64{"imported_id_seq": 1000, "daily_id_seq": 1, "spent": 1, "uncalled": 10, "far": 11, "unlogged": 11})
 
