@@ -300,3 +300,32 @@ func TestStartingAgainAsksBeforeItDiscardsCommitsThatNoReportLists(t *testing.T)
 	}
 	o.expectError("incomplete for n0", "lost-writes "+filepath.Join(t.TempDir(), "undone.jsonl"))
 }
+
+func TestStartingAgainFromAnOldDiskSaysThatItsReportIsIncomplete(t *testing.T) {
+	o := withNotes(t, 2)
+	ctx := t.Context()
+	earlier := o.head().Number
+	pgtest.Eventually(t, "the archive has the point", func() bool {
+		_, err := o.Output(ctx, "verify", "--archive", "--point", fmt.Sprint(earlier))
+		return err == nil
+	})
+	pgtest.Must(t, o.Kill(ctx, "server:east", "agent:west-n1"))
+	awaitReign := func(command string, reign fleet.Epoch) {
+		pgtest.Eventually(t, "the clusters are swapped", func() bool {
+			_, _ = o.Output(ctx, strings.Fields(command+" --yes --accept-loss --deadline 1s")...) // it waits for n1 in vain
+			return o.role().Reign == reign
+		})
+	}
+	awaitReign("failover --to west", 2)
+	o.note("west", 0, "on the old disk")
+	oldDisk := replacements[0]
+	o.saveDisk(oldDisk, "west", 0)
+	o.note("west", 0, "only on the disk that is lost")
+	oldDisk.do(o, "west-n0")
+
+	again := fmt.Sprint("failover --to west --discard-unreported --point ", earlier)
+	awaitReign(again, 3)
+	pgtest.Must(t, o.Start(ctx, "agent:west-n1"))
+	o.insist(again + " --yes --accept-loss")
+	o.expectError("incomplete for n0", "lost-writes "+filepath.Join(t.TempDir(), "undone.jsonl"))
+}

@@ -49,14 +49,17 @@ func retract(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role
 		return f.abandonRejoin(ctx, o)
 	}
 	if o.Side == fleet.Primary {
-		if _, err := f.silence(ctx, o); err != nil {
+		found, err := f.silence(ctx, o)
+		if err != nil {
 			return err
 		}
 		statements := &pgx.Batch{}
 		// take_side wants a later reign, and the only one is needed for the promotion that follows.
 		statements.Queue(`UPDATE tidemark.node SET reign = reign - 1 WHERE side = 'primary' AND reign = $1`, int64(o.Reign))
 		statements.Queue(`SELECT tidemark.take_side('standby', $1)`, int64(o.Reign))
-		statements.Queue(`UPDATE tidemark.reigns SET todo = $2 WHERE reign = $1`, int64(o.Reign), stageSave)
+		// An old disk can still be rewound, but its report lacks commits. So may that of a node which has guessed.
+		statements.Queue(`UPDATE tidemark.reigns r SET todo = $2, incomplete = incomplete OR $3 OR guessed_in = $1 FROM tidemark.node WHERE r.reign = $1`,
+			int64(o.Reign), stageSave, found.incomplete)
 		if err := conn.SendBatch(ctx, statements).Close(); err != nil {
 			return err
 		}
