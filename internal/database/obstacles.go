@@ -59,6 +59,11 @@ var unrepeatableSchema = []obstacleKind{
 	    AND EXISTS (SELECT FROM pg_class WHERE relkind = 'r' AND relpersistence = 'p'
 	                AND (oid = conrelid OR oid IN (SELECT relid FROM pg_partition_tree(conrelid))))`,
 		"a foreign key refers to an unlogged partition, which is empty on the standby", "Make both tables logged, or both unlogged."},
+	{`SELECT format('%s in %I', prrelid::regclass, pubname)
+	  FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid JOIN pg_class c ON c.oid = prrelid
+	  WHERE prattrs IS NOT NULL AND (pubupdate OR pubdelete) AND relpersistence = 'p' AND (c.tableoid, c.oid) NOT IN (TABLE local)`,
+		"a publication's column list would make a replicated table refuse updates and deletes",
+		"Publish the whole table, or only its inserts, and leave out the columns in the consumer."},
 	// A copy carries the rest of what can be done to pg_catalog: see keepCatalog in replicate/seed.
 	{`WITH added (class, object) AS (
 	      SELECT tableoid, oid FROM (

@@ -269,10 +269,6 @@ func (c serverCheck) checkTables() {
 			c.warn(Tables, kind.fact+": "+some(kind.names, 3), kind.fix)
 		}
 	}
-	if len(c.ColumnLists) > 0 {
-		c.fail(Tables, "a publication's column list would make a replicated table refuse updates and deletes: "+some(c.ColumnLists, 3),
-			"Publish the whole table, or only its inserts, and leave out the columns in the consumer.")
-	}
 	for _, obstacle := range c.obstacles {
 		c.fail(Tables, obstacle.Fact, obstacle.Fix)
 	}

@@ -57,7 +57,6 @@ type serverFacts struct {
 	Transactions  []string          `json:"transactions"` // columns that hold 32-bit transaction ids
 	Unrefreshed   []string          `json:"-"`
 	Keyless       []string          `json:"keyless"`
-	ColumnLists   []string          `json:"column_lists"` // each as "table in publication"
 	Unreadable    []string          `json:"unreadable"`   // columns whose type has no input function
 	Asynchronous  []string          `json:"asynchronous"` // where synchronous_commit is set below on
 	Views         []string          `json:"views"`
@@ -126,9 +125,6 @@ SELECT json_build_object(
     'unlogged', ARRAY(SELECT oid::regclass::text FROM replicated WHERE relkind = 'r' AND relpersistence = 'u' ORDER BY 1),
     'keyless', ARRAY(SELECT oid::regclass::text FROM replicated c WHERE relkind = 'r' AND relpersistence = 'p'
                      AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisunique) ORDER BY 1),
-    'column_lists', ARRAY(SELECT format('%s in %I', c.oid::regclass, pubname)
-                          FROM replicated c JOIN pg_publication_rel ON prrelid = c.oid JOIN pg_publication p ON p.oid = prpubid
-                          WHERE prattrs IS NOT NULL AND (pubupdate OR pubdelete) ORDER BY 1),
     'unreadable', ARRAY(SELECT format('%s.%I', c.oid::regclass, attname) FROM replicated c JOIN pg_attribute ON attrelid = c.oid
                         WHERE relkind = 'r' AND atttypid = ANY ('{pg_node_tree,pg_ndistinct,pg_dependencies,pg_mcv_list,gtsvector}'::regtype[]) ORDER BY 1),
     'transactions', ARRAY(SELECT format('%s.%I', c.oid::regclass, attname) FROM replicated c JOIN pg_attribute ON attrelid = c.oid
