@@ -59,11 +59,14 @@ CREATE FUNCTION tidemark.note_membership(batch bigint, roleid oid, member oid) R
     INSERT INTO tidemark.new_memberships VALUES ($2, $3, $1) ON CONFLICT (roleid, member) DO UPDATE SET u = excluded.u RETURNING NULL::text
 $$;
 
+-- Unlike age(), this is right for a frozen row, whose xmin may look like any other once the ids have wrapped around.
+CREATE FUNCTION tidemark.is_current_xid(xid) RETURNS boolean LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_is_current_xid';
+
 -- One transaction replays all of a batch's statements, so its own rows are the new ones.
 CREATE FUNCTION tidemark.note_memberships(batch bigint) RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
     DELETE FROM tidemark.new_memberships WHERE u <= (SELECT min(u) FROM tidemark.batches);
-    INSERT INTO tidemark.new_memberships AS n SELECT DISTINCT roleid, member, batch FROM pg_auth_members WHERE age(xmin) <= 0
+    INSERT INTO tidemark.new_memberships AS n SELECT DISTINCT roleid, member, batch FROM pg_auth_members WHERE tidemark.is_current_xid(xmin)
     ON CONFLICT (roleid, member) DO UPDATE SET u = excluded.u WHERE n.u <> excluded.u;
     RETURN NULL;
 END $$;
@@ -122,4 +125,4 @@ BEGIN
 END $$;
 
 REVOKE ALL ON FUNCTION tidemark.readers_of, tidemark.note_readers, tidemark.users_of, tidemark.note_users, tidemark.note_membership,
-    tidemark.note_memberships, tidemark.roles_at, tidemark.lacked_right FROM PUBLIC;
+    tidemark.is_current_xid, tidemark.note_memberships, tidemark.roles_at, tidemark.lacked_right FROM PUBLIC;

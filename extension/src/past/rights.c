@@ -22,6 +22,15 @@
 #include "ddl/ddl.h"
 #include "past/past.h"
 
+PG_FUNCTION_INFO_V1(tidemark_is_current_xid);
+
+/* True also for the id of one of this transaction's subtransactions. */
+Datum
+tidemark_is_current_xid(PG_FUNCTION_ARGS)
+{
+	PG_RETURN_BOOL(TransactionIdIsCurrentTransactionId(DatumGetTransactionId(PG_GETARG_DATUM(0))));
+}
+
 static List *
 granted_tables(GrantStmt *grant)
 {
