@@ -2,12 +2,14 @@
 //
 // Autovacuum analyzes a table when enough of its rows have changed. It never analyzes a partitioned table, nor a table just because it has
 // gained an index on an expression or a statistics object. On the primary somebody runs ANALYZE for those, which is not replicated. So a
-// standby's agent finds such tables by itself, and analyzes them while there is time.
+// standby's agent finds such tables by itself, and analyzes them while there is time. It likewise vacuums the tables that have autovacuum
+// turned off, since the job that does so runs on the primary.
 package statistics
 
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -67,9 +69,39 @@ const wantedSQL = `
 	  AND relnamespace::regnamespace::name <> ALL ((SELECT excluded_schemas FROM tidemark.node)::name[])
 	GROUP BY relid, relfilenode ORDER BY 1`
 
+// neglectedSQL lists a standby's tables that autovacuum would vacuum or analyze, by the server's thresholds, if it were not turned off for
+// them or for their out-of-line values. The text changes with each vacuum, and each hour, so one that fails is tried again.
+const neglectedSQL = `
+	SELECT c.oid, c.oid::regclass::text, concat('vacuum ', pg_stat_get_vacuum_count(c.oid), ' ', date_trunc('hour', now()))
+	FROM pg_class c, tidemark.node
+	WHERE side = 'standby' AND relkind = 'r' AND relpersistence = 'p' AND relnamespace <> 'tidemark'::regnamespace
+	  AND relnamespace::regnamespace::name <> ALL (excluded_schemas::name[]) AND EXISTS (
+		SELECT FROM pg_class part, pg_options_to_table(part.reloptions)
+		WHERE part.oid IN (c.oid, c.reltoastrelid) AND CASE option_name WHEN 'autovacuum_enabled' THEN NOT option_value::boolean END
+		  AND greatest(pg_stat_get_dead_tuples(part.oid), pg_stat_get_ins_since_vacuum(part.oid)) >
+		      current_setting('autovacuum_vacuum_threshold')::int + current_setting('autovacuum_vacuum_scale_factor')::float8 * greatest(part.reltuples, 0))
+	ORDER BY 1`
+
 type wanted struct {
 	Relid      uint32
 	Name, Lack string
+	command    string
+}
+
+func listWanted(ctx context.Context, conn *pgx.Conn) (tables []wanted, err error) {
+	for _, kind := range []struct{ query, command string }{{neglectedSQL, "VACUUM ANALYZE"}, {wantedSQL, "ANALYZE"}} {
+		table := wanted{command: kind.command}
+		rows, _ := conn.Query(ctx, kind.query)
+		if _, err := pgx.ForEachRow(rows, []any{&table.Relid, &table.Name, &table.Lack}, func() error {
+			if !slices.ContainsFunc(tables, func(listed wanted) bool { return listed.Relid == table.Relid }) {
+				tables = append(tables, table)
+			}
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return tables, nil
 }
 
 // Keeper looks after one server. The zero Keeper is ready. It is for one goroutine at a time.
@@ -113,8 +145,7 @@ func (k *Keeper) round(ctx context.Context, server config.Server, log *slog.Logg
 	}
 	defer database.Close(conn)
 	began := time.Now()
-	rows, _ := conn.Query(ctx, wantedSQL)
-	tables, err := pgx.CollectRows(rows, pgx.RowToStructByPos[wanted])
+	tables, err := listWanted(ctx, conn)
 	if err != nil {
 		return 0, false, err
 	}
@@ -131,12 +162,13 @@ func (k *Keeper) round(ctx context.Context, server config.Server, log *slog.Logg
 			continue
 		}
 		began := time.Now()
-		err := analyze(ctx, server, conn, table.Name)
+		err := analyze(ctx, server, conn, table)
 		switch e := database.ServerError(err); {
 		case e.Code == queryCanceled || e.Code == lockNotAvailable || e.Code == deadlockDetected:
 			complete = false
 		case e.SeverityUnlocalized == "ERROR":
-			log.Warn("could not analyze a table, so queries may be planned badly once this server is the primary", "table", table.Name, "error", err)
+			log.Warn("could not analyze a table, so queries may be planned badly once this server is the primary", "table", table.Name,
+				"command", table.command, "error", err)
 			fallthrough
 		case err == nil:
 			tried[table.Relid] = table.Lack
@@ -151,7 +183,7 @@ func (k *Keeper) round(ctx context.Context, server config.Server, log *slog.Logg
 }
 
 // analyze gives way as autovacuum does, and sooner: watcher cancels it once any session waits for one of its locks.
-func analyze(ctx context.Context, server config.Server, watcher *pgx.Conn, table string) error {
+func analyze(ctx context.Context, server config.Server, watcher *pgx.Conn, table wanted) error {
 	conn, err := database.Connect(ctx, server, "statistics")
 	if err != nil {
 		return err
@@ -160,6 +192,13 @@ func analyze(ctx context.Context, server config.Server, watcher *pgx.Conn, table
 	// It must not outlive the agent's wish for it, least of all into a promotion.
 	if _, err := conn.Exec(ctx, `SET client_connection_check_interval = 100; SET lock_timeout = 100`); err != nil {
 		return err
+	}
+	if table.command != "ANALYZE" { // a vacuum reads the whole table, and so keeps to autovacuum's pace
+		if _, err := conn.Exec(ctx, `
+			SELECT set_config(substr(name, length('auto') + 1), setting, false) FROM pg_settings
+			WHERE name IN ('autovacuum_vacuum_cost_delay', 'autovacuum_vacuum_cost_limit') AND setting <> '-1'`); err != nil {
+			return err
+		}
 	}
 	analyzing, stop := context.WithCancel(ctx)
 	defer stop()
@@ -180,7 +219,7 @@ func analyze(ctx context.Context, server config.Server, watcher *pgx.Conn, table
 			}
 		}
 	})
-	_, err = conn.Exec(analyzing, `ANALYZE `+table)
+	_, err = conn.Exec(analyzing, table.command+" "+table.Name)
 	close(done)
 	watching.Wait()
 	return err

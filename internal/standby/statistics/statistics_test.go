@@ -54,6 +54,15 @@ func TestWhatAutovacuumLeavesOutIsAnalyzedOnceAndGivesWayToASchemaChange(t *test
 		t.Error("a parent that has grown was not analyzed again, or a table was for an index that cannot have statistics")
 	}
 
+	run(`CREATE TABLE by_a_job WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 1000) AS a; CREATE TABLE by_autovacuum AS TABLE by_a_job;
+		DELETE FROM by_a_job WHERE a > 1; DELETE FROM by_autovacuum WHERE a > 1; SELECT pg_stat_force_next_flush()`)
+	pgtest.Eventually(t, "the dead rows are counted", func() bool { return holds(`pg_stat_get_dead_tuples('by_a_job'::regclass) > 0`) })
+	round()
+	round()
+	if !holds(`pg_stat_get_vacuum_count('by_a_job'::regclass) = 1 AND pg_stat_get_vacuum_count('by_autovacuum'::regclass) = 0`) {
+		t.Error("a table with autovacuum off was not vacuumed just once, or another was")
+	}
+
 	// This ANALYZE would not end by itself.
 	run(`CREATE FUNCTION slow(a int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
 			WHILE current_setting('application_name') = 'tidemark statistics' LOOP PERFORM pg_sleep(0.01); END LOOP; RETURN a; END $$;
