@@ -44,6 +44,7 @@ func TestWhatNoStatementMayMakeIsRefusedBeforeEnrolling(t *testing.T) {
 		{"CREATE TEXT SEARCH DICTIONARY s.d (TEMPLATE = simple); ALTER TEXT SEARCH CONFIGURATION irish ALTER MAPPING FOR word WITH s.d", "irish"},
 		{"CREATE TABLE s.t (m s.mood[]) PARTITION BY HASH (m)", "partition key"},
 		{"CREATE TABLE s.t (r regclass) PARTITION BY RANGE (r)", "partition key"},
+		{"CREATE TABLE s.t (i int PRIMARY KEY, card text); CREATE PUBLICATION masked FOR TABLE s.t (i)", "s.t in masked"},
 	} {
 		if err := try(c.sql); !problem.Has(err, problem.Refused) || !strings.Contains(fmt.Sprint(err), c.want) {
 			t.Errorf("after %s\nenrolling gives %v, without %q", c.sql, err, c.want)
