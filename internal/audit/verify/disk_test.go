@@ -112,7 +112,7 @@ func TestADamagedIndexOfTheStandbyIsFoundAndNeverPromoted(t *testing.T) {
 	pgtest.Must(t, trial.Exec(t.Context(), s.Leaders("west")[0].AdminConninfo, `CHECKPOINT`))
 	former, err := os.ReadFile(s.pathOf("west", "shard_0000.cold_pkey"))
 	pgtest.Must(t, err)
-	s.write(`INSERT INTO shard_0000.cold VALUES (0, 'code-0', 'note-0')`)
+	s.write(`SET search_path = shard_0000; INSERT INTO cold VALUES (0, 'code-0', 'note-0')`)
 	s.fresh()
 	s.spoil("west", "shard_0000.cold_pkey", func(index []byte) { copy(index, former) })
 	expectMended("cold_pkey")

@@ -195,7 +195,7 @@ func analyze(ctx context.Context, server config.Server, watcher *pgx.Conn, table
 	}
 	if table.command != "ANALYZE" { // a vacuum reads the whole table, and so keeps to autovacuum's pace
 		if _, err := conn.Exec(ctx, `
-			SELECT set_config(substr(name, length('auto') + 1), setting, false) FROM pg_settings
+			SELECT set_config(replace(name, 'autovacuum_', ''), setting, false) FROM pg_settings
 			WHERE name IN ('autovacuum_vacuum_cost_delay', 'autovacuum_vacuum_cost_limit') AND setting <> '-1'`); err != nil {
 			return err
 		}
