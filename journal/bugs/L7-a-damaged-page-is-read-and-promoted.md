@@ -38,6 +38,9 @@ A page of zeroes and a lost write pass PostgreSQL's checksum. Scans found those 
 Only the chosen one was built. amcheck cannot be paced, and holds one snapshot, which [slows apply on busy rows](../short-snapshots.md). So the scan rests after each index, for as long as its rate asks for the index's bytes
 and at least four times as long as the check took. The background scan compares an index with the rows only up to 1 GiB of table. That bound is a judgement, and was not measured. A replayed statement ends a check at once.
 
+My first version compared every index with its rows. But once an index's function has been replaced, as the runbook for a failed row advises, its old entries fit on neither twin. That would have put a sound table in quarantine,
+and stopped an automatic failover. Such an index gets the check of its structure alone.
+
 **What is left.** In a larger table only `verify --deep` finds a lost write that leaves the tree whole. Nothing checks other kinds of index, the primary's, or a replica's, or finds an entry too many.
 A server without amcheck's library gets a warning from `doctor` and no check; that path was not run. The function is new, so checks begin at `tidemark upgrade`.
 

@@ -87,11 +87,10 @@ func TestABadPageOfTheStandbyIsNeverPromoted(t *testing.T) {
 
 func TestADamagedIndexOfTheStandbyIsFoundAndNeverPromoted(t *testing.T) {
 	s := startSite(t, rig.Options{})
-	// The check has to run a function that finds another only by its owner's search path.
-	s.write(`CREATE FUNCTION shard_0000.inner_part(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT upper($1)';
-		SET search_path = shard_0000;
-		CREATE FUNCTION outer_part(text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN inner_part($1); END';
-		CREATE INDEX by_note ON cold (outer_part(note))`)
+	// The entries of an index whose function has been replaced do not fit their rows, and that is no damage of the standby's.
+	s.write(`CREATE FUNCTION shard_0000.folded(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT upper($1)';
+		CREATE INDEX by_note ON shard_0000.cold (shard_0000.folded(note)); CREATE INDEX by_length ON shard_0000.cold (length(note)) WHERE id > 9`)
+	s.write(`CREATE OR REPLACE FUNCTION shard_0000.folded(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT initcap($1)'`)
 	s.fresh()
 	s.expect("--deep")
 	expectMended := func(index string) {
@@ -112,7 +111,7 @@ func TestADamagedIndexOfTheStandbyIsFoundAndNeverPromoted(t *testing.T) {
 	pgtest.Must(t, trial.Exec(t.Context(), s.Leaders("west")[0].AdminConninfo, `CHECKPOINT`))
 	former, err := os.ReadFile(s.pathOf("west", "shard_0000.cold_pkey"))
 	pgtest.Must(t, err)
-	s.write(`SET search_path = shard_0000; INSERT INTO cold VALUES (0, 'code-0', 'note-0')`)
+	s.write(`INSERT INTO shard_0000.cold VALUES (0, 'code-0', 'note-0')`)
 	s.fresh()
 	s.spoil("west", "shard_0000.cold_pkey", func(index []byte) { copy(index, former) })
 	expectMended("cold_pkey")

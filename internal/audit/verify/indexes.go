@@ -25,7 +25,8 @@ const (
 
 const (
 	selectIndexes = `
-		SELECT t.id, indexrelid, relname::text, coalesce(pg_relation_size(indexrelid), 0), coalesce(pg_relation_size(relid), 0)
+		SELECT t.id, indexrelid, relname::text, coalesce(pg_relation_size(indexrelid), 0), coalesce(pg_relation_size(relid), 0), EXISTS (
+			SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass))
 		FROM tidemark.tables t JOIN pg_index ON indrelid = relid JOIN pg_class c ON c.oid = indexrelid JOIN pg_am am ON am.oid = relam
 		WHERE t.id = ANY ($1) AND indisvalid AND relkind = 'i' AND amname = 'btree' ORDER BY 1, 2`
 	undefinedFile    = "58P01"
@@ -37,6 +38,8 @@ type btree struct {
 	OID               uint32
 	Name              string
 	Bytes, TableBytes int64
+	// CallsFunctions says that it calls an application's. If that has been replaced, the older entries do not fit their rows, on either twin.
+	CallsFunctions bool
 }
 
 // withIndexChecker runs a step on a connection that tidemark.end_blockers knows by its name, and lets no schema change wait for.
@@ -112,7 +115,8 @@ func (a *audit) checkIndex(ctx context.Context, conn *pgx.Conn, index btree) (co
 		return "", err
 	}
 	began := time.Now()
-	_, err = conn.Exec(ctx, `SELECT tidemark.check_index($1::oid, $2)`, index.OID, a.progress == nil || index.TableBytes <= smallTableBytes)
+	againstRows := !index.CallsFunctions && (a.progress == nil || index.TableBytes <= smallTableBytes)
+	_, err = conn.Exec(ctx, `SELECT tidemark.check_index($1::oid, $2)`, index.OID, againstRows)
 	a.meter.rest(index.Bytes, indexRest*time.Since(began))
 	e := database.ServerError(err)
 	if e.SeverityUnlocalized != "ERROR" {
@@ -124,7 +128,7 @@ func (a *audit) checkIndex(ctx context.Context, conn *pgx.Conn, index btree) (co
 	case class == "40" || class == "53" || e.Code == lockNotAvailable || class == "57" && !inFunction:
 		return "", err
 	}
-	// The index's expression has failed, which says nothing about the disk, and would fail again.
+	// The index's expression or comparison has failed, which says nothing about the disk, and would fail again.
 	a.Log.Warn("could not check an index", "index", index.Name, "sqlstate", e.Code)
 	return "", nil
 }

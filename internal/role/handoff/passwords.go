@@ -58,6 +58,9 @@ func (s *scout) findLoginChange(ctx context.Context, n *scouted, w Way, point fl
 			look(text)
 			return nil
 		})
+		if n.conn.IsClosed() && ctx.Err() == nil {
+			return found // as for a node that was silent from the start
+		}
 	}
 	if err != nil {
 		return "the statements since that sync point could not be read: " + err.Error()
