@@ -59,7 +59,7 @@ func TestARestoreAndARefillEraseNoPassword(t *testing.T) {
 	s.archived()
 	pgtest.Must(t, s.Kill(t.Context(), "east"))
 	pgtest.Must(t, s.EmptyDisk(t.Context(), "server:west-n1"))
-	s.run(nil, "failover --yes --to west --accept-loss --point", point.Number, "--deadline", trial.Patience)
+	s.run(nil, "failover --yes --to west --accept-loss --accept-old-passwords --point", point.Number, "--deadline", trial.Patience)
 	s.primary = "west"
 	if got := ask[string](s, s.Leaders("west")[0], secrets); got != want[0] {
 		t.Errorf("the refilled node has\n%s, not\n%s", got, want[0])
