@@ -68,14 +68,14 @@ func (a *audit) damagedIndexes(ctx context.Context, tables []int64) (map[change.
 	listed := false
 	// Each attempt goes on with the index at which the last one failed, and each index that is done renews the patience.
 	for !listed || len(left) > 0 {
-		before := len(left)
 		err := a.withIndexChecker(ctx, func(conn *pgx.Conn) (err error) {
 			if !listed {
-				left, err = listIndexes(ctx, conn, tables)
-				listed = err == nil
-				return err
+				if left, err = listIndexes(ctx, conn, tables); err != nil {
+					return err
+				}
+				listed = true
 			}
-			for ; len(left) > 0; left = left[1:] {
+			for before := len(left); len(left) > 0; left = left[1:] {
 				if index := left[0]; damaged[index.Table] == "" {
 					complaint, err := a.checkIndex(ctx, conn, index)
 					if err != nil && len(left) < before {
