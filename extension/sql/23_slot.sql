@@ -11,6 +11,17 @@ CREATE TABLE tidemark.slot_gap (
 );
 INSERT INTO tidemark.slot_gap (through) VALUES (0);
 
+-- The spans of a primary's decoded log that are kept in the archive, so that the slot could move past them while no sync point did.
+-- Each has the commits from from_lsn up to to_lsn, none of which lies above "through". The key decrypts its objects.
+CREATE TABLE tidemark.overflow (
+    from_lsn pg_lsn PRIMARY KEY,
+    to_lsn   pg_lsn NOT NULL,
+    through  bigint NOT NULL,
+    name     text NOT NULL,
+    parts    int NOT NULL,
+    key      text NOT NULL
+);
+
 -- See src/decode/continuity.c.
 CREATE FUNCTION tidemark.keep_slot_snapshot(lsn pg_lsn, content bytea) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_keep_slot_snapshot';

@@ -94,6 +94,22 @@ func SplitLong(head []byte, size int64) (before []byte, row *LongRow) {
 	return head[:whole], &LongRow{last.Commit, table, size - int64(len(head)-len(c.rest)), Flow{Head: c.rest}}
 }
 
+// SplitMessage takes the head of a message of the given size, and what reads the rest. If the message ends with a long row, it gives
+// that apart from the other records, with most of it still to be read.
+func SplitMessage(head []byte, size int64, rest io.Reader) (records []byte, long *LongRow, err error) {
+	if int64(len(head)) == size {
+		return head, nil, nil
+	}
+	if records, long := SplitLong(head, size); long != nil {
+		long.Delta.Rest = rest
+		return records, long, nil
+	}
+	// It is a schema change, whose statement has to be held whole in any case.
+	whole := make([]byte, size)
+	_, err = io.ReadFull(rest, whole[copy(whole, head):])
+	return whole, nil, err
+}
+
 // AppendStart encodes a message of only this row, up to its delta.
 func (r *LongRow) AppendStart(b []byte) []byte {
 	b = Record{Kind: KindBegin, Commit: r.Commit}.AppendTo(b)

@@ -35,7 +35,7 @@ whole fleet. The primary goes on taking writes. The standby still receives and s
 A failover ends the pause and catches up, unless its --point names the sync point that is held. A switchover, an upgrade, a
 repair, a new copy, and adding or retiring a node are refused meanwhile.
 
-The changes wait in the spools, and the primary's slots keep their WAL. Once a spool is full, newer commits are not secured. Once a
+The changes wait in the spools, and the primary keeps its log, in the archive if need be. Once a spool is full, newer commits are not secured. If a
 slot reaches max_slot_wal_keep_size, its node must be copied again. "tidemark status" warns of both. The pause never ends by itself.
 
 It is safe to repeat.`,

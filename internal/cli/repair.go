@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/maxloss"
 	"github.com/tidemark-db/tidemark/internal/operate/status"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/enrol"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
@@ -180,6 +181,9 @@ The command returns once the node's agent has the order. "tidemark status" shows
 				return err
 			}
 			if err := maxloss.Object(ctx, d.config, d.store, role, "copy a node again"); err != nil {
+				return err
+			}
+			if err := enrol.RequireCopyFits(ctx, d.config, role, []fleet.NodeName{server.Node}); err != nil {
 				return err
 			}
 			requireReplaceable := func() error {

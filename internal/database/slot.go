@@ -72,13 +72,17 @@ func NoteSlotAtEnrolment(ctx context.Context, q Querier) error {
 	return err
 }
 
-// SlotLeftEnrolment reports whether a primary's slot is known to have been made anew or moved since the server was enrolled.
+// SlotLeftEnrolment reports whether a primary's slot is known to have been made anew or moved since the server was enrolled, other than
+// past its overflow.
 func SlotLeftEnrolment(ctx context.Context, q Querier) (left bool, err error) {
+	log, err := ReadLog(ctx, q)
+	if err != nil {
+		return false, err
+	}
 	// The row is read as JSON, since the former release's catalog lacks the column.
 	err = q.QueryRow(ctx, `
-		SELECT made > 1 OR through IS NULL
-		    OR EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1 AND confirmed_flush_lsn > (to_jsonb(g) ->> 'enrolled_at')::pg_lsn)
-		FROM tidemark.slot_gap g`, SlotName).Scan(&left)
+		SELECT made > 1 OR through IS NULL OR (pg_lsn($1::bigint) > (to_jsonb(g) ->> 'enrolled_at')::pg_lsn) IS TRUE
+		FROM tidemark.slot_gap g`, int64(log.Start())).Scan(&left)
 	return left, err
 }
 

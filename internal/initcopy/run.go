@@ -267,7 +267,7 @@ func (s state) obstacle(plan *wire.CopyPlan, reign uint64) string {
 		return "there is none yet"
 	case s.reign != reign:
 		return "it was made in an earlier reign"
-	case plan.Slot > s.slot:
+	case cmp.Or(plan.OverflowFrom, plan.Slot) > s.slot:
 		return "the primary's slot was lost"
 	case !bytes.Equal(s.fingerprint, planDigest(plan)):
 		return "the primary's schema has changed"

@@ -58,7 +58,13 @@ func takeSnapshot(ctx context.Context, server config.Server, folder string, shie
 	if err != nil {
 		return nil, fmt.Errorf("could not create the replication slot: %w", err)
 	}
-	s.plan.Slot = uint64(slot)
+	log, err := database.ReadLog(ctx, guard)
+	if err != nil {
+		return nil, err
+	}
+	if s.plan.Slot = uint64(slot); len(log.Overflow) > 0 {
+		s.plan.OverflowFrom = uint64(log.Start())
+	}
 	if err := trackStrays(ctx, guard); err != nil {
 		return nil, err
 	}
@@ -266,15 +272,18 @@ func (s *snapshot) join(ctx context.Context, server config.Server) (*pgx.Conn, e
 	return conn, nil
 }
 
-// usable reports whether the snapshot still exists, and the slot can still continue from it.
+// usable reports whether the snapshot still exists, and the log can still continue from it.
 func (s *snapshot) usable(ctx context.Context, server config.Server) bool {
 	conn, err := s.join(ctx, server)
 	if err != nil {
 		return ctx.Err() != nil // a caller that went away is no reason to drop it
 	}
 	defer database.Close(conn)
-	slot, err := database.SlotPosition(ctx, conn)
-	return ctx.Err() != nil || err == nil && slot != 0 && uint64(slot) <= s.plan.Slot
+	if _, err := conn.Exec(ctx, `ROLLBACK`); err != nil { // the snapshot does not see the overflow
+		return ctx.Err() != nil
+	}
+	log, err := database.ReadLog(ctx, conn)
+	return ctx.Err() != nil || err == nil && log.Slot != 0 && uint64(log.Start()) <= s.plan.Slot
 }
 
 // read sends each piece's rows, and then their digest.

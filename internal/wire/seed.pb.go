@@ -371,6 +371,8 @@ type CopyPlan struct {
 	Snapshot string `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// The slot's position. The snapshot sees every commit before it.
 	Slot uint64 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
+	// Where the log can be read from, if some of it has gone from the slot to the archive.
+	OverflowFrom uint64 `protobuf:"varint,180,opt,name=overflow_from,json=overflowFrom,proto3" json:"overflow_from,omitempty"`
 	// The clock after the snapshot was taken.
 	Clock  int64       `protobuf:"varint,4,opt,name=clock,proto3" json:"clock,omitempty"`
 	Schema *CopySchema `protobuf:"bytes,5,opt,name=schema,proto3" json:"schema,omitempty"`
@@ -434,6 +436,13 @@ func (x *CopyPlan) GetSnapshot() string {
 func (x *CopyPlan) GetSlot() uint64 {
 	if x != nil {
 		return x.Slot
+	}
+	return 0
+}
+
+func (x *CopyPlan) GetOverflowFrom() uint64 {
+	if x != nil {
+		return x.OverflowFrom
 	}
 	return 0
 }
@@ -897,11 +906,12 @@ const file_internal_wire_seed_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\x03R\x05table\x12\x1d\n" +
 	"\n" +
 	"first_page\x18\x02 \x01(\x03R\tfirstPage\x12\x14\n" +
-	"\x05pages\x18\x03 \x01(\x03R\x05pages\"\xcf\x04\n" +
+	"\x05pages\x18\x03 \x01(\x03R\x05pages\"\xf5\x04\n" +
 	"\bCopyPlan\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x12\n" +
-	"\x04slot\x18\x03 \x01(\x04R\x04slot\x12\x14\n" +
+	"\x04slot\x18\x03 \x01(\x04R\x04slot\x12$\n" +
+	"\roverflow_from\x18\xb4\x01 \x01(\x04R\foverflowFrom\x12\x14\n" +
 	"\x05clock\x18\x04 \x01(\x03R\x05clock\x12/\n" +
 	"\x06schema\x18\x05 \x01(\v2\x17.tidemark.v1.CopySchemaR\x06schema\x126\n" +
 	"\x05pages\x18\x06 \x03(\v2 .tidemark.v1.CopyPlan.PagesEntryR\x05pages\x12B\n" +

@@ -254,13 +254,14 @@ func dropSlot(side func(*Run) string) func(context.Context, *Run) error {
 	}
 }
 
-// overflowSlot keeps a standby node away until the primary has given up the WAL that it needs.
+// overflowSlot keeps a standby node away until the primary has given up the WAL that it needs. The archive takes none of it.
 func overflowSlot(ctx context.Context, r *Run) error {
 	victim := r.pickLeader(r.Primary())
 	twin := r.Standby() + "-" + victim.Node
 	return copying(twin, func(ctx context.Context, r *Run) error {
 		r.Fault("overflow-slot", victim.Name)
-		if err := r.Lab.Kill(ctx, "agent:"+twin); err != nil {
+		allow, err := r.refuseOverflow(victim.Node)
+		if err := errors.Join(err, r.Lab.Kill(ctx, "agent:"+twin)); err != nil {
 			return err
 		}
 		// Enough for a replica's own slot, which is never more than a segment or two behind.
@@ -279,6 +280,6 @@ func overflowSlot(ctx context.Context, r *Run) error {
 		}); err != nil {
 			return err
 		}
-		return trial.Exec(ctx, victim.AdminConninfo, `ALTER SYSTEM RESET max_slot_wal_keep_size`, `ALTER SYSTEM RESET wal_keep_size`, `SELECT pg_reload_conf()`)
+		return errors.Join(allow(), trial.Exec(ctx, victim.AdminConninfo, `ALTER SYSTEM RESET max_slot_wal_keep_size`, `ALTER SYSTEM RESET wal_keep_size`, `SELECT pg_reload_conf()`))
 	})(ctx, r)
 }

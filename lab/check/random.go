@@ -15,7 +15,7 @@ func randomScenarios() []Scenario {
 		Setup: func(s *Setup) {
 			s.Layout.Nodes, s.Layout.Shards, s.Lab.Reserve, s.Lab.FakeClocks, s.Audit = 3, 60, 2, true, true
 		},
-		Play: withProtectedLoad(drawAmidMigrations(slices.Concat(withForetoldLoss(Faults()), leaderFaults(), soloFaults(), holdFaults(), diskFaults(), partnerFaults(), successionFaults(), reshardFaults(), strainFaults(), ticketFaults(), settingFaults(), keyFaults(), slownessFaults()))),
+		Play: withProtectedLoad(drawAmidMigrations(slices.Concat(withForetoldLoss(Faults()), leaderFaults(), soloFaults(), holdFaults(), diskFaults(), partnerFaults(), successionFaults(), reshardFaults(), strainFaults(), ticketFaults(), settingFaults(), keyFaults(), slownessFaults(), overflowFaults()))),
 	}}
 }
 

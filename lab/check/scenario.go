@@ -63,6 +63,7 @@ func Scenarios() []Scenario {
 		damageScenarios(),
 		tamperScenarios(),
 		copyScenarios(),
+		overflowScenarios(),
 		handoffScenarios(),
 		maxLossScenarios(),
 		hookScenarios(),

@@ -3,6 +3,7 @@ package operating
 import (
 	"encoding/json"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -118,6 +119,7 @@ func TestAPausedStandbyStaysAtOnePointUntilItIsResumedOrPromoted(t *testing.T) {
 func TestAPauseThatOutlastsItsSpoolAndItsSlotSaysSoAndKeepsItsPoint(t *testing.T) {
 	d := startWithPayments(t, rig.Options{Nodes: 1, Shards: 1, Settings: []string{"max_slot_wal_keep_size = 64MB"},
 		Tune: func(c *config.Config) { c.Agent.SpoolMiB = 16 }})
+	write(t, filepath.Join(d.Dir, "archive", "lab", "nodes", "n0", "overflow"), "") // so the archive cannot take the slot's log
 	d.pause()
 	const rounds, rows = 40, 1000
 	for range rounds {

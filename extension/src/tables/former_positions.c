@@ -84,7 +84,31 @@ on_object_access(ObjectAccessType access, Oid class, Oid object, int column, voi
 		next_object_access(access, class, object, column, arg);
 }
 
-/* No stream can begin before this position of the log. */
+/* Does the archive keep some of the log that the slot has passed? */
+static bool
+has_overflow(void)
+{
+	Oid			relid;
+	Relation	spans;
+	SysScanDesc scan;
+	bool		found;
+
+	if (!tm_catalog_updated())
+		return false;
+	relid = tm_own_relid("overflow");
+	tm_lock_own_relation(relid, AccessShareLock);
+	spans = table_open(relid, NoLock);
+	scan = systable_beginscan(spans, InvalidOid, false, NULL, 0, NULL);
+	found = systable_getnext(scan) != NULL;
+	systable_endscan(scan);
+	table_close(spans, NoLock);
+	return found;
+}
+
+/*
+ * No stream can begin before this position of the log.  The slot is read first,
+ * since a span of the overflow is recorded before the slot passes it.
+ */
 static XLogRecPtr
 earliest_stream(void)
 {
@@ -100,7 +124,7 @@ earliest_stream(void)
 		SpinLockRelease(&slot->mutex);
 	}
 	LWLockRelease(ReplicationSlotControlLock);
-	return confirmed;
+	return has_overflow() ? InvalidXLogRecPtr : confirmed;
 }
 
 /*

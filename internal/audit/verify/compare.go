@@ -156,7 +156,7 @@ func (a *audit) scanStandby(ctx context.Context, tables []int64, past fleet.Time
 		return err
 	} else if fleet.LSN(c.primary.Slot) > batch.Resume {
 		return problem.New(problem.StreamGap, "could not take the primary's rows back to U = %v: its slot is past that", c.u).
-			WithHint("Wait until the node has been copied again.")
+			WithHint("Wait until sync points are fresh again.")
 	}
 	return a.settleAt(ctx, r, tables, past, c.u, c.contents)
 }

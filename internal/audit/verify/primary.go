@@ -131,7 +131,7 @@ type origin struct {
 }
 
 // openOrigin gives one to which any later snapshot can be taken back. The slot is confirmed no further than the ledger's head, so a copy
-// that is made before the head is read can decode every commit above it.
+// that is made before the head is read can decode every commit above it. The exception is a slot that has overflowed, which the caller sees by its position.
 func (s *Service) openOrigin(ctx context.Context) (origin, error) {
 	log, slot, err := decode.OpenCopy(ctx, s.Server)
 	if err != nil {

@@ -3,6 +3,7 @@ package decode
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -41,11 +42,14 @@ func Open(ctx context.Context, server config.Server, from fleet.LSN, options ...
 	if err != nil {
 		return nil, err
 	}
-	return start(ctx, server, conn, database.SlotName, from, options...)
+	return start(ctx, server, conn, database.SlotName, from, append(options, omitUnchanged)...)
 }
 
 // Option is one of the output plugin's, with its value.
 type Option string
+
+// omitUnchanged leaves out the large values that an update did not change. It is for the twin, while a verification needs whole rows.
+const omitUnchanged Option = `"omit" 'true'`
 
 // PiecesAfter asks for large transactions while they are open: from the start if mark is 0, and else once the log has passed that
 // mark, and the large transactions that were open there have ended.
@@ -59,6 +63,17 @@ func PiecesAfter(mark fleet.Timestamp) Option {
 // It leaves out what lies before the node became the primary. Those commits applied the twin's rows, and their timestamps
 // say when that was done, not which sync point the rows belong to.
 func OpenCopy(ctx context.Context, server config.Server) (*Stream, fleet.LSN, error) {
+	return openCopy(ctx, server, 0)
+}
+
+// OpenCopyAt gives what Open would without pieces, from a temporary copy of the slot.
+func OpenCopyAt(ctx context.Context, server config.Server, from fleet.LSN) (*Stream, error) {
+	s, _, err := openCopy(ctx, server, from, omitUnchanged)
+	return s, err
+}
+
+// openCopy starts at a position, or at the slot's if that is 0.
+func openCopy(ctx context.Context, server config.Server, at fleet.LSN, options ...Option) (*Stream, fleet.LSN, error) {
 	conn, err := connect(ctx, server)
 	if err != nil {
 		return nil, 0, err
@@ -79,7 +94,7 @@ func OpenCopy(ctx context.Context, server config.Server) (*Stream, fleet.LSN, er
 		return nil, 0, problem.New(problem.Unreachable, "could not copy the replication slot of %q: %w", server.Name, err).
 			WithHint("This needs one replication slot and one WAL sender to spare.")
 	}
-	s, err := start(ctx, server, conn, name, fleet.LSN(max(from, pin)))
+	s, err := start(ctx, server, conn, name, cmp.Or(at, fleet.LSN(max(from, pin))), options...)
 	return s, fleet.LSN(from), err
 }
 
@@ -107,8 +122,7 @@ func start(ctx context.Context, server config.Server, conn *pgconn.PgConn, slot 
 	}
 	s := &Stream{server: server, conn: raw.Conn, in: bufio.NewReaderSize(raw.Conn, 64<<10)}
 	s.detach = context.AfterFunc(ctx, func() { s.conn.Close() })
-	omit := slot == database.SlotName // a verification reads a copy of the slot, and needs whole rows
-	command := fmt.Sprintf(`START_REPLICATION SLOT %s LOGICAL %v ("format" '1', "from" '%v', "omit" '%t'`, slot, from, from, omit)
+	command := fmt.Sprintf(`START_REPLICATION SLOT %s LOGICAL %v ("format" '1', "from" '%v'`, slot, from, from)
 	for _, option := range options {
 		command += ", " + string(option)
 	}
@@ -161,7 +175,7 @@ func (s *Stream) Next() (records []byte, long *change.LongRow, err error) {
 		case kind == copyDone || kind == commandComplete:
 			return nil, nil, s.explain(net.ErrClosed)
 		case kind == copyData && len(data) >= xLogDataHead && data[0] == xLogData:
-			return s.split(data[xLogDataHead:])
+			return change.SplitMessage(data[xLogDataHead:], int64(len(data)-xLogDataHead)+s.unread, rest{s})
 		case kind == copyData && len(data) == keepaliveSize && data[0] == keepalive && data[keepaliveSize-1] != 0:
 			// A server that is shutting down waits until we have seen all of its log. Saying that we have
 			// written it, with no flush position, lets it go and confirms nothing.
@@ -189,21 +203,6 @@ func (s *Stream) receive() (kind byte, data []byte, err error) {
 	s.buffer, s.unread = slices.Grow(s.buffer[:0], n)[:n], size-int64(n)
 	_, err = io.ReadFull(s.in, s.buffer)
 	return header[0], s.buffer, err
-}
-
-func (s *Stream) split(head []byte) ([]byte, *change.LongRow, error) {
-	if s.unread == 0 {
-		return head, nil, nil
-	}
-	size := int64(len(head)) + s.unread
-	if records, long := change.SplitLong(head, size); long != nil {
-		long.Delta.Rest = rest{s}
-		return records, long, nil
-	}
-	// It is a schema change, whose statement has to be held whole in any case.
-	whole := make([]byte, size)
-	_, err := io.ReadFull(rest{s}, whole[copy(whole, head):])
-	return whole, nil, err
 }
 
 // rest reads what receive left of a long message.

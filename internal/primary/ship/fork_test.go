@@ -31,7 +31,7 @@ func TestAForkIsToldFromAGapWithoutReadingTheLog(t *testing.T) {
 
 	conn := server.Connect(pgserver.Superuser)
 	for mark, want := range map[fleet.Mark]problem.Code{kept: problem.StreamGap, later: problem.StreamGap, lost: Forked} {
-		if _, err := new(Service).claimSlot(t.Context(), conn, fleet.Position{Anchor: mark}); !problem.Has(err, want) {
+		if _, err := new(Service).findLog(t.Context(), conn, fleet.Position{Anchor: mark}); !problem.Has(err, want) {
 			t.Errorf("the mark %+v gave %v, and should give %s", mark, err, want)
 		}
 	}

@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -20,18 +21,27 @@ import (
 const recountEvery = 10 * time.Second
 
 // boundSkipped gives a timestamp that no skipped commit lies above, without reading the log.
-func boundSkipped(ctx context.Context, q database.Querier, resume fleet.LSN) (fleet.Timestamp, error) {
-	slot, err := database.SlotPosition(ctx, q)
-	if err != nil || resume <= slot {
-		return 0, err
+func boundSkipped(ctx context.Context, q database.Querier, log database.Log, resume fleet.LSN) (fleet.Timestamp, error) {
+	if resume <= log.End() {
+		return newestInOverflow(log, resume), nil
 	}
 	var end fleet.LSN
 	if err := q.QueryRow(ctx, `SELECT (pg_current_wal_insert_lsn() - '0/0')::bigint`).Scan(&end); err != nil || resume > end {
 		return endOfTime, err
 	}
 	var bound fleet.Timestamp
-	err = q.QueryRow(ctx, `SELECT greatest(clock, ceiling) FROM tidemark.state()`).Scan(&bound)
+	err := q.QueryRow(ctx, `SELECT greatest(clock, ceiling) FROM tidemark.state()`).Scan(&bound)
 	return bound, err
+}
+
+// newestInOverflow gives a timestamp that no commit in the overflow before a position lies above.
+func newestInOverflow(log database.Log, end fleet.LSN) (newest fleet.Timestamp) {
+	for _, span := range log.Overflow {
+		if span.From < end {
+			newest = max(newest, span.Through)
+		}
+	}
+	return newest
 }
 
 // recountSkipped lowers the bound for a twin that is working off a backlog, whose slot would otherwise stand still until it had
@@ -60,6 +70,16 @@ func (s *Service) newestBefore(ctx context.Context, end fleet.LSN) (newest fleet
 		return 0, err
 	}
 	defer log.Close()
+	conn, err := database.Connect(ctx, s.server, "ship")
+	if err != nil {
+		return 0, err
+	}
+	kept, err := database.ReadLog(ctx, conn) // after the slot was copied, so it has all that the copy has passed
+	database.Close(conn)
+	if err != nil || kept.Slot == 0 {
+		return 0, cmp.Or(err, errors.New("the slot is lost"))
+	}
+	newest = newestInOverflow(kept, end)
 	reached := errors.New("the end is reached")
 	for {
 		message, _, err := log.Next() // a long row's commit has begun in the message

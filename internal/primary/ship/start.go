@@ -2,6 +2,7 @@ package ship
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -19,24 +20,31 @@ type logStart struct {
 	// Every commit of the reign lies after pin, and above baseU. Both are 0 on a node that was enrolled as a primary.
 	baseU fleet.Timestamp
 	pin   fleet.LSN
-	// slot is how far the slot has been confirmed.
-	slot fleet.LSN
+	database.Log
 }
 
-func readLogStart(ctx context.Context, q database.Querier, slot fleet.LSN) (logStart, error) {
-	own := logStart{slot: slot}
-	err := q.QueryRow(ctx, `
+func readLogStart(ctx context.Context, q database.Querier) (own logStart, err error) {
+	if own.Log, err = database.ReadLog(ctx, q); err != nil {
+		return own, err
+	}
+	err = q.QueryRow(ctx, `
 		SELECT coalesce(base_u, 0), coalesce(pin - '0/0', 0)::bigint FROM tidemark.node LEFT JOIN tidemark.reigns USING (reign)`).Scan(&own.baseU, &own.pin)
 	return own, err
 }
 
-// placeOf gives where to read from for every commit above a position. If that lies before the slot, decoding reports a gap.
-func (own logStart) placeOf(from fleet.Position) fleet.LSN {
+// placeOf gives where to read from for every commit above a position. If that lies before the log's start, decoding reports a gap.
+// copiedAt is the clock after the last snapshot of the twin's copy, or 0.
+func (own logStart) placeOf(from fleet.Position, copiedAt fleet.Timestamp) fleet.LSN {
 	switch {
 	case from.Anchor != fleet.Mark{}:
 		return from.Resume
 	case own.baseU != 0 && from.U == own.baseU:
 		return own.pin
 	}
-	return max(own.pin, min(own.slot, from.Resume))
+	place := min(own.Slot, from.Resume)
+	// The overflow before that place is skipped only as far as its own records show that it is older than the twin's tables.
+	if i := slices.IndexFunc(own.Overflow, func(s database.Span) bool { return s.Through > max(from.U, copiedAt) }); i >= 0 {
+		place = min(place, own.Overflow[i].From)
+	}
+	return max(own.pin, place)
 }

@@ -37,6 +37,11 @@ func Deployment(ctx context.Context, cfg *config.Config, s *store.Store, primary
 	if err := checkNames(ctx, cfg, role, added); err != nil {
 		return role, nil, err
 	}
+	if role.Revision != 0 { // until the first sync point, each slot moves as its own twin catches up
+		if err := RequireCopyFits(ctx, cfg, role, added); err != nil {
+			return role, nil, err
+		}
+	}
 	// The standby goes first: it is refused if it holds data, which is what naming the wrong primary comes to.
 	for _, cluster := range []fleet.ClusterName{role.Standby, role.Primary} {
 		if cluster == role.Primary && !acceptDifferences {

@@ -12,9 +12,11 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/promote"
 	"github.com/tidemark-db/tidemark/internal/standby/apply"
 )
@@ -61,6 +63,8 @@ func (f *follower) save(ctx context.Context, base base, known progress) error {
 			return unsaved
 		})
 		switch e := database.ServerError(err); {
+		case problem.Has(err, archive.Damaged):
+			unread = err.Error()
 		case unsaved != nil:
 			return next, unsaved
 		case e.Code == database.BrokenStream || unreadable(err):
@@ -139,8 +143,8 @@ func slotSkips(ctx context.Context, q database.Querier, above fleet.Timestamp, r
 	if gap, err := database.SlotGap(ctx, q, above); err != nil || gap {
 		return gap, err
 	}
-	slot, err := database.SlotPosition(ctx, q)
-	return resume != 0 && slot > resume, err
+	log, err := database.ReadLog(ctx, q)
+	return resume != 0 && log.Start() > resume, err
 }
 
 // saveAbandoned stores the published changes that the twin undid. It gives the timestamp above which the log must supply the

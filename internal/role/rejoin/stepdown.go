@@ -1,6 +1,7 @@
 package rejoin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/lease"
+	"github.com/tidemark-db/tidemark/internal/primary/overflow"
 	"github.com/tidemark-db/tidemark/internal/primary/resolver"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/promote"
@@ -228,7 +230,7 @@ func (f *follower) committedBeyondBase(ctx context.Context) (beyond bool, err er
 	return beyond, err
 }
 
-// readLog visits every change that was committed above a timestamp, in log order, without moving the slot. It is false if
+// readLog visits every change that was committed above a timestamp, in log order, from the overflow and then the slot, which it does not move. It is false if
 // there is no slot, or one that would skip commits. first is the time of the first commit or mark that the slot shows.
 // A row that is too long to hold is not in its record, and long gives it as a delta.
 func (f *follower) readLog(ctx context.Context, above fleet.Timestamp, visit func(r *change.Record, long io.Reader) error) (first fleet.Timestamp, found bool, err error) {
@@ -237,10 +239,12 @@ func (f *follower) readLog(ctx context.Context, above fleet.Timestamp, visit fun
 		return 0, false, err
 	}
 	defer database.Close(conn)
-	if slot, err := database.SlotPosition(ctx, conn); slot == 0 {
+	// First, since whoever has the slot may still move it.
+	if err := database.FreeSlot(ctx, conn); err != nil {
 		return 0, false, err
 	}
-	if err := database.FreeSlot(ctx, conn); err != nil {
+	log, err := database.ReadLog(ctx, conn)
+	if err != nil || log.Slot == 0 {
 		return 0, false, err
 	}
 	led, err := lastLed(ctx, conn)
@@ -256,6 +260,15 @@ func (f *follower) readLog(ctx context.Context, above fleet.Timestamp, visit fun
 		}
 		return visit(r, long)
 	}
+	for _, span := range log.Overflow {
+		if span.Through <= above {
+			first = cmp.Or(first, span.Through) // it has no lost commit, and nor has the log before it
+		} else if span.From < log.Slot {
+			if err := f.readSpan(ctx, span, min(span.To, log.Slot), visitLost); err != nil {
+				return first, true, err
+			}
+		}
+	}
 	// Unlike a stream, this knows where the log ends.
 	var size int64
 	rows, _ := conn.Query(ctx, `
@@ -263,8 +276,34 @@ func (f *follower) readLog(ctx context.Context, above fleet.Timestamp, visit fun
 	err = database.EachDelta(rows, []any{&size}, func(message change.Flow) error { return eachRecord(message, size, visitLost) })
 	if database.ServerError(err).Code == database.SlotAhead {
 		return 0, false, nil
+	} else if err != nil {
+		return first, true, err
 	}
-	return first, true, err
+	// The agent of a node that the failover has retired may not have heard of that, and may have added a span since.
+	if slot, err := database.SlotPosition(ctx, conn); err != nil || slot != log.Slot {
+		return first, true, cmp.Or(err, errors.New("the replication slot has moved while it was read"))
+	}
+	return first, true, nil
+}
+
+// readSpan visits the records of a span of the slot's overflow up to a position, as readLog does.
+func (f *follower) readSpan(ctx context.Context, span database.Span, to fleet.LSN, visit func(r *change.Record, long io.Reader) error) error {
+	in := overflow.ReadSpan(ctx, f.Config, f.Server, span, span.From, to)
+	defer in.Close()
+	for {
+		records, row, err := in.Next()
+		if err == io.EOF {
+			return nil
+		} else if err == nil {
+			err = change.EachRecord(records, func(r *change.Record) error { return visit(r, nil) })
+		}
+		if err == nil && row != nil {
+			err = visit(&change.Record{Kind: change.KindRow, Commit: row.Commit, Table: row.Table}, row.Delta.Reader())
+		}
+		if err != nil {
+			return err
+		}
+	}
 }
 
 // eachRecord visits the records of one message of the log, as readLog does.
