@@ -152,7 +152,7 @@ func lockAside(ctx context.Context, server config.Server, q database.Querier, fr
 }
 
 // fill reads the tables under an exported snapshot, into a file in the folder, and releases their locks.
-func (a *aside) fill(ctx context.Context, export, folder string) (err error) {
+func (a *aside) fill(ctx context.Context, export, folder string, plan *wire.CopyPlan) (err error) {
 	defer database.Close(a.conn)
 	if _, err := a.conn.Exec(ctx, `SET TRANSACTION SNAPSHOT '`+export+`'`); err != nil {
 		return err
@@ -173,7 +173,7 @@ func (a *aside) fill(ctx context.Context, export, folder string) (err error) {
 	})
 	for _, id := range a.tables {
 		start := end
-		if err := a.readTable(ctx, id, out); err != nil {
+		if err := a.readTable(ctx, id, newPieceDigest(plan), out); err != nil {
 			return err
 		}
 		a.places[change.TableID(id)] = place{start, end - start}
@@ -181,7 +181,7 @@ func (a *aside) fill(ctx context.Context, export, folder string) (err error) {
 	return nil
 }
 
-func (a *aside) readTable(ctx context.Context, id int64, out packer) error {
+func (a *aside) readTable(ctx context.Context, id int64, digest pieceDigest, out packer) error {
 	var text []byte
 	var pages int64
 	if err := a.conn.QueryRow(ctx, `
@@ -196,7 +196,7 @@ func (a *aside) readTable(ctx context.Context, id int64, out packer) error {
 	if err := (refusedRow{table: table, end: pages}).check(ctx, a.conn, pages); err != nil {
 		return err
 	}
-	return sendPiece(ctx, a.conn, &wire.CopyPiece{Table: id, Pages: pages}, out)
+	return sendPiece(ctx, a.conn, &wire.CopyPiece{Table: id, Pages: pages}, digest, out)
 }
 
 func createUnnamed(folder string) (*os.File, error) {

@@ -1,9 +1,11 @@
 package initcopy
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
@@ -12,7 +14,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/checksum"
 	"github.com/tidemark-db/tidemark/internal/database"
-	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -87,9 +88,10 @@ func (c *copier) emptyUnfinished(ctx context.Context) error {
 }
 
 // copyPieces stores every piece that is missing. It goes table by table, so that few are unfinished at any time. Small tables go
-// first: one that is emptied often must be read soon after the snapshot, and a new snapshot then costs little.
+// first: one that is emptied often must be read soon after the snapshot, and a new snapshot then costs little. Of the others, those that
+// only one worker may store go first, so that the rest are stored beside them.
 // Extensions' own tables are finished first: PostGIS looks up the reference system of a value that it parses.
-func (c *copier) copyPieces(ctx context.Context, handle string) (err error) {
+func (c *copier) copyPieces(ctx context.Context, plan *wire.CopyPlan) (err error) {
 	if c.definitions, err = readDefinitions(ctx, c.Conn); err != nil {
 		return err
 	}
@@ -99,7 +101,7 @@ func (c *copier) copyPieces(ctx context.Context, handle string) (err error) {
 	var stored, ofExtension bool
 	rows, _ := c.Conn.Query(ctx, `
 		SELECT table_id, first_page, pages, sum IS NOT NULL, table_id IN (`+schema.ExtensionTables+`) FROM tidemark.copy_pieces
-		ORDER BY count(*) OVER (PARTITION BY table_id), 1, 2`)
+		WINDOW own AS (PARTITION BY table_id) ORDER BY count(*) OVER own > 1, table_id = ANY ($1) IS NOT TRUE, count(*) OVER own, 1, 2`, plan.Ordered)
 	if _, err := pgx.ForEachRow(rows, []any{&table, &first, &pages, &stored, &ofExtension}, func() error {
 		total += pages
 		piece := &wire.CopyPiece{Table: table, FirstPage: first, Pages: pages}
@@ -116,38 +118,56 @@ func (c *copier) copyPieces(ctx context.Context, handle string) (err error) {
 		return err
 	}
 	c.startStage("rows", done, total)
-	if err := c.copySome(ctx, handle, ofExtensions, piecePages(total)); err != nil {
+	if err := c.copySome(ctx, plan, ofExtensions, piecePages(total)); err != nil {
 		return err
 	}
-	return c.copySome(ctx, handle, others, piecePages(total))
+	return c.copySome(ctx, plan, others, piecePages(total))
 }
 
-func (c *copier) copySome(ctx context.Context, handle string, missing []*wire.CopyPiece, loadPages int64) error {
-	// Small tables share a round trip and a transaction.
-	var loads [][]*wire.CopyPiece
+// load is the pieces that one request reads, and one transaction stores.
+type load []*wire.CopyPiece
+
+// divide gives the jobs for the workers. A job's loads are stored one after the other.
+//
+// Workers that share a table take its new pages in turns, so each range of pages gets rows from far apart. An ordered table is therefore one job.
+func divide(pieces []*wire.CopyPiece, loadPages int64, ordered []int64) (jobs [][]load) {
 	var room int64
-	for _, piece := range missing {
-		if len(loads) == 0 || piece.Pages > room || len(loads[len(loads)-1]) == schema.PerTransaction {
-			loads, room = append(loads, nil), loadPages
+	var last *load
+	for _, piece := range pieces {
+		switch {
+		case last != nil && piece.Pages <= room && len(*last) < schema.PerTransaction: // small tables share a round trip
+			*last, room = append(*last, piece), room-piece.Pages
+			continue
+		case last == nil || (*last)[len(*last)-1].Table != piece.Table || !slices.Contains(ordered, piece.Table):
+			jobs = append(jobs, nil)
 		}
-		loads[len(loads)-1], room = append(loads[len(loads)-1], piece), room-piece.Pages
+		job := &jobs[len(jobs)-1]
+		*job = append(*job, load{piece})
+		last, room = &(*job)[len(*job)-1], loadPages-piece.Pages
 	}
-	// When the snapshot can no longer read one table, the loads before it are left to end, and no later one is begun. They hold the last
+	return jobs
+}
+
+func (c *copier) copySome(ctx context.Context, plan *wire.CopyPlan, missing []*wire.CopyPiece, loadPages int64) error {
+	jobs := divide(missing, loadPages, plan.Ordered)
+	// When the snapshot can no longer read one table, the jobs before it are left to end, and no later one is begun. They hold the last
 	// pieces of other tables, which would otherwise start again too.
 	type loss struct {
-		load  int
+		job   int
 		cause error
 	}
 	var lost atomic.Pointer[loss]
-	numbers := make([]int, len(loads))
+	numbers := make([]int, len(jobs))
 	for i := range numbers {
 		numbers[i] = i
 	}
-	err := database.InParallel(ctx, c.workers, numbers, func(ctx context.Context, conn *pgx.Conn, i int) error {
-		if first := lost.Load(); first != nil && i > first.load {
+	err := database.InParallel(ctx, c.workers, numbers, func(ctx context.Context, conn *pgx.Conn, i int) (err error) {
+		if first := lost.Load(); first != nil && i > first.job {
 			return nil
 		}
-		err := c.copyLoad(ctx, conn, handle, loads[i])
+		for n := 0; err == nil && n < len(jobs[i]); n++ {
+			err = c.copyLoad(ctx, conn, plan, jobs[i][n])
+		}
 		if problem.Has(err, SnapshotLost) {
 			lost.CompareAndSwap(nil, &loss{i, err})
 			return nil
@@ -161,18 +181,18 @@ func (c *copier) copySome(ctx context.Context, handle string, missing []*wire.Co
 }
 
 // copyLoad stores some pieces in one transaction.
-func (c *copier) copyLoad(ctx context.Context, conn *pgx.Conn, handle string, load []*wire.CopyPiece) error {
+func (c *copier) copyLoad(ctx context.Context, conn *pgx.Conn, plan *wire.CopyPlan, pieces load) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := c.client.Read(ctx, &wire.SeedRead{Twin: c.TwinID, Handle: handle, Pieces: load})
+	stream, err := c.client.Read(ctx, &wire.SeedRead{Twin: c.TwinID, Handle: plan.Handle, Pieces: pieces})
 	if err != nil {
 		return wire.FromStatus(err)
 	}
 	in := newUnpacker(stream.Recv)
 	var pages int64
 	if err := c.Term.Hold(ctx, conn, func(tx pgx.Tx) error {
-		for _, piece := range load {
-			if err := c.storePiece(ctx, tx, piece, in); err != nil {
+		for _, piece := range pieces {
+			if err := c.storePiece(ctx, tx, piece, newPieceDigest(plan), in); err != nil {
 				return err
 			}
 			pages += piece.Pages
@@ -187,9 +207,8 @@ func (c *copier) copyLoad(ctx context.Context, conn *pgx.Conn, handle string, lo
 
 // storePiece applies a piece's deltas. The extension checks that each row that it stores has the image that it was
 // given, so the hash of the deltas is the hash of what the table now holds.
-func (c *copier) storePiece(ctx context.Context, tx pgx.Tx, piece *wire.CopyPiece, in unpacker) error {
-	// The twin sends the digest of whole rows, which is the cheapest for it.
-	sum, whole := checksum.NewTableByColumn(c.definitions[change.TableID(piece.Table)].Binding), checksum.NewTable(nil)
+func (c *copier) storePiece(ctx context.Context, tx pgx.Tx, piece *wire.CopyPiece, arrived pieceDigest, in unpacker) error {
+	sum := checksum.NewTableByColumn(c.definitions[change.TableID(piece.Table)].Binding)
 	for {
 		delta, other, err := in.unpack()
 		if err != nil {
@@ -198,7 +217,7 @@ func (c *copier) storePiece(ctx context.Context, tx pgx.Tx, piece *wire.CopyPiec
 		if size := other.GetLongSize(); size > 0 {
 			sql, before := fmt.Sprintf(`SELECT tidemark.apply(%d, NULL, 0, ARRAY[%d::bigint], ARRAY[$1])`, c.Term, piece.Table), sum.Rows()
 			if err := database.ExecLong(ctx, tx.Conn(), sql, size, func(server io.Writer) error {
-				return sum.Watch(change.Flow{Rest: io.TeeReader(in.long(size), server)}, whole.ApplyFlow)
+				return sum.Watch(change.Flow{Rest: io.TeeReader(in.long(size), server)}, arrived.ApplyFlow)
 			}); err != nil {
 				return err
 			}
@@ -206,7 +225,7 @@ func (c *copier) storePiece(ctx context.Context, tx pgx.Tx, piece *wire.CopyPiec
 			continue
 		}
 		if other != nil {
-			if whole.Digest() != fleet.DigestFrom(other.Digest) {
+			if !bytes.Equal(arrived.bytes(), other.Digest) {
 				return problem.New(problem.Corrupt, "could not copy table %d: the rows that arrived are not those that were read", piece.Table)
 			}
 			break
@@ -214,7 +233,7 @@ func (c *copier) storePiece(ctx context.Context, tx pgx.Tx, piece *wire.CopyPiec
 		before := sum.Rows()
 		var hashing errgroup.Group
 		hashing.Go(func() error { return sum.Apply(delta) })
-		hashing.Go(func() error { return whole.Apply(delta) })
+		hashing.Go(func() error { return arrived.ApplyFlow(change.Flow{Head: delta}) })
 		_, err = tx.Exec(ctx, `SELECT tidemark.apply($1, NULL, 0, ARRAY[$2::bigint], ARRAY[$3::bytea])`, int64(c.Term), piece.Table, delta)
 		if hashErr := hashing.Wait(); err == nil {
 			err = hashErr

@@ -224,7 +224,7 @@ func (c *copier) copyUnder(ctx context.Context, state state, plan *wire.CopyPlan
 	if err := c.loader().RunSteps(ctx, "schema", true); err != nil {
 		return err
 	}
-	return c.copyPieces(ctx, plan.Handle)
+	return c.copyPieces(ctx, plan)
 }
 
 // bindFirst gives the tables the ids that the copy's first snapshot saw. See planDigest.

@@ -11,7 +11,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/change"
-	"github.com/tidemark-db/tidemark/internal/checksum"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/history"
@@ -64,6 +63,9 @@ func takeSnapshot(ctx context.Context, server config.Server, folder string, shie
 	}
 	if s.plan.Slot = uint64(slot); len(log.Overflow) > 0 {
 		s.plan.OverflowFrom = uint64(log.Start())
+	}
+	if s.plan.DigestsBytes, err = database.Updated(ctx, guard); err != nil {
+		return nil, err
 	}
 	if err := trackStrays(ctx, guard); err != nil {
 		return nil, err
@@ -200,7 +202,7 @@ func (s *snapshot) describe(ctx context.Context, server config.Server, folder st
 			WithDetail("It is one of %q.", detaching).WithHint("The copy starts by itself once that statement has ended.")
 	}
 	if s.aside != nil {
-		if err := s.aside.fill(ctx, s.export, folder); err != nil {
+		if err := s.aside.fill(ctx, s.export, folder, s.plan); err != nil {
 			return err
 		}
 	}
@@ -223,6 +225,12 @@ func (s *snapshot) describe(ctx context.Context, server config.Server, folder st
 		s.tables[d.ID], dump.Definitions = storedTable{d, file}, append(dump.Definitions, d.JSON)
 		return err
 	}); err != nil {
+		return err
+	}
+	if err := s.holder.QueryRow(ctx, `
+		SELECT ARRAY(SELECT id FROM tidemark.tables WHERE relid IN (
+			SELECT indrelid FROM pg_index JOIN pg_class i ON i.oid = indexrelid JOIN pg_am a ON a.oid = relam WHERE amname = 'brin' OR indisclustered))`).
+		Scan(&s.plan.Ordered); err != nil {
 		return err
 	}
 	_, err = s.holder.Exec(ctx, `ROLLBACK TO unlocked`)
@@ -302,8 +310,7 @@ func (s *snapshot) read(ctx context.Context, server config.Server, pieces []*wir
 			continue
 		}
 		if _, exists := s.tables[change.TableID(piece.Table)]; !exists { // see fingerprint
-			digest := new(checksum.Sum).Digest()
-			if err := out.send(&wire.Parcel{Digest: digest[:]}); err != nil {
+			if err := out.send(&wire.Parcel{Digest: newPieceDigest(s.plan).bytes()}); err != nil {
 				return err
 			}
 			continue
@@ -314,7 +321,7 @@ func (s *snapshot) read(ctx context.Context, server config.Server, pieces []*wir
 		if err := s.admit(ctx, conn, piece); err != nil {
 			return err
 		}
-		if err := sendPiece(ctx, conn, piece, out); err != nil {
+		if err := sendPiece(ctx, conn, piece, newPieceDigest(s.plan), out); err != nil {
 			return err
 		}
 		if _, err := conn.Exec(ctx, `ROLLBACK TO piece; RELEASE piece`); err != nil {
@@ -325,21 +332,19 @@ func (s *snapshot) read(ctx context.Context, server config.Server, pieces []*wir
 }
 
 // sendPiece needs the lock on the piece's table.
-func sendPiece(ctx context.Context, conn *pgx.Conn, piece *wire.CopyPiece, out packer) error {
-	var sum checksum.Sum
+func sendPiece(ctx context.Context, conn *pgx.Conn, piece *wire.CopyPiece, digest pieceDigest, out packer) error {
 	var size int64
 	rows, _ := conn.Query(ctx, `SELECT octet_length(d), tidemark.pieces(d) FROM (SELECT tidemark.page_images($1, $2, $3) d) deltas`,
 		piece.Table, piece.FirstPage, piece.Pages)
 	if err := database.EachDelta(rows, []any{&size}, func(delta change.Flow) error {
 		if delta.Rest != nil {
-			return out.packLong(size, func(w io.Writer) error { return sum.ApplyFrom(io.TeeReader(delta.Reader(), w)) })
+			return out.packLong(size, func(w io.Writer) error { return digest.ApplyFlow(change.Flow{Rest: io.TeeReader(delta.Reader(), w)}) })
 		}
-		return cmp.Or(sum.Apply(delta.Head), out.pack(delta.Head))
+		return cmp.Or(digest.ApplyFlow(delta), out.pack(delta.Head))
 	}); err != nil {
 		return err
 	}
-	digest := sum.Digest()
-	return out.send(&wire.Parcel{Digest: digest[:]})
+	return out.send(&wire.Parcel{Digest: digest.bytes()})
 }
 
 // lockUnchanged locks a table inside a savepoint, and fails unless the snapshot can still read it as it was.

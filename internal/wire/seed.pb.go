@@ -373,6 +373,10 @@ type CopyPlan struct {
 	Slot uint64 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
 	// Where the log can be read from, if some of it has gone from the slot to the archive.
 	OverflowFrom uint64 `protobuf:"varint,180,opt,name=overflow_from,json=overflowFrom,proto3" json:"overflow_from,omitempty"`
+	// A piece's digest is the XXH3-128 of its deltas' bytes, and not the checksum of its rows. It is set from format 4 on.
+	DigestsBytes bool `protobuf:"varint,181,opt,name=digests_bytes,json=digestsBytes,proto3" json:"digests_bytes,omitempty"`
+	// The tables whose rows must keep their order, because a BRIN index or CLUSTER rests on it.
+	Ordered []int64 `protobuf:"varint,182,rep,packed,name=ordered,proto3" json:"ordered,omitempty"`
 	// The clock after the snapshot was taken.
 	Clock  int64       `protobuf:"varint,4,opt,name=clock,proto3" json:"clock,omitempty"`
 	Schema *CopySchema `protobuf:"bytes,5,opt,name=schema,proto3" json:"schema,omitempty"`
@@ -445,6 +449,20 @@ func (x *CopyPlan) GetOverflowFrom() uint64 {
 		return x.OverflowFrom
 	}
 	return 0
+}
+
+func (x *CopyPlan) GetDigestsBytes() bool {
+	if x != nil {
+		return x.DigestsBytes
+	}
+	return false
+}
+
+func (x *CopyPlan) GetOrdered() []int64 {
+	if x != nil {
+		return x.Ordered
+	}
+	return nil
 }
 
 func (x *CopyPlan) GetClock() int64 {
@@ -906,12 +924,14 @@ const file_internal_wire_seed_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\x03R\x05table\x12\x1d\n" +
 	"\n" +
 	"first_page\x18\x02 \x01(\x03R\tfirstPage\x12\x14\n" +
-	"\x05pages\x18\x03 \x01(\x03R\x05pages\"\xf5\x04\n" +
+	"\x05pages\x18\x03 \x01(\x03R\x05pages\"\xb6\x05\n" +
 	"\bCopyPlan\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x12\n" +
 	"\x04slot\x18\x03 \x01(\x04R\x04slot\x12$\n" +
-	"\roverflow_from\x18\xb4\x01 \x01(\x04R\foverflowFrom\x12\x14\n" +
+	"\roverflow_from\x18\xb4\x01 \x01(\x04R\foverflowFrom\x12$\n" +
+	"\rdigests_bytes\x18\xb5\x01 \x01(\bR\fdigestsBytes\x12\x19\n" +
+	"\aordered\x18\xb6\x01 \x03(\x03R\aordered\x12\x14\n" +
 	"\x05clock\x18\x04 \x01(\x03R\x05clock\x12/\n" +
 	"\x06schema\x18\x05 \x01(\v2\x17.tidemark.v1.CopySchemaR\x06schema\x126\n" +
 	"\x05pages\x18\x06 \x03(\v2 .tidemark.v1.CopyPlan.PagesEntryR\x05pages\x12B\n" +
