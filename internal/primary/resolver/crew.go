@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/puddle/v2"
+	"golang.org/x/time/rate"
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -37,6 +38,7 @@ type crew struct {
 	workers            map[fleet.NodeName]worker
 	// committing has the identifiers of the slow parts that are being committed. Their homes have no more to say.
 	committing sync.Map
+	ration     *rate.Limiter
 
 	life    context.Context
 	end     context.CancelFunc
@@ -59,7 +61,7 @@ func startCrew(ctx context.Context, env Env) (*crew, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &crew{Env: env, raising: raising, finishing: finishing, workers: map[fleet.NodeName]worker{}}
+	c := &crew{Env: env, raising: raising, finishing: finishing, workers: map[fleet.NodeName]worker{}, ration: newRation()}
 	c.life, c.end = context.WithCancel(ctx)
 	return c, nil
 }
@@ -109,6 +111,7 @@ func (c *crew) workerFor(name fleet.NodeName) worker {
 func (c *crew) serve(ctx context.Context, name fleet.NodeName, w worker) (err error) {
 	h := &home{node: c.Cluster.Node(name)}
 	defer h.close()
+	dials := dials{ration: c.ration}
 	if len(h.node.Servers) == 0 {
 		w.slow = nil // there is nobody to ask
 	}
@@ -120,7 +123,9 @@ func (c *crew) serve(ctx context.Context, name fleet.NodeName, w worker) (err er
 			h.close()
 			c.closeIdle()
 		case gids := <-w.slow:
-			err = c.pass(ctx, h, gids)
+			if h.conn != nil || dials.allow(gids, time.Now()) {
+				err = c.pass(ctx, h, gids)
+			}
 		case gids := <-w.overdue:
 			err = c.resolve(ctx, name, h, gids)
 		}
