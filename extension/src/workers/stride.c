@@ -20,8 +20,12 @@
 #include "node/node.h"
 #include "workers/workers.h"
 
-/* Marks lie up to this many times as far apart as the marker wakes late.  A machine with room wakes it within 0.2 ms. */
-#define SPACING_PER_DELAY	96
+/*
+ * Marks lie up to SPACING_PER_DELAY times as far apart as the marker wakes late, beyond USUAL_DELAY.  Linux favours a process
+ * that mostly sleeps: an idle machine wakes it 0.13 ms late, and one without an idle core only 0.7 ms.
+ */
+#define USUAL_DELAY			250
+#define SPACING_PER_DELAY	400
 #define WIDEST_SPACING		160000
 /* The delay is a mean over about this many wake-ups, and none counts for more than LONGEST_DELAY.  So one pause changes nothing. */
 #define WAKE_UPS			32
@@ -29,12 +33,12 @@
 /* With more transactions in a mark, its fixed cost is too small a share to be worth any age. */
 #define MOST_TRANSACTIONS	40
 
-static int64 usual_delay;
+static int64 mean_delay;
 
 void
 tm_stride_note_delay(int64 delay)
 {
-	usual_delay += (Min(Max(delay, 0), LONGEST_DELAY) - usual_delay) / WAKE_UPS;
+	mean_delay += (Min(Max(delay, 0), LONGEST_DELAY) - mean_delay) / WAKE_UPS;
 }
 
 /* Chooses the stride to the next mark.  "span" is the time since the one before. */
@@ -43,7 +47,7 @@ tm_stride_choose(int64 grid, int64 span)
 {
 	static uint64 last_xid;
 	uint64		xid = U64FromFullTransactionId(ReadNextFullTransactionId());
-	int64		widest = Min(usual_delay * SPACING_PER_DELAY, WIDEST_SPACING);
+	int64		widest = Min((mean_delay - USUAL_DELAY) * SPACING_PER_DELAY, WIDEST_SPACING);
 	int			stride = 1;
 
 	widest = Min(widest, Min(span, WIDEST_SPACING) * MOST_TRANSACTIONS / (int64) Max(xid - last_xid, 1));
