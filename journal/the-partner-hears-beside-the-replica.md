@@ -12,6 +12,8 @@ An earlier trial had switched each cause off in turn: the partner was nine tenth
 2. **One question for each flush,** also with a replica. All processes share one socket, and one waiting commit reads for all.
 3. **The overlap.** The replica's WAL sender asks about each flush just after it has sent it. `extension/src/node/overlap.c` has the rules.
 
+A question that says nothing new, as a reader's does, is answered without the disk. Readers do not share questions: one that waited for the next to leave would take up to two round trips.
+
 ## Why the plain overlap is unsafe
 
 The partner then knows of log that the replica may never get. If that counts, a sound successor is refused at most failovers under load. If it does not, a replica with an old disk is admitted.
@@ -67,3 +69,17 @@ On 60 real machines, some of which stalled for 50 to 300 ms many times a minute,
 
 A busy neighbour is still a slow partner. **Asking two and taking the first answer** would lift that, and was not built. Both must then be named in etcd, dismissed, and heard before any admission, which doubles the machines whose absence holds one up.
 And a partner that has missed the last notes could answer a leader that was reverted with its memory (B400), so each question would have to name what the other has confirmed.
+
+## Figures
+
+**Each step by itself.** One node with one replica, `--local-rtt 1ms --flush 500us`, and `pgbench` inserting 2,000 rows a second on 24 connections. A stock lab and a Tidemark lab shared four cores of a busy machine, and took the load in turn, three times for 2 s.
+The lab's helpers woke late there, so that stock's median was 3.9 to 4.7 ms, where the emulation alone gives 2. These are ratios to the stock run just before.
+
+| | p50 | p99 |
+|---|---|---|
+| Before | 1.77, 1.95, 1.68 | 2.00, 1.88, 1.64 |
+| Four slots | 1.72, 1.92, 1.90 | 1.33, 2.03, 1.84 |
+| And one question for each flush | 1.87, 1.83, 1.80 | 1.78, 1.57, 0.83 (stock's run had a stall) |
+| And the overlap | 1.19, 1.11, 1.22 | 1.43, 1.62, 1.57 |
+
+So **the first two steps gain nothing that this could show.** The earlier trial gave them 7 and 10%, with flushes that varied. The lab's do not, so little queues. With one client the overlap gave 1.08, 1.03 and 1.10.

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -168,4 +169,27 @@ func FuzzOnlyASignedNoteOfThePresentLifeIsKept(f *testing.F) {
 			t.Errorf("answered: %v, and the note is %+v", answered, l.notes.last.Note)
 		}
 	})
+}
+
+func TestAQuestionWaitsForTheDiskUnlessThatHasAllThatItSays(t *testing.T) {
+	var board switchboard
+	l := board.connect(newNotebook(filepath.Join(t.TempDir(), "agent", "partner", "east-n0")))
+	defer l.notes.close()
+	l.notes.take(Note{Reign: 1, Life: 2, Through: 5}, numbered(2, 1, 0), Serial{})
+	for i, c := range []struct {
+		syncFirst      bool
+		through, ahead int64
+		waits          bool
+	}{{false, 5, 0, true}, {true, 5, 0, false}, {false, 6, 0, true}, {false, 6, 0, true}, {true, 6, 9, true}, {true, 6, 0, true}, {true, 6, 0, false}} {
+		if c.syncFirst {
+			pgtest.Must(t, l.notes.sync())
+		}
+		number := int64(i + 2)
+		question, _ := binary.Append(nil, binary.BigEndian, []int64{lineFormat, 0, 0, math.MaxInt64, 1, 2, c.through, 0})
+		copy(question[atLine:], l.key[:lineIDSize])
+		question, _ = binary.Append(append(question, numbered(2, number, 0)...), binary.BigEndian, [aheadSize / 8]int64{number, c.ahead})
+		if answer, waitsOn := board.answer(append(question, l.sign(question)[:halfMAC]...)); answer == nil || (waitsOn != nil) != c.waits {
+			t.Errorf("%+v has the answer %x, and waits: %v", c, answer, waitsOn != nil)
+		}
+	}
 }
