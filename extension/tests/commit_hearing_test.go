@@ -96,8 +96,9 @@ func hearingExpectWaitsForPartner(t *testing.T, s *pgtest.Server, admin, app *pg
 		hearingCall(t, peer, hearingSecret, note.Question, hearingEnd-1)
 		hearingExpect(t, answer, "")
 	}
-	// Reads, temporary tables and our own sessions do not wait.
-	commitExpect(t, app, `SELECT count(*) FROM t`, "1", `CREATE TEMP TABLE x (a int); INSERT INTO x VALUES (1)`, "")
+	// Stale reads, temporary tables and our own sessions do not wait.
+	commitExpect(t, admin, `SELECT count(*) FROM t`, "1")
+	commitExpect(t, app, `CREATE TEMP TABLE x (a int); INSERT INTO x VALUES (1)`, "")
 	s.Exec(`SET tidemark.internal = on; INSERT INTO t VALUES (1)`)
 }
 
@@ -135,8 +136,6 @@ func TestARetryIsToldOfNoCommitThatThePartnerHasNotHeardOf(t *testing.T) {
 			})
 			hearingExpect(t, first, firstWant)
 			hearingExpect(t, second, want)
-			// With nothing unheard, nobody is asked.
-			commitExpect(t, retry, look, want)
 		}
 	}
 }

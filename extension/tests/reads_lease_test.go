@@ -3,7 +3,10 @@ package extension_test
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -132,4 +135,136 @@ func TestAReplicaOfThePrimaryIsReadOnlyUnderItsAgentsLease(t *testing.T) {
 	commitExpect(t, replica.Connect("app"), imports, "", `TABLE t`, "40001")
 	lease(time.Microsecond, fleet.Timestamp(vouched))
 	commitExpect(t, app, `TABLE t`, "57014")
+}
+
+// The server may have been frozen with its clocks, or been replaced before the end of its lease.
+func TestNoReadOnALeaderIsAnsweredBeforeThePartnerHasSaidThatItLeads(t *testing.T) {
+	s, admin, _ := commitPrimary(t)
+	s.Exec(readsTables)
+	s.Exec(`CREATE UNIQUE INDEX ON t (a)`)
+	commitReplica(t, s, admin)
+	peer := hearingPeer(s)
+	var note hearingNote
+	reads := []struct{ sql, want, refusal string }{
+		{`TABLE t`, "1", "25006"},
+		{`COPY t TO STDOUT`, "", "25006"},
+		{`SELECT paid()`, "1", "25006"},
+		{`BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 2; TABLE t`, "1", "25006"},
+		{`SELECT tidemark.promise() > 0`, "t", "25006"},
+		{`INSERT INTO t VALUES (1)`, "23505", "cut off"},
+	}
+	for _, read := range reads {
+		for _, deposed := range []bool{false, true} {
+			hearingGrant(t, admin, "p", hearingSecret)
+			reader := s.Connect("postgres")
+			answer := frozenSend(t, reader, read.sql)
+			frozenAwaitWait(t, admin, reader, "Extension", answer)
+			note = hearingNext(t, peer, note)
+			if deposed {
+				s.Exec(`SELECT tidemark.void_lease(false)`)
+				hearingExpect(t, answer, read.refusal)
+				continue
+			}
+			// One question is enough for each.
+			hearingCall(t, peer, hearingSecret, note.Question, 0)
+			hearingExpect(t, answer, read.want)
+		}
+	}
+}
+
+func TestASnapshotThatNoPartnerHasVouchedForIsReadOnlyAfterADrain(t *testing.T) {
+	s, admin, _ := commitPrimary(t)
+	s.Exec(readsTables)
+	hearingGrant(t, admin, "p", hearingSecret)
+	deposed, drained, peer := s.Connect("app"), s.Connect("app"), hearingPeer(s)
+	// After this no commit is unheard.
+	first := frozenSend(t, drained, `TABLE t`)
+	hearingCall(t, peer, hearingSecret, hearingNext(t, peer, hearingNote{}).Question, 0)
+	hearingExpect(t, first, "1")
+	for _, reader := range []*pgx.Conn{deposed, drained} {
+		commitExpect(t, reader, `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 2`, "2")
+	}
+	commitExpect(t, admin, `SELECT tidemark.seal_epoch(1)`, "", `SELECT tidemark.void_lease(false)`, "")
+	commitExpect(t, deposed, `SAVEPOINT s; TABLE t`, "25006", `ROLLBACK TO s`, "", `TABLE t`, "25006")
+	commitExpect(t, admin, `SELECT tidemark.drain(1) > 0`, "t")
+	commitExpect(t, drained, `TABLE t`, "1")
+}
+
+// readsAgent answers a replica's readers as its agent does, until the test ends.
+func readsAgent(t *testing.T, replica *pgtest.Server, leader *pgx.Conn) {
+	conn, done := replica.Connect("postgres"), make(chan struct{})
+	go func() {
+		defer close(done)
+		_ = history.AnswerReaders(t.Context(), conn, func(ctx context.Context) (answer history.Answer, err error) {
+			err = leader.QueryRow(ctx, `SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint`).Scan(&answer.LogEnd)
+			return answer, err
+		})
+	}()
+	t.Cleanup(func() { <-done })
+}
+
+func TestAReadOnAReplicaHasEveryCommitFromBeforeIt(t *testing.T) {
+	s, admin, app := commitPrimary(t, "hot_standby_feedback = on")
+	s.Exec(readsTables)
+	s.Exec(`SELECT tidemark.enrol('d', 'east', 'n0', 'primary', 1, 'shard_*', '{local}')`)
+	s.Exec(`CREATE SCHEMA local; CREATE TABLE local.t AS SELECT; CREATE FUNCTION total() RETURNS bigint STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM t); END'`)
+	s.Exec(`SET tidemark.internal = on; UPDATE tidemark.pins SET follows_ledger = true`)
+	replica := commitReplica(t, s, admin)
+	readsAgent(t, replica, s.Connect("postgres"))
+	operator, rows := replica.Connect("postgres"), 1
+	for _, read := range []string{
+		`SELECT count(*) FROM t`, `SELECT paid()`, `SELECT total()`, `SELECT total() FROM local.t`,
+		`SELECT cardinality(xpath('//a', table_to_xml('t', false, false, '')))`,
+		`BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t`,
+	} {
+		commitExpect(t, operator, `SELECT pg_wal_replay_pause()`, "")
+		commitAwait(t, operator, `pg_get_wal_replay_pause_state() = 'paused'`)
+		commitExpect(t, app, `INSERT INTO t VALUES (1)`, "")
+		rows++
+		reader := replica.Connect("postgres")
+		answer := frozenSend(t, reader, read)
+		frozenAwaitWait(t, operator, reader, "Extension", answer)
+		commitExpect(t, operator, `SELECT pg_wal_replay_resume()`, "")
+		got := <-answer
+		// This one waits only briefly, since its function might read nothing that is replicated.
+		if got != fmt.Sprint(rows) && !(got == "40001" && strings.Contains(read, "local.t")) {
+			t.Errorf("%s: got %s of %d rows", read, got, rows)
+		}
+	}
+
+	// A snapshot that has passed may be read with for as long as it lasts.
+	cursor, dump := replica.Connect("app"), replica.Connect("app")
+	commitExpect(t, cursor, `BEGIN; DECLARE c CURSOR FOR SELECT total() FROM t; FETCH c`, fmt.Sprint(rows))
+	commitExpect(t, dump, `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t`, fmt.Sprint(rows))
+	imports := `BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '` + commitAsk(t, dump, `SELECT pg_export_snapshot()`) + `'`
+	commitExpect(t, app, `INSERT INTO t VALUES (1)`, "")
+	commitExpect(t, replica.Connect("app"), `SELECT count(*) FROM t`, fmt.Sprint(rows+1), `SELECT last_value IS NULL FROM pg_sequences`, "t")
+	commitExpect(t, cursor, `FETCH c`, fmt.Sprint(rows), `SELECT count(*) FROM t`, fmt.Sprint(rows+1))
+	commitExpect(t, dump, `SELECT count(*) FROM t`, fmt.Sprint(rows))
+	commitExpect(t, replica.Connect("app"), imports, "", `SELECT count(*) FROM t`, fmt.Sprint(rows))
+	commitAwait(t, operator, `bool_and(backend_xmin IS NULL) FROM pg_stat_activity WHERE query LIKE 'SELECT tidemark.await_readers%'`)
+}
+
+func TestAReplicaFromBeforeItsNodesFirstLeaseIsNotRead(t *testing.T) {
+	t.Parallel()
+	s := pgtest.Start(t)
+	s.WaiveAsTheGuideDoes()
+	s.Exec(`CREATE TABLE t AS SELECT 1 AS a; DROP EXTENSION tidemark`)
+	replica := commitReplica(t, s, s.Connect("postgres"))
+	s.Crash()
+	const read = `SET statement_timeout = 200; TABLE t`
+	commitExpect(t, replica.Connect("postgres"), `TABLE t`, "1")
+
+	// The waiver ends, and a disk that has it comes back.
+	settings := filepath.Join(replica.Dir, "postgresql.auto.conf")
+	old, err := os.ReadFile(settings)
+	pgtest.Must(t, err)
+	replica.Exec(`ALTER SYSTEM SET tidemark.require_enrolment = on`)
+	replica.Crash()
+	pgtest.Must(t, os.WriteFile(settings, old, 0o600))
+	replica.Boot()
+	admin := replica.Connect("postgres")
+	commitExpect(t, admin, read, "57014", commitInspect, "", `TABLE t`, "1")
+	commitExpect(t, admin, `ALTER SYSTEM SET tidemark.require_enrolment = off`, "")
+	commitExpect(t, replica.Connect("postgres"), `TABLE t`, "1")
 }

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
@@ -13,15 +15,14 @@ import (
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
-// A server answers plain reads only under a lease. A leader of the primary has the one with which it writes. Any other server gets one
-// here, together with a timestamp that its rows must have reached. See extension/src/past/readers.c.
+// A server shows rows in a plain read only if somebody vouches for them. A leader of the primary has its lease and its partner. Any other
+// server learns here how far its rows must have come. See extension/src/past/readers.c.
 
-// headEvery is how soon a replica that has lost its leader learns that its node has gone on.
-const headEvery = 250 * time.Millisecond
-
-// readersLease is how long a server goes on answering once its agent is down, or cut off from etcd. Its node may go on through another
-// server meanwhile.
-const readersLease = 2 * time.Second
+// Until the catalog has format 4, readers cannot ask. They get a lease of readersLease every leaseReadersEvery.
+const (
+	leaseReadersEvery = 250 * time.Millisecond
+	readersLease      = 2 * time.Second
+)
 
 // admitReaders is for a leader of the standby that etcd has admitted. No later sync point is published without it for as long as it leads.
 // So it is told only once, unless another server could take its place.
@@ -32,26 +33,43 @@ func (d duty) admitReaders(ctx context.Context, self store.Leader) error {
 	}
 	defer database.Close(conn)
 	if len(d.config.Cluster(d.server.Cluster).Node(d.server.Node).Servers) == 1 {
-		return history.LeaseToReaders(ctx, conn, history.AsLeader, history.NoLimit, d.ledgersHead)
-	}
-	return supervise.Every(ctx, headEvery, func(ctx context.Context) error {
-		return history.LeaseToReaders(ctx, conn, history.AsLeader, readersLease, func(ctx context.Context) (fleet.Timestamp, error) {
-			leader, err := d.store.Leader(ctx, d.server.Cluster, d.server.Node)
-			if err != nil || !leader.Is(self) {
-				return 0, cmp.Or(err, errors.New("etcd no longer has this server as its node's leader"))
-			}
-			// The last release's manual has operators clear this while etcd is away.
-			if err := history.FollowLedger(ctx, conn); err != nil {
-				return 0, err
-			}
-			return d.ledgersHead(ctx)
+		return history.LeaseToReaders(ctx, conn, history.AsLeader, history.NoLimit, func(ctx context.Context) (fleet.Timestamp, error) {
+			head, err := d.store.Head(ctx)
+			return head.U, err
 		})
-	})
+	}
+	headWhileLeading := func(ctx context.Context) (fleet.Timestamp, error) {
+		progress, err := d.store.ProgressOf(ctx, d.role, d.server.Cluster, d.server.Node)
+		if err != nil || !progress.Leader.Is(self) {
+			return 0, cmp.Or(err, errors.New("etcd no longer has this server as its node's leader"))
+		}
+		return progress.Head, nil
+	}
+	if err := leaseUntilUpdated(ctx, conn, history.AsLeader, func(ctx context.Context) (fleet.Timestamp, error) {
+		head, err := headWhileLeading(ctx)
+		if err != nil {
+			return 0, err
+		}
+		return head, history.FollowLedger(ctx, conn)
+	}); err != nil {
+		return err
+	}
+	for {
+		// The last release's manual has operators clear this while etcd is away.
+		if err := history.FollowLedger(ctx, conn); err != nil {
+			return err
+		}
+		if err := history.AnswerNextReaders(ctx, conn, withHead(headWhileLeading)); err != nil {
+			return err
+		}
+	}
 }
 
-func (d duty) ledgersHead(ctx context.Context) (fleet.Timestamp, error) {
-	head, err := d.store.Head(ctx)
-	return head.U, err
+func withHead(head func(context.Context) (fleet.Timestamp, error)) history.FindOut {
+	return func(ctx context.Context) (answer history.Answer, err error) {
+		answer.Head, err = head(ctx)
+		return answer, err
+	}
 }
 
 // keepAdmittingReaders is for a replica of either side, which can fall behind at any time.
@@ -65,19 +83,88 @@ func (d duty) keepAdmittingReaders(ctx context.Context) error {
 	if err := waitUntil(ctx, conn, `SELECT to_regproc('tidemark.admit_readers') IS NOT NULL`); err != nil {
 		return err
 	}
-	return supervise.Every(ctx, headEvery, func(ctx context.Context) error {
-		return history.LeaseToReaders(ctx, conn, history.AsReplica, readersLease, func(ctx context.Context) (fleet.Timestamp, error) {
-			var r replayed
-			err := conn.QueryRow(ctx, `
-				SELECT coalesce((SELECT side FROM tidemark.node), ''), coalesce((SELECT reign FROM tidemark.node), 0),
-				       coalesce((SELECT life::text FROM tidemark.clock_ceiling), '')`).Scan(&r.side, &r.reign, &r.life)
-			if err != nil {
-				return 0, err
-			}
-			progress, err := d.store.ProgressOf(ctx, d.role, d.server.Cluster, d.server.Node)
-			return r.mustReach(d.role, d.server.Cluster, progress), err
-		})
+	byEtcd := func(ctx context.Context) (fleet.Timestamp, error) {
+		r, err := readReplayed(ctx, conn)
+		if err != nil {
+			return 0, err
+		}
+		progress, err := d.store.ProgressOf(ctx, d.role, d.server.Cluster, d.server.Node)
+		return r.mustReach(d.role, d.server.Cluster, progress), err
+	}
+	if err := leaseUntilUpdated(ctx, conn, history.AsReplica, byEtcd); err != nil {
+		return err
+	}
+	if d.role.SideOf(d.server.Cluster) == fleet.Standby {
+		return history.AnswerReaders(ctx, conn, withHead(byEtcd))
+	}
+	leader := upstream{duty: d}
+	defer leader.close()
+	return history.AnswerReaders(ctx, conn, func(ctx context.Context) (history.Answer, error) {
+		r, err := readReplayed(ctx, conn)
+		if err != nil {
+			return history.Answer{}, err
+		}
+		return leader.ask(ctx, r.life)
 	})
+}
+
+func leaseUntilUpdated(ctx context.Context, conn *pgx.Conn, as history.Standing, mustReach func(context.Context) (fleet.Timestamp, error)) error {
+	for {
+		if updated, err := database.Updated(ctx, conn); updated || err != nil {
+			return err
+		}
+		next := time.Now().Add(leaseReadersEvery)
+		if err := history.LeaseToReaders(ctx, conn, as, readersLease, mustReach); err != nil {
+			return err
+		}
+		if err := supervise.Pause(ctx, time.Until(next)); err != nil {
+			return err
+		}
+	}
+}
+
+// upstream is how the agent of a primary's replica reaches its node's leader.
+type upstream struct {
+	duty
+	conn *pgx.Conn
+	life string // of the leader, as etcd had it when conn was opened
+}
+
+func (u *upstream) close() {
+	if u.conn != nil {
+		database.Close(u.conn)
+	}
+	u.conn, u.life = nil, ""
+}
+
+// ask gives the end of the log of the leader that a replica has replayed, if that one's partner says that it still leads. Every commit
+// that the node has acknowledged lies before that. etcd only says where to ask.
+func (u *upstream) ask(ctx context.Context, life string) (history.Answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, u.role.Lease)
+	defer cancel()
+	if u.conn == nil || u.life != life {
+		u.close()
+		leader, err := u.store.Leader(ctx, u.server.Cluster, u.server.Node)
+		if err != nil || leader.Server == "" || leader.Incarnation != life {
+			return history.Answer{Head: history.Unreachable}, err
+		}
+		server, err := u.config.Server(leader.Server)
+		if err != nil {
+			return history.Answer{}, err
+		}
+		if u.conn, err = database.Connect(ctx, server, "readers"); err != nil {
+			return history.Answer{}, err
+		}
+		u.life = life
+	}
+	var end *fleet.LSN
+	err := u.conn.QueryRow(ctx, `
+		SELECT CASE WHEN tidemark.incarnation()::text = $1 AND tidemark.current_epoch() IS NOT NULL THEN (pg_current_wal_flush_lsn() - '0/0')::bigint END`,
+		life).Scan(&end)
+	if err != nil || end == nil {
+		return history.Answer{Head: history.Unreachable}, err
+	}
+	return history.Answer{LogEnd: *end}, nil
 }
 
 // replayed is what a replica has learnt of its node from the log.
@@ -85,6 +172,13 @@ type replayed struct {
 	side  fleet.Side
 	reign fleet.Epoch
 	life  string // the incarnation of the last leader that wrote as a primary
+}
+
+func readReplayed(ctx context.Context, conn *pgx.Conn) (r replayed, err error) {
+	err = conn.QueryRow(ctx, `
+		SELECT coalesce((SELECT side FROM tidemark.node), ''), coalesce((SELECT reign FROM tidemark.node), 0),
+		       coalesce((SELECT life::text FROM tidemark.clock_ceiling), '')`).Scan(&r.side, &r.reign, &r.life)
+	return r, err
 }
 
 // mustReach gives what a replica's rows must have reached. A replica that has missed a handoff, or that follows a leader which etcd

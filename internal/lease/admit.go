@@ -81,7 +81,7 @@ func Admit(ctx context.Context, env Env, conn *pgx.Conn, role fleet.Role) (store
 		}
 		var confirmed bool
 		if server.Cluster == role.Primary {
-			if confirmed, err = requireLastWord(ctx, env, conn, role, candidate, incumbent); err != nil {
+			if confirmed, incumbent.Dismissed, err = requireLastWord(ctx, env, conn, role, candidate, incumbent); err != nil {
 				return store.Leader{}, err
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -132,8 +133,8 @@ func TestTheRejoinWaitsForThePartnerOfADiskThatMayBeShort(t *testing.T) {
 
 // startBesideItsLeader promotes a replica after a step, while the leader goes on with another. A renewal would show that the leader is
 // ahead, so the lease is too long to need one.
-func startBesideItsLeader(t *testing.T, heir string, step func(oneNode)) oneNode {
-	n := startTuned(t, 2, func(c *config.Config) { c.Lease = 10 * time.Minute })
+func startBesideItsLeader(t *testing.T, replicas int, heir string, step func(oneNode)) oneNode {
+	n := startTuned(t, replicas, func(c *config.Config) { c.Lease = 10 * time.Minute })
 	ctx := t.Context()
 	pgtest.Eventually(t, "the leader has a partner", func() bool {
 		return n.write(primary) == nil && n.is(primary, "partner <> '' AND NOT unheard FROM tidemark.hearing()")
@@ -152,7 +153,7 @@ func startBesideItsLeader(t *testing.T, heir string, step func(oneNode)) oneNode
 
 func TestALeaderAcknowledgesNothingOnceItsSuccessorIsAdmitted(t *testing.T) {
 	const heir = "east-n0-b"
-	n := startBesideItsLeader(t, heir, func(oneNode) {})
+	n := startBesideItsLeader(t, 2, heir, func(oneNode) {})
 	n.awaitLeader(heir)
 
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
@@ -172,7 +173,7 @@ func TestALeaderAcknowledgesNothingOnceItsSuccessorIsAdmitted(t *testing.T) {
 // In the lab both servers share a machine, whose memory vouches for the replica's disk as it is promoted.
 func TestASuccessorWaitsForAPartnerThatCouldStillAnswerItsLeader(t *testing.T) {
 	const heir = "east-n0-b"
-	n := startBesideItsLeader(t, heir, func(n oneNode) { pgtest.Must(t, n.Pause(t.Context(), "coordinator:all")) })
+	n := startBesideItsLeader(t, 2, heir, func(n oneNode) { pgtest.Must(t, n.Pause(t.Context(), "coordinator:all")) })
 	pgtest.Eventually(t, "the successor waits", func() bool {
 		if n.says(heir, "taking up duty") {
 			t.Fatal("it was admitted")
@@ -181,4 +182,41 @@ func TestASuccessorWaitsForAPartnerThatCouldStillAnswerItsLeader(t *testing.T) {
 	})
 	pgtest.Must(t, n.Resume(t.Context(), "coordinator:all"))
 	n.awaitLeader(heir)
+}
+
+// The rival runs on with its second replica and nearly ten minutes of its lease, and knows nothing of its successor.
+func TestASuccessorOpensBesideADismissedRivalThatNobodyCanRead(t *testing.T) {
+	const heir, follower, heirsReplica = "east-n0-b", "east-n0-c", "east-n0-d"
+	n := startBesideItsLeader(t, 3, heir, func(n oneNode) {
+		n.exec(primary, "CREATE TABLE public.t (id int PRIMARY KEY)", "INSERT INTO public.t VALUES (1)")
+		pgtest.Must(t, n.Start(t.Context(), "agent:"+follower))
+		n.awaitRows(follower, 1)
+		n.exec(heirsReplica, "ALTER SYSTEM SET primary_conninfo = ''", "SELECT pg_reload_conf()")
+		pgtest.Eventually(t, "a replica has left", func() bool { return n.is(heirsReplica, "NOT EXISTS (SELECT FROM pg_stat_wal_receiver)") })
+	})
+	n.exec(heirsReplica, "ALTER SYSTEM SET primary_conninfo = '"+n.conninfo(heir)+"'", "ALTER SYSTEM SET primary_slot_name = ''", "SELECT pg_reload_conf()")
+	n.exec(heir, "SET tidemark.internal = on", "ALTER SYSTEM SET synchronous_standby_names = '*'", "SELECT pg_reload_conf()")
+	pgtest.Eventually(t, "the successor takes a write", func() bool {
+		return trial.Exec(t.Context(), n.conninfo(heir), "DELETE FROM public.t") == nil
+	})
+	if !n.is(primary, "lease_ms > 60000 FROM tidemark.state()") {
+		t.Fatal("the rival has lost its lease, so this shows nothing")
+	}
+	var readers sync.WaitGroup
+	for _, c := range []struct{ server, sql string }{
+		{follower, "TABLE public.t"},
+		{primary, "TABLE public.t"},
+		{primary, "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ; SELECT 1; COPY public.t TO STDOUT"},
+		{primary, "SELECT tidemark.promise()"},
+		{primary, "SELECT 1 / count(tidemark.current_epoch())"},
+	} {
+		readers.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			defer cancel()
+			if trial.Exec(ctx, n.conninfo(c.server), c.sql) == nil {
+				t.Errorf("%s has answered %s", c.server, c.sql)
+			}
+		})
+	}
+	readers.Wait()
 }

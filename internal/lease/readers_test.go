@@ -103,3 +103,29 @@ func TestAReplicaThatFallsBehindAndADeposedLeaderAreNotRead(t *testing.T) {
 	pgtest.Eventually(t, "the deposed leader refuses reads", func() bool { return n.refusesReads("west-n0-a") })
 	n.awaitRows("west-n0-b", 1)
 }
+
+func TestNoServerShowsOlderRowsThanItsNodeHasConfirmed(t *testing.T) {
+	n := startOneNode(t, 1)
+	n.exec(primary, "CREATE TABLE public.t (id int PRIMARY KEY)")
+	n.awaitRows("east-n0-b", 0)
+	n.awaitRows("west-n0-b", 0)
+	for _, replica := range []string{"east-n0-b", "west-n0-b"} {
+		pgtest.Must(t, n.Kill(t.Context(), "agent:"+replica))
+		n.exec(replica, "SELECT pg_wal_replay_pause()")
+	}
+	n.exec(primary, "INSERT INTO public.t VALUES (1)")
+	expectNoOldRows := func(server string) {
+		if rows, err := trial.Ask[int](t.Context(), n.conninfo(server)+" statement_timeout=300", "SELECT count(*) FROM public.t"); err == nil {
+			t.Errorf("%s shows %d rows", server, rows)
+		}
+	}
+	expectNoOldRows("east-n0-b")
+	n.awaitPoint(primary)
+	expectNoOldRows("west-n0-b")
+	pgtest.Must(t, n.Mend(t.Context()))
+	for _, replica := range []string{"east-n0-b", "west-n0-b"} {
+		expectNoOldRows(replica)
+		n.exec(replica, "SELECT pg_wal_replay_resume()")
+		n.awaitRows(replica, 1)
+	}
+}

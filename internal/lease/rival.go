@@ -2,6 +2,7 @@ package lease
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/database"
@@ -35,11 +36,11 @@ func TimeRenewals(ctx context.Context, env Env, role fleet.Role) error {
 	}
 }
 
-// endOfRivalsLease gives the time by which the last lease of a node has ended. The verdict is one that shows the observed server as
+// endOfRivalsLease gives the time from which the last lease of a node releases no answer. The verdict is one that shows the observed server as
 // the leader, so the renewal that it names was the rival's last. seen may be nil. model/succession.pml checks this rule.
 func endOfRivalsLease(now time.Time, o Observation, v store.Verdict, lease time.Duration, seen *sight) time.Time {
 	switch {
-	case handedBack(o, v.Leased):
+	case handedBack(o, v.Leased), v.Dismissed:
 		return now
 	case seen != nil && seen.Revision != 0 && seen.LastRenewal == v.Last:
 		return seen.at.Add(Outlast(lease))
@@ -63,14 +64,29 @@ func rivalMayGoOn(candidate Observation, incumbent store.Incumbent) bool {
 // A rival's lease outlasts that step, and with a replica of its own it can go on committing. But each reply needs the partner, or a renewal.
 // So the partners are told to answer the rival no more, and the disk is judged by what they had heard until then. Only a renewal gives
 // the rival a partner again. One that comes before the replacement makes that fail, and etcd allows none after it.
-func requireLastWord(ctx context.Context, env Env, q database.Querier, role fleet.Role, candidate Observation, incumbent store.Incumbent) (confirmed bool, err error) {
+//
+// From format 4 on, the rival's reads and those of its replicas need the partner too. So if all partners are known to have dismissed it, the
+// candidate need not wait for the end of its lease.
+func requireLastWord(ctx context.Context, env Env, q database.Querier, role fleet.Role, candidate Observation, incumbent store.Incumbent) (confirmed, dismissed bool, err error) {
 	// A candidate that is refused keeps trying, and must not hold up the true leader's commits.
 	said := recall(ctx, env, role, incumbent.Heard)
 	confirmed, err = requireAllHeard(ctx, env, q, role, candidate, incumbent, said)
 	if err != nil || !rivalMayGoOn(candidate, incumbent) {
-		return confirmed, err
+		return confirmed, false, err
 	}
 	asking, cancel := context.WithTimeout(ctx, askPatience(role))
 	defer cancel()
-	return requireAllHeard(ctx, env, q, role, candidate, incumbent, partner.Dismiss(asking, env.Config, env.Transport, role, env.Server, said))
+	said = partner.Dismiss(asking, env.Config, env.Transport, role, env.Server, said)
+	confirmed, err = requireAllHeard(ctx, env, q, role, candidate, incumbent, said)
+	return confirmed, role.Upgraded() && allHaveDismissed(incumbent, said), err
+}
+
+// allHaveDismissed reports whether every partner that the incumbent's lease may have has answered a dismissal. One that has lost its notes
+// may be another process of the same name. A lease of which etcd has no such record may have no listeners at all.
+func allHaveDismissed(incumbent store.Incumbent, said []partner.Recollection) bool {
+	heard := incumbent.Heard
+	unasked := func(name string) bool {
+		return !slices.ContainsFunc(said, func(r partner.Recollection) bool { return r.By == name })
+	}
+	return heard.Life == incumbent.Leased.Incarnation && !slices.ContainsFunc(heard.Partners, unasked) && doubtOfPartners(said, heard) == doubt{}
 }

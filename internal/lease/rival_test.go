@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/partner"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
 
@@ -37,6 +38,28 @@ func TestANewLeaderWaitsOnlyForWhatMayBeLeftOfTheLease(t *testing.T) {
 		}
 		if asked, err := r.ask(now.Add(c.wait), o); err != nil || asked.Holder != verdict.Holder {
 			t.Errorf("if %s, it does not take over after %v: %v", name, c.wait, err)
+		}
+	}
+}
+
+func TestARivalIsSilencedOnlyIfEveryPartnerThatItMayHaveHasAnswered(t *testing.T) {
+	heard := store.Heard{Life: "7", Partners: []string{"p", "q"}, Editions: map[string]int64{"p": 10, "q": 20}}
+	p, q := partner.Recollection{By: "p", Editions: []partner.Edition{10}}, partner.Recollection{By: "q", Editions: []partner.Edition{21}}
+	for name, c := range map[string]struct {
+		heard store.Heard
+		said  []partner.Recollection
+		want  bool
+	}{
+		"both have":                         {heard, []partner.Recollection{p, q, {By: "other", Silent: true}}, true},
+		"only renewals release its replies": {store.Heard{Life: "7"}, nil, true},
+		"one is silent":                     {heard, []partner.Recollection{p, {By: "q", Silent: true}}, false},
+		"one has lost its notes":            {heard, []partner.Recollection{p, {By: "q"}}, false},
+		"one was not asked":                 {heard, []partner.Recollection{p}, false},
+		"etcd knows of no listeners":        {store.Heard{}, nil, false},
+		"or only of an earlier life's":      {store.Heard{Life: "6"}, nil, false},
+	} {
+		if got := allHaveDismissed(store.Incumbent{Leased: store.Leader{Incarnation: "7"}, Heard: c.heard}, c.said); got != c.want {
+			t.Errorf("if %s: got %t", name, got)
 		}
 	}
 }

@@ -39,6 +39,7 @@ func agentKeys() []agentKey {
 		{pattern: "epochs/{epoch}/ceilings/{cluster}/{node}", side: fleet.Primary, valid: parses[fleet.Timestamp]},
 		{pattern: "epochs/{epoch}/leased/{cluster}/{node}", side: fleet.Primary, valid: namesOwnServer},
 		{pattern: "epochs/{epoch}/heard/{cluster}/{node}", side: fleet.Primary, valid: parses[Heard]},
+		{pattern: "epochs/{epoch}/dismissed/{cluster}/{node}", side: fleet.Primary, valid: parses[string]},
 		{pattern: "epochs/{epoch}/alive/{cluster}/{node}", side: fleet.Primary, valid: isEmpty},
 		{pattern: "epochs/{epoch}/holders/{node}", side: fleet.Primary, valid: parses[Holder]},
 		{pattern: "epochs/{epoch}/sealed/{node}", side: fleet.Primary, valid: parses[Report]},

@@ -71,6 +71,8 @@ type Incumbent struct {
 	// Leased is the last life of a server that was allowed the node's lease in this reign. It is zero if none is known.
 	Leased Leader
 	Heard  Heard
+	// Dismissed is set by a successor, once every partner in Heard has stopped answering Leased. Replace records it.
+	Dismissed bool
 
 	ceilingRevision int64
 }
@@ -136,9 +138,13 @@ func (s *Store) NeverLeasedFrom(ctx context.Context, role fleet.Role, reign flee
 // gives the leader as it then stands, whoever that is.
 func (s *Store) Replace(ctx context.Context, role fleet.Role, cluster fleet.ClusterName, node fleet.NodeName, in Incumbent, next Leader) (l Leader, err error) {
 	key := s.leaderKey(cluster, node)
+	writes := []clientv3.Op{put(key, next)}
+	if in.Dismissed {
+		writes = append(writes, put(s.dismissedKey(role.Reign, cluster, node), in.Leased.Incarnation))
+	}
 	reply, err := s.txn(ctx,
 		[]clientv3.Cmp{unchanged(key, in.Term), unchanged(s.ceilingKey(role.Reign, cluster, node), in.ceilingRevision)},
-		[]clientv3.Op{put(key, next), clientv3.OpGet(key)}, clientv3.OpGet(key))
+		append(writes, clientv3.OpGet(key)), clientv3.OpGet(key))
 	if err != nil {
 		return l, err
 	}

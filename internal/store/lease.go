@@ -28,6 +28,11 @@ func (s *Store) leasedKey(reign fleet.Epoch, cluster fleet.ClusterName, node fle
 	return s.epochPrefix(reign) + "leased/" + string(cluster) + "/" + string(node)
 }
 
+// dismissedKey holds the incarnation that was dismissed. It speaks only for the leader's record that was written together with it.
+func (s *Store) dismissedKey(reign fleet.Epoch, cluster fleet.ClusterName, node fleet.NodeName) string {
+	return s.epochPrefix(reign) + "dismissed/" + string(cluster) + "/" + string(node)
+}
+
 func (s *Store) holderKey(reign fleet.Epoch, node fleet.NodeName) string {
 	return s.epochPrefix(reign) + "holders/" + string(node)
 }
@@ -74,6 +79,8 @@ type Verdict struct {
 	// Leased is the life that was last allowed the lease, and Last that renewal. They are read only if this one is refused.
 	Leased Leader
 	Last   LastRenewal
+	// Dismissed says that no partner answered Leased any more when Leader replaced it. It too is read only after a refusal.
+	Dismissed bool
 	// Unrecognised is the record for which the renewal was refused: see Renewal.Replaces.
 	Unrecognised *Heard
 	// Voters is how many members have a vote, if that etcd was founded by force. It is 0 for any other.
@@ -104,7 +111,8 @@ func (s *Store) Renew(ctx context.Context, r Renewal) (v Verdict, err error) {
 	}
 	reads := []clientv3.Op{clientv3.OpGet(s.leaderKey(cluster, r.Node)), clientv3.OpGet(holderKey), clientv3.OpGet(s.headKey())}
 	// The role record names every node, so it is sent back only if it may have changed.
-	why := []clientv3.Op{clientv3.OpGet(s.roleKey()), clientv3.OpGet(s.leasedKey(r.Role.Reign, cluster, r.Node)), clientv3.OpGet(s.ceilingKey(r.Role.Reign, cluster, r.Node))}
+	why := []clientv3.Op{clientv3.OpGet(s.roleKey()), clientv3.OpGet(s.leasedKey(r.Role.Reign, cluster, r.Node)), clientv3.OpGet(s.ceilingKey(r.Role.Reign, cluster, r.Node)),
+		clientv3.OpGet(s.dismissedKey(r.Role.Reign, cluster, r.Node))}
 	allowed, refused := append(writes, reads...), append(why, reads...)
 	type counted struct {
 		*clientv3.TxnResponse
@@ -148,6 +156,14 @@ func (s *Store) Renew(ctx context.Context, r Renewal) (v Verdict, err error) {
 	}
 	if v.Leader.Term, err = decodeReply(reply, first, &v.Leader); err != nil {
 		return v, err
+	}
+	if !reply.Succeeded {
+		var life string
+		written, err := decodeReply(reply, 3, &life)
+		if err != nil {
+			return v, err
+		}
+		v.Dismissed = life != "" && life == v.Leased.Incarnation && written == v.Leader.Term
 	}
 	if v.Holder.Revision, err = decodeReply(reply, first+1, &v.Holder); err != nil {
 		return v, err

@@ -78,6 +78,7 @@ extern void tm_effects_after_utility(Node *statement);
 /* finding.c */
 extern bool tm_serves_application(void);
 extern void tm_finding_note(void);
+extern void tm_finding_note_snapshot(void);
 extern void tm_finding_note_read(void);
 extern bool tm_finding_is_possible(void);
 extern void tm_finding_note_batch(int64 u, int64 (*published) (void));

@@ -14,7 +14,9 @@
  *	1. They are on the synchronous replica.  As a rule PostgreSQL shows no commit
  *	   before that, but it does if the wait was cancelled, and after a restart.
  *	2. A second machine has heard of them (reply.c), and every node has passed the
- *	   grid line below them (order.c).
+ *	   grid line below them (order.c).  That machine has also said, after the client's
+ *	   statement came, that this server still leads.  Its own lease cannot show that: a
+ *	   successor does not wait for the end of it, and a frozen machine's clocks stand still.
  *	3. With tidemark.max_loss, they are near enough to the secured watermark.
  *
  * Two kinds of message pass.  The results of a transaction that has written hold only if
@@ -53,11 +55,16 @@ static struct
 	bool		possible;		/* it ran code that may have found its work done */
 	bool		has_read;		/* an application's rows, if only to write them */
 	bool		unconfirmed;	/* with a snapshot that is newer than its last wait */
+	bool		was_confirmed;	/* some wait of its has succeeded since it read */
+	int64		must_lead_in;	/* the epoch of a snapshot that no listener has vouched for, or 0 */
 	bool		began_on_primary;
 	int64		newest_batch;	/* that it has read on the standby, or 0 */
 	int64		(*published) (void);
 	int64		seen_published; /* the newest sync point that its snapshots have shown */
 }			finding;
+
+/* The start of the client's last statement after which a listener has said that this server leads. */
+static TimestampTz led_after;
 
 void
 tm_finding_note(void)
@@ -67,6 +74,14 @@ tm_finding_note(void)
 	finding.began_on_primary |= tm_mode_is_primary(tm_mode());
 }
 
+/* It has a snapshot that it may read with, even after this server has ceased to lead. */
+void
+tm_finding_note_snapshot(void)
+{
+	if (tm_mode() == TM_ARMED && tm_hearing_is_required() && !(finding.was_confirmed && IsolationUsesXactSnapshot()))
+		finding.must_lead_in = tm_get(&tm_shared->epoch);
+}
+
 /* Its snapshot has been taken. */
 void
 tm_finding_note_read(void)
@@ -74,7 +89,8 @@ tm_finding_note_read(void)
 	if (!tm_serves_application())
 		return;
 	tm_withhold_watch();
-	finding.unconfirmed |= !finding.has_read || !IsolationUsesXactSnapshot();
+	tm_finding_note_snapshot();
+	finding.unconfirmed |= !finding.was_confirmed || !IsolationUsesXactSnapshot();
 	finding.has_read = true;
 }
 
@@ -169,20 +185,36 @@ await_replica(XLogRecPtr doubted)
 	return true;
 }
 
+/*
+ * Must a listener still say that this server leads?  Once is enough for all that one statement of the
+ * client reads.  A drain says so too: the server led until then, and its rows are the epoch's last.
+ */
+static bool
+needs_new_word(void)
+{
+	return finding.must_lead_in != 0 && led_after != GetCurrentStatementStartTimestamp() &&
+		tm_get(&tm_shared->drained_epoch) < finding.must_lead_in && tm_mode() != TM_UNENROLLED;
+}
+
 /* Step 2.  Only what step 1 has found on the replica may be told to a listener, who would else turn that replica away. */
 static bool
 await_listener(XLogRecPtr doubted)
 {
 	TmHearing  *hearing = &tm_shared->hearing;
 	int64		goal = Max(tm_get(&hearing->through), (int64) doubted);
+	bool		anew = needs_new_word();
 
-	if (goal <= tm_get(&hearing->heard) || goal <= tm_get(&hearing->found))
+	if (!anew && (goal <= tm_get(&hearing->heard) || goal <= tm_get(&hearing->found)))
 		return true;
 	if (tm_fence_verdict(TM_NEED_LEASE, 0) != TM_ALLOWED)
 		return false;
 	if (doubted != InvalidXLogRecPtr)
 		tm_acknowledge(doubted, tm_get(&tm_shared->reign));
-	return tm_reply_is_heard_anew(goal);
+	if (!tm_reply_is_heard_anew(anew ? InvalidXLogRecPtr : goal))
+		return false;
+	if (anew)
+		led_after = GetCurrentStatementStartTimestamp();
+	return true;
 }
 
 /* Waits until the replica and a listener have every visible commit, and gives NULL if they do.  It raises no error. */
@@ -202,7 +234,7 @@ why_unheard(void)
 		if (has_replica && !await_replica(doubted))
 			return "It may show a commit that its synchronous replica lacks.";
 		if (has_listener && !await_listener(doubted))
-			return "It may show a commit that no other machine has heard of.";
+			return "No other machine has confirmed that it still leads its node, and that its commits are known.";
 	}
 	return NULL;
 }
@@ -217,9 +249,14 @@ why_unconfirmed(void)
 		return NULL;
 	/* First, since the wait for the partner is then over as a rule. */
 	tm_order_await_others();
-	if ((why = why_unheard()) == NULL)
-		finding.unconfirmed = false;
-	return why;
+	if (needs_new_word() && (tm_mode() != TM_ARMED || tm_get(&tm_shared->reign) > finding.must_lead_in))
+		return "It may have been deposed before its snapshot was taken.";
+	if ((why = why_unheard()) != NULL)
+		return why;
+	finding.unconfirmed = false;
+	finding.was_confirmed = finding.has_read;
+	finding.must_lead_in = 0;
+	return NULL;
 }
 
 /*
@@ -259,6 +296,8 @@ require_confirmed(void)
 	/* The statement fails, and shows nothing of what it has read.  So a cancellation need not wait again. */
 	finding.unconfirmed = false;
 	finding.has_read &= finding.possible;
+	if (!IsolationUsesXactSnapshot())
+		finding.must_lead_in = 0;
 	refuse(why, "set tidemark.stale_reads to on");
 }
 

@@ -87,6 +87,13 @@ tm_promise(PG_FUNCTION_ARGS)
 	}
 	pg_memory_barrier();
 	tm_fence_check(TM_NEED_LEASE);
+	/* A promoted replica does not wait for the end of our lease, and may have decided already. */
+	if ((tm_has_replica() || tm_require_replica) && tm_mode() == TM_ARMED && tm_hearing_is_required() &&
+		!tm_reply_is_heard_anew(InvalidXLogRecPtr))
+		ereport(ERROR,
+				(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
+				 errmsg("cannot promise a timestamp: no other machine has confirmed that this server still leads its node"),
+				 errhint("Ask the node's present leader.")));
 	PG_RETURN_INT64(promised);
 }
 

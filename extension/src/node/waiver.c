@@ -214,6 +214,7 @@ tm_waiver_follow(VariableSetStmt *change)
 		write_boot_file(line, ERROR);
 	}
 	tm_shared->started_enrolled = false;
+	tm_shared->waiver_is_void = false;
 	path_of_note(path);
 	if (access(path, F_OK) == 0)
 		durable_unlink(path, ERROR);
@@ -238,7 +239,15 @@ tm_waiver_share(void)
 	if (on_disk && tm_require_enrolment && !ended)
 		note_end_of_waiver();
 	tm_shared->waiver_on_disk = on_disk;
-	pg_atomic_exchange_u32(&tm_shared->enrolment_required, tm_require_enrolment || (on_disk && (ended || is_of_another_boot())));
+	tm_shared->waiver_is_void = !tm_require_enrolment && on_disk && (ended || is_of_another_boot());
+	pg_atomic_exchange_u32(&tm_shared->enrolment_required, tm_require_enrolment || tm_shared->waiver_is_void);
+}
+
+/* A replica has no keeper to follow a reload, so each backend goes by its own setting. */
+bool
+tm_replica_is_waived(void)
+{
+	return !tm_require_enrolment && !tm_shared->waiver_is_void;
 }
 
 /* May a server in this mode write, although it has never had a lease? */

@@ -9,6 +9,7 @@
 
 #include "image/image.h"
 #include "image/multiset.h"
+#include "node/node.h"
 
 /* Yields the live rows that were there at u, then those removed since. */
 typedef struct TmPastScan
@@ -114,6 +115,12 @@ extern void tm_planner_init(void);
 extern int64 tm_family_digest(List *relids);
 extern bool tm_is_call_of_at(Node *node);
 
+/* questions.c */
+extern bool tm_ask_agent(bool on_standby, TmReach *must_reach);
+extern bool tm_agent_is_silent_for(int ms);
+extern void tm_pause_for_answer(int ms);
+extern bool tm_has_log_of_answer(Snapshot snapshot);
+
 /* readers.c */
 typedef enum TmReadLease
 {
@@ -127,9 +134,10 @@ extern void tm_readers_init(void);
 /* For a leader that is not on the standby side. */
 extern TmReadLease tm_leaders_read_lease(void);
 
-/* Any other server needs a lease from its agent while its node is a member.  The rows that it shows must reach a timestamp. */
-extern bool tm_follows_agent(Snapshot snapshot, bool on_standby);
-extern TmReadLease tm_followers_read_lease(int64 *must_reach);
+/* Any other server needs its agent's word while its node is a member.  That says how far its rows must reach. */
+extern bool tm_follows_agent(Snapshot snapshot);
+extern bool tm_readers_must_ask(void);
+extern TmReadLease tm_followers_read_lease(bool on_standby, TmReach *must_reach);
 
 /* rewrites.c */
 extern void tm_rewrites_init(void);

@@ -29,8 +29,8 @@
  * on either side, and one from another reign is looked at on a primary too.
  *
  * A snapshot is "stale" if its server lacks the lease of readers.c, or if it is older than
- * that lease demands.  It is moved on in the same way, on either side.  A transaction's one
- * snapshot is judged only until it has passed: what was current then may be read to the end.
+ * that lease or the agent's answer demands.  It is moved on in the same way, on either side.
+ * A snapshot is judged only until it has passed: what was current then may be read to the end.
  *
  * journal/bugs/Y1-whole-transactions-on-the-standby.md has the other designs.
  */
@@ -46,6 +46,7 @@
 #include "catalog/objectaccess.h"
 #include "catalog/pg_inherits.h"
 #include "catalog/pg_proc.h"
+#include "commands/dbcommands.h"
 #include "executor/executor.h"
 #include "lib/ilist.h"
 #include "miscadmin.h"
@@ -73,6 +74,10 @@
 #define PATIENCE_MS			30000
 #define BRIEF_PATIENCE_MS	1000
 #define CATCH_UP_PATIENCE_MS 10000
+
+/* What we note in a snapshot: see settle(). */
+#define SETTLED				1
+#define CURRENT				2
 
 static ExecutorStart_hook_type next_executor_start;
 static ProcessUtility_hook_type next_process_utility;
@@ -135,13 +140,19 @@ settle(Snapshot snapshot, bool reads_rows)
 	if (IsolationUsesXactSnapshot() && !IsInParallelMode())
 		settled_in = tm_local_xid(MyProc);
 	if (reads_rows && snapshot->copied)
-		snapshot->speculativeToken = 1;
+		snapshot->speculativeToken |= SETTLED;
 }
 
 static bool
 may_move(Snapshot snapshot)
 {
-	return snapshot->speculativeToken == 0 && !is_pinned(snapshot);
+	return !(snapshot->speculativeToken & SETTLED) && !is_pinned(snapshot);
+}
+
+static bool
+was_current(Snapshot snapshot)
+{
+	return snapshot->copied && (snapshot->speculativeToken & CURRENT);
 }
 
 /*
@@ -264,25 +275,50 @@ is_being_filled(Snapshot snapshot)
 static bool
 is_behind_ledger(Snapshot snapshot, int64 reached)
 {
-	int64		head;
-	bool		behind = tm_followers_read_lease(&head) != TM_READ_LEASE_HELD || reached < head;
+	TmReach		goal;
+	bool		behind = tm_followers_read_lease(true, &goal) != TM_READ_LEASE_HELD || reached < goal.head;
 
-	return ((behind && tm_follows_agent(snapshot, true)) || is_rejoining(snapshot)) && !is_being_filled(snapshot);
+	return ((behind && tm_follows_agent(snapshot)) || is_rejoining(snapshot)) && !is_being_filled(snapshot);
 }
 
-/* For a replica of the primary.  It has the clock's ceiling from its leader's log, and etcd has that of the last renewal. */
+/* The target of a restore may stay fenced.  It belongs to no deployment, and its rows are those of the point that it names. */
+static bool
+is_restored(void)
+{
+	Datum		value;
+
+	return (RecoveryInProgress() || (tm_node_is_loaded() && tm_mode() == TM_UNENROLLED)) && OidIsValid(tm_own_table("restore")) &&
+		tm_only_row_column("restore", "finished", &value) && (!RecoveryInProgress() || !tm_node_column("side", &value));
+}
+
+/*
+ * For a replica that is not of the standby.  Its disk may be from before its node had a lease, or had
+ * Tidemark at all.  So without a waiver it needs its agent whatever its tables say, as a leader needs a lease.
+ */
+static bool
+replica_needs_agent(void)
+{
+	Datum		armed;
+
+	if (!tm_replica_is_waived() && strcmp(get_database_name(MyDatabaseId), tm_database) == 0)
+		return !is_restored();
+	return OidIsValid(tm_own_schema()) && tm_node_column("armed", &armed) && DatumGetBool(armed) && tm_follows_agent(NULL);
+}
+
+/* For such a replica.  A lease names the clock's ceiling at the node's last renewal, and the replica has one from its leader's log. */
 static bool
 is_behind_leader(Snapshot snapshot)
 {
-	int64		renewed;
-	Datum		value;
+	TmReach		goal;
+	Datum		vouched;
 
-	if (!OidIsValid(tm_own_schema()))
+	if (!replica_needs_agent())
 		return false;
-	if (tm_followers_read_lease(&renewed) == TM_READ_LEASE_HELD &&
-		tm_only_row_column_in(snapshot, "clock_ceiling", "vouched", &value) && DatumGetInt64(value) >= renewed)
-		return false;
-	return tm_node_column("armed", &value) && DatumGetBool(value) && tm_follows_agent(NULL, false);
+	if (tm_followers_read_lease(false, &goal) != TM_READ_LEASE_HELD)
+		return true;
+	if (goal.log_end != InvalidXLogRecPtr)
+		return !tm_has_log_of_answer(snapshot);
+	return !OidIsValid(tm_own_schema()) || !tm_only_row_column_in(snapshot, "clock_ceiling", "vouched", &vouched) || DatumGetInt64(vouched) < goal.head;
 }
 
 static bool
@@ -294,30 +330,22 @@ reads_under_own_lease(void)
 static TmReadLease
 read_lease(void)
 {
-	int64		must_reach;
+	TmReach		goal;
 
 	if (reads_under_own_lease())
 		return tm_leaders_read_lease();
-	if (is_standby() && keeps_lost_writes(NULL))
+	if (!is_standby())
+		return RecoveryInProgress() && replica_needs_agent() ? tm_followers_read_lease(false, &goal) : TM_READ_LEASE_HELD;
+	if (keeps_lost_writes(NULL))
 		return TM_READ_LEASE_NONE;
-	return tm_follows_agent(NULL, is_standby()) ? tm_followers_read_lease(&must_reach) : TM_READ_LEASE_HELD;
-}
-
-/* The target of a restore may stay fenced.  It belongs to no deployment, and its rows are those of the point that it names. */
-static bool
-is_restored(void)
-{
-	Datum		finished;
-
-	return tm_node_is_loaded() && tm_mode() == TM_UNENROLLED && OidIsValid(tm_own_table("restore")) &&
-		tm_only_row_column("restore", "finished", &finished);
+	return tm_follows_agent(NULL) ? tm_followers_read_lease(true, &goal) : TM_READ_LEASE_HELD;
 }
 
 /* A leader's lease says nothing of a snapshot from its time as a replica or as a standby. */
 static bool
 is_stale(Snapshot snapshot)
 {
-	if (tm_wants_stale_reads() || current_in == tm_local_xid(MyProc))
+	if (tm_wants_stale_reads() || current_in == tm_local_xid(MyProc) || was_current(snapshot))
 		return false;
 	if (reads_under_own_lease())
 		return (tm_leaders_read_lease() != TM_READ_LEASE_HELD && !is_restored()) ||
@@ -330,7 +358,31 @@ is_stale(Snapshot snapshot)
 static bool
 lacks_markers(Snapshot snapshot)
 {
-	return !tm_wants_stale_reads() && is_standby() && is_behind_ledger(snapshot, newest_u("markers", "markers_pkey", snapshot));
+	return !tm_wants_stale_reads() && !was_current(snapshot) && is_standby() &&
+		is_behind_ledger(snapshot, newest_u("markers", "markers_pkey", snapshot));
+}
+
+static bool
+lacks_rows_or_markers(Snapshot snapshot)
+{
+	return is_stale(snapshot) || lacks_markers(snapshot);
+}
+
+static bool
+asks_agent(void)
+{
+	return (RecoveryInProgress() || is_standby()) && tm_readers_must_ask();
+}
+
+/*
+ * For a statement's snapshot that has passed.  Its stable functions may read with it after
+ * the client's next message, as from a cursor, and the agent's next answer would demand a newer one.
+ */
+static void
+note_current(Snapshot snapshot)
+{
+	if (snapshot->copied && !IsolationUsesXactSnapshot() && !tm_wants_stale_reads() && asks_agent())
+		snapshot->speculativeToken |= CURRENT;
 }
 
 static TransactionId *
@@ -464,48 +516,81 @@ refuse_stale(Oid relid, TmReadLease lease)
 			 is_standby() ?
 			 errmsg("could not read %s, because this server has yet to apply any sync points that it had missed", what) :
 			 errmsg("could not read %s, because this server may lack commits of its node's leader", what),
-			 errdetail("A replica, or a server of the standby, is read only while its agent confirms through etcd that it is not behind. "
+			 errdetail("A replica, or a server of the standby, is read only once its agent has confirmed that it is not behind. "
 					   "A snapshot from before that cannot be used."),
 			 errhint("Try the transaction again. If this lasts, \"tidemark status\" shows what the server's agent waits for. %s", anyway)));
+}
+
+/* A late lease, or the agent's answer, is worth waiting for even with a snapshot that cannot be moved on. */
+static TmReadLease
+await_word(Snapshot snapshot, List *tables, Flaw is_behind, int64 deadline)
+{
+	TmReadLease lease;
+
+	while ((lease = read_lease()) == TM_READ_LEASE_DUE && is_behind(snapshot) && tm_monotonic() < deadline && !is_in_the_way(tables))
+		tm_pause_for_answer(POLL_MS);
+	ConditionVariableCancelSleep();
+	return lease;
+}
+
+static void
+catch_up(Snapshot snapshot, List *tables, Flaw is_behind, int patience_ms)
+{
+	int64		deadline = tm_monotonic() + patience_ms * INT64CONST(1000);
+	int64		children = children_digest(tables);
+
+	if (await_word(snapshot, tables, is_behind, deadline) == TM_READ_LEASE_HELD && children_digest(tables) == children)
+		get_past(snapshot, tables, is_behind, (deadline - tm_monotonic()) / 1000);
 }
 
 /* "relid" is what the error names, or InvalidOid if any table may be read. */
 static void
 require_current(Snapshot snapshot, List *tables, Flaw is_behind, Oid relid)
 {
-	int64		deadline;
-	TmReadLease lease;
-
 	if (!is_behind(snapshot))
 		return;
-
-	/* A late lease is worth waiting for even with a snapshot that cannot be moved on. */
-	deadline = tm_monotonic() + CATCH_UP_PATIENCE_MS * INT64CONST(1000);
-	while ((lease = read_lease()) == TM_READ_LEASE_DUE && is_behind(snapshot) && tm_monotonic() < deadline && !is_in_the_way(tables))
-		pause_briefly();
-	if (lease == TM_READ_LEASE_HELD)
-		get_past(snapshot, tables, is_behind, (deadline - tm_monotonic()) / 1000);
+	catch_up(snapshot, tables, is_behind, CATCH_UP_PATIENCE_MS);
 	if (is_behind(snapshot))
 		refuse_stale(relid, read_lease());
 }
 
 /*
+ * For a snapshot that may be read with when it is too late to move it on, and that may never be.  A monitor or a read at a sync
+ * point must work without the agent, so this waits only briefly, and not at all for an agent that has fallen silent.
+ */
+static bool
+becomes_current(Snapshot snapshot, List *tables)
+{
+	if (asks_agent() && !tm_agent_is_silent_for(BRIEF_PATIENCE_MS))
+	{
+		if (lacks_rows_or_markers(snapshot))
+			catch_up(snapshot, tables, lacks_rows_or_markers, BRIEF_PATIENCE_MS);
+	}
+	else if (is_stale(snapshot) && read_lease() == TM_READ_LEASE_HELD)
+		get_past(snapshot, tables, is_stale, BRIEF_PATIENCE_MS);
+	return !is_stale(snapshot);
+}
+
+/*
  * Judges a transaction's one snapshot at each statement until it passes.  The first table may be
- * read much later, as by pg_dump, and by then a replica's lease demands a newer one.
+ * read much later, as by pg_dump, and by then a replica's agent demands a newer one.
  */
 static void
-judge_early(Snapshot snapshot)
+judge_early(Snapshot snapshot, List *tables)
 {
-	if (!IsolationUsesXactSnapshot() || tm_wants_stale_reads() || IsInParallelMode())
+	if (!IsolationUsesXactSnapshot() || tm_wants_stale_reads() || IsInParallelMode() || current_in == tm_local_xid(MyProc) ||
+		!becomes_current(snapshot, tables))
 		return;
-	if (is_stale(snapshot))
-	{
-		if (read_lease() != TM_READ_LEASE_HELD)
-			return;
-		get_past(snapshot, NIL, is_stale, BRIEF_PATIENCE_MS);
-	}
-	if (!is_stale(snapshot))
-		current_in = tm_local_xid(MyProc);
+	current_in = tm_local_xid(MyProc);
+	tm_finding_note_snapshot();
+}
+
+/* The same for a statement whose functions may read a table that it does not name. */
+static void
+judge_for_functions(Snapshot snapshot, List *tables)
+{
+	if (!IsolationUsesXactSnapshot() && !was_current(snapshot) && !tm_wants_stale_reads() && asks_agent() && becomes_current(snapshot, tables))
+		note_current(snapshot);
 }
 
 static int64
@@ -699,12 +784,16 @@ require_primarys_lease(Snapshot snapshot, List *relids, bool may_read_any)
 		return;
 	if (is_stale(snapshot))
 	{
+		bool		knows_scope = RecoveryInProgress() ? OidIsValid(tm_own_schema()) : tm_is_enrolled();
+
 		foreach(cell, relids)
-			if (!(RecoveryInProgress() || tm_is_enrolled()) || tm_schema_in_scope(get_rel_namespace(lfirst_oid(cell))))
+			if (!knows_scope || tm_schema_in_scope(get_rel_namespace(lfirst_oid(cell))))
 				require_current(snapshot, relids, is_stale, lfirst_oid(cell));
 		if (may_read_any)
 			require_current(snapshot, relids, is_stale, InvalidOid);
 	}
+	if (RecoveryInProgress() && !is_stale(snapshot))
+		note_current(snapshot);
 	tm_finding_note_read();
 }
 
@@ -731,12 +820,22 @@ before_query(QueryDesc *query)
 		if (OidIsValid(reads.listing))
 			require_current(query->snapshot, reads.tables, lacks_markers, reads.listing);
 		if (reads.tables != NIL || workers_may_read(plan))
+		{
 			require_current(query->snapshot, reads.tables, is_stale, reads.tables != NIL ? linitial_oid(reads.tables) : InvalidOid);
+			note_current(query->snapshot);
+		}
+		else if (reads.past && calls_foreign_function(plan))
+			judge_for_functions(query->snapshot, NIL);
 	}
-	judge_early(query->snapshot);
+	judge_early(query->snapshot, reads.tables);
 	if (!is_standby())
 	{
-		settle(query->snapshot, true);
+		/* On a replica, the first function that reads an application's rows may still move the snapshot on. */
+		List	   *relids = RecoveryInProgress() ? lasting_relations(plan) : NIL;
+
+		if (relids != NIL && calls_foreign_function(plan))
+			judge_for_functions(query->snapshot, relids);
+		settle(query->snapshot, relids != NIL || !RecoveryInProgress());
 		if (tm_is_from_another_reign(query->snapshot) && (reads_of(plan).tables != NIL || workers_may_read(plan)))
 			check_carried(query->snapshot);
 		return false;
@@ -755,8 +854,11 @@ tm_before_reading(Oid relid, Snapshot snapshot)
 	if (!is_standby() && holds_lasting_rows(relid, get_rel_relkind(relid)))
 		require_primarys_lease(snapshot, list_make1_oid(relid), false);
 	if (is_standby() && is_replicated_table(relid))
+	{
 		require_current(snapshot, list_make1_oid(relid), is_stale, relid);
-	judge_early(snapshot);
+		note_current(snapshot);
+	}
+	judge_early(snapshot, NIL);
 	if (!is_standby())
 	{
 		settle(snapshot, true);
@@ -780,17 +882,19 @@ on_executor_start(QueryDesc *query, int flags)
 }
 
 /*
- * On a leader an imported snapshot is judged like any other.  A replica's lease soon demands a newer one.  So there
- * it passes if the replica is current now.  pg_export_snapshot() has refused one that was stale when it was taken.
+ * On a leader with a lease an imported snapshot is judged like any other.  Elsewhere the agent soon demands a newer one.  So
+ * there it passes if the server is current now.  pg_export_snapshot() has refused one that was stale when it was taken.
  */
 static void
 judge_import(void)
 {
 	Snapshot	now;
 
-	if (!RecoveryInProgress() || tm_wants_stale_reads())
+	if (!(RecoveryInProgress() || asks_agent()) || tm_wants_stale_reads())
 		return;
 	now = RegisterSnapshot(GetLatestSnapshot());
+	if (asks_agent() && !tm_agent_is_silent_for(BRIEF_PATIENCE_MS))
+		await_word(now, NIL, is_stale, tm_monotonic() + BRIEF_PATIENCE_MS * INT64CONST(1000));
 	if (is_stale(now))
 		await_sound(now, NIL, is_stale, BRIEF_PATIENCE_MS);
 	if (!is_stale(now))

@@ -1,0 +1,196 @@
+/*
+ * questions.c
+ *		A reader asks the server's agent how far the rows must reach.
+ *
+ * A node with several servers goes on without one that lags or is cut off.  That
+ * server cannot tell, and a lease would only bound how old its rows are.  So each
+ * statement of a client asks, and the agent finds out afterwards: from etcd on the
+ * standby, and from the node's leader on a replica of the primary.  The reader then
+ * waits until its snapshot has that much.  No clock takes part, and nobody waits for
+ * a server but its own readers.
+ *
+ * The agent sleeps in await_readers().  One answer serves all the questions that
+ * were asked before it set out.  See internal/agent/readers.go.
+ */
+#include "postgres.h"
+
+#include "access/xlogrecovery.h"
+#include "fmgr.h"
+#include "miscadmin.h"
+#include "utils/backend_status.h"
+#include "utils/snapmgr.h"
+#include "utils/wait_event.h"
+
+#include "node/node.h"
+#include "past/past.h"
+
+/* This backend's last question. */
+static struct
+{
+	LocalTransactionId transaction;
+	TimestampTz statement;
+	bool		on_standby;
+	int64		number;
+	bool		is_answered;
+	TmReach		answer;
+
+	/* Of a snapshot that was taken once the answer's log had been replayed.  The first is invalid until then. */
+	TransactionId xmax;
+	int			running;
+}			own;
+
+/* A transaction with one snapshot asks once. */
+static bool
+has_asked(bool on_standby)
+{
+	return own.number != 0 && own.on_standby == on_standby && own.transaction == tm_local_xid(MyProc) &&
+		(IsolationUsesXactSnapshot() || own.statement == GetCurrentStatementStartTimestamp());
+}
+
+static void
+ask(bool on_standby)
+{
+	TmQuestions *questions = &tm_shared->questions;
+	int64		now = tm_monotonic();
+
+	memset(&own, 0, sizeof(own));
+	own.transaction = tm_local_xid(MyProc);
+	own.statement = GetCurrentStatementStartTimestamp();
+	own.on_standby = on_standby;
+	SpinLockAcquire(&questions->mutex);
+	if (questions->asked == questions->answered)
+		questions->silent_since = now;
+	own.number = ++questions->asked;
+	SpinLockRelease(&questions->mutex);
+	ConditionVariableBroadcast(&questions->for_agent);
+}
+
+/* Asks, unless this statement has, and says whether the answer has come. */
+bool
+tm_ask_agent(bool on_standby, TmReach *must_reach)
+{
+	TmQuestions *questions = &tm_shared->questions;
+
+	if (!has_asked(on_standby))
+		ask(on_standby);
+	if (!own.is_answered)
+	{
+		SpinLockAcquire(&questions->mutex);
+		own.is_answered = questions->answered >= own.number;
+		own.answer = questions->answer;
+		SpinLockRelease(&questions->mutex);
+
+		/* Amid a handoff, an answer may be for the side that this server has just left, or has yet to take. */
+		if (own.is_answered && on_standby != (own.answer.log_end == InvalidXLogRecPtr))
+			ask(on_standby);
+	}
+	*must_reach = own.answer;
+	return own.is_answered;
+}
+
+bool
+tm_agent_is_silent_for(int ms)
+{
+	TmQuestions *questions = &tm_shared->questions;
+	int64		then = tm_monotonic() - ms * INT64CONST(1000);
+	bool		silent;
+
+	SpinLockAcquire(&questions->mutex);
+	silent = questions->asked > questions->answered && questions->silent_since <= then;
+	SpinLockRelease(&questions->mutex);
+	return silent;
+}
+
+/* The caller's loop ends with ConditionVariableCancelSleep(). */
+void
+tm_pause_for_answer(int ms)
+{
+	(void) ConditionVariableTimedSleep(&tm_shared->questions.for_readers, ms, PG_WAIT_EXTENSION);
+}
+
+/* A snapshot from a recovery lists all running transactions as subtransactions. */
+static int
+running_below(Snapshot snapshot, TransactionId xmax)
+{
+	int			count = 0;
+
+	for (int i = 0; i < snapshot->subxcnt; i++)
+		count += TransactionIdPrecedes(snapshot->subxip[i], xmax);
+	return count;
+}
+
+/*
+ * Does a replica's snapshot show every commit up to the answer's position in the log?  A snapshot does not say at which
+ * position it was taken.  But transactions only ever end, so it can be compared with one that was taken beyond that position.
+ */
+bool
+tm_has_log_of_answer(Snapshot snapshot)
+{
+	Assert(own.is_answered);
+	if (!TransactionIdIsValid(own.xmax))
+	{
+		Snapshot	later;
+
+		if (IsInParallelMode() || GetXLogReplayRecPtr(NULL) < own.answer.log_end)
+			return false;
+		later = GetLatestSnapshot();
+		own.xmax = later->xmax;
+		own.running = running_below(later, own.xmax);
+	}
+	return TransactionIdFollowsOrEquals(snapshot->xmax, own.xmax) && running_below(snapshot, own.xmax) <= own.running;
+}
+
+/* From the first call on, the server's readers ask, whatever lease they had. */
+PG_FUNCTION_INFO_V1(tm_await_readers);
+Datum
+tm_await_readers(PG_FUNCTION_ARGS)
+{
+	TmQuestions *questions = &tm_shared->questions;
+	int64		wait = PG_GETARG_INT32(0) * INT64CONST(1000);
+	int64		until = tm_monotonic() + wait;
+	int64		open;
+
+	pg_atomic_write_u64(&tm_shared->readers_until, -1);
+	pgstat_report_activity(STATE_IDLE, NULL);	/* as in peer_hear() */
+
+	/* This statement reads nothing more.  Its snapshot would hold back vacuum, and on a replica the very replay that readers wait for. */
+	InvalidateCatalogSnapshot();
+	if (!IsTransactionBlock())
+		MyProc->xmin = InvalidTransactionId;
+	for (;;)
+	{
+		int64		left = until - tm_monotonic();
+
+		SpinLockAcquire(&questions->mutex);
+		open = questions->asked > questions->answered ? questions->asked : 0;
+		SpinLockRelease(&questions->mutex);
+		if (open != 0 || left <= 0 || left > wait)
+			break;
+		(void) ConditionVariableTimedSleep(&questions->for_agent, (left + 999) / 1000, PG_WAIT_EXTENSION);
+	}
+	ConditionVariableCancelSleep();
+	if (open == 0)
+		PG_RETURN_NULL();
+	PG_RETURN_INT64(open);
+}
+
+PG_FUNCTION_INFO_V1(tm_answer_readers);
+Datum
+tm_answer_readers(PG_FUNCTION_ARGS)
+{
+	TmQuestions *questions = &tm_shared->questions;
+	int64		question = PG_GETARG_INT64(0);
+	TmReach		answer = {.head = PG_GETARG_INT64(1),.log_end = PG_GETARG_INT64(2)};
+	int64		now = tm_monotonic();
+
+	SpinLockAcquire(&questions->mutex);
+	if (question > questions->answered && question <= questions->asked)
+	{
+		questions->answered = question;
+		questions->answer = answer;
+		questions->silent_since = now;
+	}
+	SpinLockRelease(&questions->mutex);
+	ConditionVariableBroadcast(&questions->for_readers);
+	PG_RETURN_VOID();
+}
