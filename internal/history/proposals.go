@@ -44,7 +44,7 @@ func Proposals(ctx context.Context, q database.Querier) (proposals []fleet.Marke
 }
 
 // Remembers reports whether a node that stores proposals has kept its disk since a head was the ledger's newest marker. It would then
-// know of any later one.
+// know of any later one. A disk that was put back together with etcd's has the head's proposal too, so the server must also have run since.
 func Remembers(ctx context.Context, q database.Querier, role fleet.Role, head fleet.Marker) (kept bool, err error) {
 	if !role.WasProposed(head) {
 		err := q.QueryRow(ctx, `SELECT emptied_in < $1 FROM tidemark.pins`, int64(max(role.Reign, role.Identity.Since))).Scan(&kept)
@@ -52,7 +52,19 @@ func Remembers(ctx context.Context, q database.Querier, role fleet.Role, head fl
 			return kept, err
 		}
 	}
+	if ran, err := hasRunSince(ctx, q, head); !ran || err != nil {
+		return false, err
+	}
 	proposals, err := Proposals(ctx, q)
 	hash := head.Hash()
 	return slices.ContainsFunc(proposals, func(m fleet.Marker) bool { return m.Hash() == hash }), err
+}
+
+// hasRunSince reports whether this life of the server led before a head was published. Until format 4 it cannot tell, and is believed.
+func hasRunSince(ctx context.Context, q database.Querier, head fleet.Marker) (ran bool, err error) {
+	if updated, err := database.Updated(ctx, q); !updated || err != nil {
+		return true, err
+	}
+	err = q.QueryRow(ctx, `SELECT coalesce(tidemark.first_head() < $1, false)`, int64(head.U)).Scan(&ran)
+	return ran, err
 }

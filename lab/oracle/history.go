@@ -27,11 +27,24 @@ type Point struct {
 // predecessor is the number of the sync point that this one says it follows.
 func (p Point) predecessor() int64 { return p.Number - 1 - p.Skipped }
 
-// Rebuild is what the operator was told by "tidemark rebuild". Nothing else allows a gap in the numbers.
+// Rebuild is what the operator was told by "tidemark rebuild". It allows a gap in the numbers.
 type Rebuild struct {
 	Epoch       int64 `json:"epoch"`
 	Point       int64 `json:"point"` // the newest that it found
 	FirstNumber int64 `json:"first_number"`
+}
+
+// Restarts says when the lab started or ended processes, in microseconds since 1970. A restart of nearly everything allows a gap too.
+type Restarts struct {
+	Members [][]int64        `json:"members,omitempty"` // for each member of etcd
+	Servers []ServerRestarts `json:"servers,omitempty"`
+}
+
+// ServerRestarts are those of one server.
+type ServerRestarts struct {
+	Cluster string  `json:"cluster"`
+	Node    string  `json:"node"`
+	At      []int64 `json:"at"`
 }
 
 // Sighting is a sync point, and when an observer learned of it, in microseconds since 1970.
@@ -75,6 +88,7 @@ type Handoff struct {
 type History struct {
 	Layout        payments.Layout `json:"layout"`
 	Rebuilds      []Rebuild       `json:"rebuilds,omitempty"`
+	Restarts      Restarts        `json:"restarts,omitzero"`
 	FirstPrimary  string          `json:"first_primary"`
 	Handoffs      []Handoff       `json:"handoffs"`
 	Listings      []Listing       `json:"listings"`
@@ -191,7 +205,7 @@ func Judge(h History) (Verdict, error) {
 	for _, probe := range h.Probes {
 		h.Transfers = append(h.Transfers, probe.Transfer)
 	}
-	points := judgeListings(&v, h.Listings, h.Rebuilds)
+	points := judgeListings(&v, h)
 	judgeLandings(&v, h.Landings)
 	judgeEpochs(&v, h)
 	reigns := judgeHandoffs(&v, h, points)

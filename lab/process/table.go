@@ -50,6 +50,7 @@ func (t Table) Lookup(name string) (Identity, bool) {
 func (t Table) Dismiss(name string) {
 	if id, ok := t.Lookup(name); ok {
 		_ = os.WriteFile(filepath.Join(t.Dir, name+dismissalSuffix), fmt.Append(nil, id), 0o644)
+		_ = t.noteChange(name)
 	}
 }
 
@@ -69,7 +70,7 @@ func (t Table) record(name string, pid int) (Identity, error) {
 	if err := os.WriteFile(path+".new", text, 0o644); err != nil {
 		return id, err
 	}
-	return id, os.Rename(path+".new", path)
+	return id, errors.Join(os.Rename(path+".new", path), t.noteChange(name))
 }
 
 func (t Table) names() []string {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/lab/oracle"
 	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/topology"
 )
 
 // landingPause bounds how often one node is asked.
@@ -33,6 +34,26 @@ func (t *Trial) Skipped(number int64) (skipped bool) {
 		skipped = slices.ContainsFunc(h.Rebuilds, func(r oracle.Rebuild) bool { return r.Point < number && number < r.FirstNumber })
 	})
 	return skipped
+}
+
+// restarts lists when the lab started or ended a member of etcd or a server.
+func (t *Trial) restarts() (r oracle.Restarts) {
+	changes := t.Lab.Changes()
+	for _, p := range t.Lab.Topology.Processes {
+		var times []int64
+		for _, c := range changes {
+			if c.Name == p.ID() {
+				times = append(times, c.At)
+			}
+		}
+		switch p.Kind {
+		case topology.Etcd:
+			r.Members = append(r.Members, times)
+		case topology.Server:
+			r.Servers = append(r.Servers, oracle.ServerRestarts{Cluster: p.Site, Node: p.Node, At: times})
+		}
+	}
+	return r
 }
 
 // AddStall notes that every replica of a cluster was frozen.

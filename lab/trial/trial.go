@@ -215,6 +215,7 @@ func (t *Trial) Judge() (oracle.Verdict, error) {
 	history.Listings = t.listings
 	history.ClockLead = t.lead.Microseconds()
 	t.mu.Unlock()
+	history.Restarts = t.restarts()
 	if t.Points != nil {
 		history.Listings = append(t.Points.Listings(), history.Listings...)
 		history.Sightings = t.Points.Sightings()

@@ -104,7 +104,7 @@ func (r *Recheck) permit(ctx context.Context, from fleet.Step, next fleet.Handof
 }
 
 // firstNumber is the lowest that the new reign's sync points may take, or 0 if they simply go on. A coordinator skips the numbers that
-// a restored etcd may have used, if the standby's first nodes have all lost their disks too (coordinator/gap.go). A failover that comes
+// a restored etcd may have used, if the standby's first nodes have all restarted too (coordinator/gap.go). A failover that comes
 // before it has done so must do the same.
 func (s *scout) firstNumber(ctx context.Context, role fleet.Role) uint64 {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)

@@ -441,3 +441,28 @@ func TestAForcedDryRunMakesTheFailoversChecksWithoutAQuorum(t *testing.T) {
 	_, err = o.Output(ctx, strings.Fields(command+" --accept-short-gaps --yes")...)
 	pgtest.Must(t, err)
 }
+
+// Every disk may have been put back to one instant, and nothing that runs could tell.
+func TestNumbersAreSkippedAfterATotalRestartAndAfterNoOther(t *testing.T) {
+	t.Parallel()
+	lab, ctx := labtest.Start(t, rig.Options{Nodes: 1, Shards: 1}), t.Context()
+	pointAfter(t, lab, "CREATE TABLE public.t (id int PRIMARY KEY)")
+	skipsAfterRestartOf := func(targets ...string) bool {
+		pgtest.Must(t, lab.Kill(ctx, targets...))
+		pgtest.Must(t, lab.Mend(ctx))
+		pgtest.Eventually(t, "east takes writes", func() bool { return trial.Exec(ctx, lab.Leaders("east")[0].Conninfo, "DELETE FROM public.t") == nil })
+		pointAfter(t, lab, "DELETE FROM public.t")
+		skipped, err := trial.Ask[bool](ctx, lab.Leaders("west")[0].AdminConninfo, `SELECT bool_or(skipped > 0) FROM tidemark.markers`)
+		pgtest.Must(t, err)
+		return skipped
+	}
+	if skipsAfterRestartOf("etcd:all", "agent:all", "coordinator:all") {
+		t.Fatal("numbers were skipped, although the standby's server ran on")
+	}
+	if skipsAfterRestartOf("west") {
+		t.Fatal("numbers were skipped, although most of etcd ran on")
+	}
+	if !skipsAfterRestartOf("east", "west", "witness") {
+		t.Fatal("the ledger goes on with the next number, which disks from a later time may have used")
+	}
+}

@@ -7,10 +7,10 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 )
 
-// etcd may have been restored from a snapshot while all who had seen its later sync points lost their disks. Nothing can then tell that
-// from an honest restart, and the next numbers may have been used. But one answer is right in both cases: to pass over them.
+// etcd may have been restored from a snapshot while all who had seen its later sync points lost their disks, or got older ones. Nothing can
+// then tell that from an honest restart, and the next numbers may have been used. But one answer is right in both cases: to pass over them.
 //
-// A Listener that has kept its disk since the head would refuse one that has gone back (history.Remembers). So numbers are
+// A Listener whose server has run since the head would refuse one that has gone back (history.Remembers). So numbers are
 // skipped only if no Listener has, and a majority of etcd's members may have restarted since the head was published.
 
 // firstNumber gives the lowest number that the next marker may take, if its timestamp is u.
