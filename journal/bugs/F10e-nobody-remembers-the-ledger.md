@@ -34,3 +34,14 @@ The only way out is a gap after every restart of a whole deployment, which gives
 But a plain restart of the whole lab, with every disk intact, skipped 119 numbers. The lab's oracle and the outside check both count a gap without a rebuild as a breach of B5, and so would an auditor's check that follows it.
 The sync points on the disks that went back are lost either way. So the fix would trade repeated numbers after a deliberate restore for a gap after each general loss of power, and we did not keep it.
 After any restore of etcd, [the runbook](../../docs/runbooks/lost-etcd.md) asks for a rebuild, which leaves the gap.
+
+**The gap is now in (2027-01-10), from format 4 on.** A number that was used twice is a wrong answer, and a recorded gap is only a cost, which P2 allows where etcd may have been restored. The earlier try had failed on the oracle, which allowed less than P2 does.
+
+A node vouches for the head only if this life of its server led before the head was published. That compares no clocks: the server keeps the first head that it was told of in shared memory (`tidemark.first_head()`).
+The start time of the postmaster would have turned one wrong clock into a gap. So numbers are skipped if a majority of etcd and the leaders of the first five nodes have all restarted since the last sync point, and after no other restart.
+`TestNumbersAreSkippedAfterATotalRestartAndAfterNoOther` shows that.
+
+The oracle allows such a gap only if the lab's own record of its processes shows those restarts between the two sync points, and only if nobody has seen a sync point inside it. The outside check goes by the commands that it ran.
+
+Two things remain. The sync points on the disks that went back are lost, as any data is whose every copy goes back. And a head that was never proposed is vouched for as before, so numbers can repeat if every disk returns
+to the moment between a handoff, a rebuild or `init` and the first sync point after it.

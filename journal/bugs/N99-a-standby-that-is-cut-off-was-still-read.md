@@ -1,6 +1,6 @@
 # N99: a standby's server that was cut off went on giving old rows
 
-2027-01-09. Mended but for 2 s.
+2027-01-09. Mended but for 2 s, and wholly from format 4 on, where [every read asks](../every-read-asks.md).
 
 **Who found it.** A model's independent review of a standby without its replica.
 
@@ -13,9 +13,9 @@ etcd still names that leader. So rows can be behind the ledger by 2 s at most. A
 
 **We first put this fix aside,** because it only bounds how old the rows are, and refuses reads just when etcd is down. But the promises let anything be refused, and do not let a server that is cut off answer wrongly (B10, O1, S17). So it is in.
 
-**What is left** is those 2 s. To close them, every sync point would have to wait until each replica had replayed it or had lost its lease. That was not tried; [a lease for reads](../a-lease-for-reads.md#what-is-left) has a design.
+**What was left** is those 2 s. To close them, every sync point would have to wait until each replica had replayed it or had lost its lease. That was not tried; [a lease for reads](../a-lease-for-reads.md#what-is-left) has a design.
 
 **The cost.** Such a node answers no plain read while etcd or its agent is down, unless the session sets `tidemark.stale_reads`. Reads at a sync point go on. Each such leader
 reads etcd eight times a second.
 
-**The test.** `TestPlainReadsEndWithTheirLease`.
+**The test.** `TestPlainReadsEndWithTheirLease`, and for the rest `TestNoServerShowsOlderRowsThanItsNodeHasConfirmed`.
