@@ -15,7 +15,7 @@ A read is right if somebody who would know says, *after the client's statement c
 |---|---|---|
 | The primary's leader | its partner, as a commit does, before the first row leaves | `commit/finding.c` |
 | A replica of the primary | its agent, which asks the leader for the end of its log. The leader asks its partner. | `past/questions.c`, `internal/agent/readers.go` |
-| A standby's server that is not its node's only one | its agent, which asks etcd for the head | the same |
+| A standby's server that is not its node's only one | its agent, which asks etcd: for the head on a replica, and on a leader whether it still leads | the same |
 
 So once a rival's partners have dismissed it, and etcd renews it no more, neither it nor its replicas answer anything. The successor stores that fact together with its own admission, and takes the lease at once.
 It still waits if a partner has lost its notes or did not answer, and before format 4. `model/succession.pml` has the rule, and three variants that fail.

@@ -38,12 +38,15 @@ func (d duty) admitReaders(ctx context.Context, self store.Leader) error {
 			return head.U, err
 		})
 	}
+	// The first head stays. The present one would keep readers of tidemark.sync_points waiting while apply is held up.
+	var first fleet.Timestamp
 	headWhileLeading := func(ctx context.Context) (fleet.Timestamp, error) {
 		progress, err := d.store.ProgressOf(ctx, d.role, d.server.Cluster, d.server.Node)
 		if err != nil || !progress.Leader.Is(self) {
 			return 0, cmp.Or(err, errors.New("etcd no longer has this server as its node's leader"))
 		}
-		return progress.Head, nil
+		first = cmp.Or(first, progress.Head)
+		return first, nil
 	}
 	if err := leaseUntilUpdated(ctx, conn, history.AsLeader, func(ctx context.Context) (fleet.Timestamp, error) {
 		head, err := headWhileLeading(ctx)
