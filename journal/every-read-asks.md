@@ -51,7 +51,7 @@ An error or a notice of a transaction that has written asks too, since "insuffic
 
 ## The cost
 
-MEASURED
+The table in [the manual](../docs/reference/sql.md#plain-reads) has the round trips.
 
 - Without a partner, a read on the leader waits for a renewal, as a commit does.
 - A replica of the primary is not read while its leader is down or sealed. `tidemark.stale_reads` is then the only way, and has no bound.

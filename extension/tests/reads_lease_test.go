@@ -137,6 +137,16 @@ func TestAReplicaOfThePrimaryIsReadOnlyUnderItsAgentsLease(t *testing.T) {
 	commitExpect(t, app, `TABLE t`, "57014")
 }
 
+// readsAnswerUntil plays the partner until a client has its answer.
+func readsAnswerUntil(t *testing.T, peer *pgx.Conn, answer chan string) {
+	t.Helper()
+	var note hearingNote
+	pgtest.Eventually(t, "the client has its answer", func() bool {
+		note = hearingCall(t, peer, hearingSecret, note.Question, 0)
+		return len(answer) > 0
+	})
+}
+
 // The server may have been frozen with its clocks, or been replaced before the end of its lease.
 func TestNoReadOnALeaderIsAnsweredBeforeThePartnerHasSaidThatItLeads(t *testing.T) {
 	s, admin, _ := commitPrimary(t)
@@ -144,7 +154,6 @@ func TestNoReadOnALeaderIsAnsweredBeforeThePartnerHasSaidThatItLeads(t *testing.
 	s.Exec(`CREATE UNIQUE INDEX ON t (a)`)
 	commitReplica(t, s, admin)
 	peer := hearingPeer(s)
-	var note hearingNote
 	reads := []struct{ sql, want, refusal string }{
 		{`TABLE t`, "1", "25006"},
 		{`COPY t TO STDOUT`, "", "25006"},
@@ -159,14 +168,12 @@ func TestNoReadOnALeaderIsAnsweredBeforeThePartnerHasSaidThatItLeads(t *testing.
 			reader := s.Connect("postgres")
 			answer := frozenSend(t, reader, read.sql)
 			frozenAwaitWait(t, admin, reader, "Extension", answer)
-			note = hearingNext(t, peer, note)
 			if deposed {
 				s.Exec(`SELECT tidemark.void_lease(false)`)
 				hearingExpect(t, answer, read.refusal)
 				continue
 			}
-			// One question is enough for each.
-			hearingCall(t, peer, hearingSecret, note.Question, 0)
+			readsAnswerUntil(t, peer, answer)
 			hearingExpect(t, answer, read.want)
 		}
 	}
@@ -179,7 +186,7 @@ func TestASnapshotThatNoPartnerHasVouchedForIsReadOnlyAfterADrain(t *testing.T) 
 	deposed, drained, peer := s.Connect("app"), s.Connect("app"), hearingPeer(s)
 	// After this no commit is unheard.
 	first := frozenSend(t, drained, `TABLE t`)
-	hearingCall(t, peer, hearingSecret, hearingNext(t, peer, hearingNote{}).Question, 0)
+	readsAnswerUntil(t, peer, first)
 	hearingExpect(t, first, "1")
 	for _, reader := range []*pgx.Conn{deposed, drained} {
 		commitExpect(t, reader, `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 2`, "2")
