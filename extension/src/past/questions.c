@@ -50,7 +50,7 @@ has_asked(bool on_standby)
 static void
 ask(bool on_standby)
 {
-	TmQuestions *questions = &tm_shared->questions;
+	TmReaders *questions = &tm_shared->questions;
 	int64		now = tm_monotonic();
 
 	memset(&own, 0, sizeof(own));
@@ -69,7 +69,7 @@ ask(bool on_standby)
 bool
 tm_ask_agent(bool on_standby, TmReach *must_reach)
 {
-	TmQuestions *questions = &tm_shared->questions;
+	TmReaders *questions = &tm_shared->questions;
 
 	if (!has_asked(on_standby))
 		ask(on_standby);
@@ -91,7 +91,7 @@ tm_ask_agent(bool on_standby, TmReach *must_reach)
 bool
 tm_agent_is_silent_for(int ms)
 {
-	TmQuestions *questions = &tm_shared->questions;
+	TmReaders *questions = &tm_shared->questions;
 	int64		then = tm_monotonic() - ms * INT64CONST(1000);
 	bool		silent;
 
@@ -145,7 +145,7 @@ PG_FUNCTION_INFO_V1(tm_await_readers);
 Datum
 tm_await_readers(PG_FUNCTION_ARGS)
 {
-	TmQuestions *questions = &tm_shared->questions;
+	TmReaders *questions = &tm_shared->questions;
 	int64		wait = PG_GETARG_INT32(0) * INT64CONST(1000);
 	int64		until = tm_monotonic() + wait;
 	int64		open;
@@ -178,7 +178,7 @@ PG_FUNCTION_INFO_V1(tm_answer_readers);
 Datum
 tm_answer_readers(PG_FUNCTION_ARGS)
 {
-	TmQuestions *questions = &tm_shared->questions;
+	TmReaders *questions = &tm_shared->questions;
 	int64		question = PG_GETARG_INT64(0);
 	TmReach		answer = {.head = PG_GETARG_INT64(1),.log_end = PG_GETARG_INT64(2)};
 	int64		now = tm_monotonic();
