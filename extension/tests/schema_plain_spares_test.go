@@ -34,17 +34,13 @@ func TestAPlainBuildAdoptsItsSpare(t *testing.T) {
 
 func TestOnlyASpareWhoseTableWasWrittenIsSearchedForMissingRows(t *testing.T) {
 	w := startSpareTwins(t)
-	w.exec(w.builder, `SET track_counts = on`)
-	scans := func() string {
-		w.exec(w.builder, `SELECT pg_stat_force_next_flush()`)
-		return w.text(w.builder, `pg_stat_get_numscans('s.t'::regclass)`)
-	}
 	w.beginPlain(`CREATE INDEX i ON t (n)`)
 	w.steps(2)
-	before := scans()
-	w.steps(1)
-	if after := scans(); after != before {
-		t.Errorf("the last step took the table's scans from %s to %s", before, after)
+	var before, after int
+	pgtest.Must(t, w.builder.QueryRow(t.Context(), `SELECT pg_stat_get_xact_numscans('s.t'::regclass), tidemark.advance_spare($1, $2, $3),
+		pg_stat_get_xact_numscans('s.t'::regclass)`, w.number, w.table, w.definition).Scan(&before, nil, &after))
+	if after != before {
+		t.Errorf("the last step took the table's scans from %d to %d", before, after)
 	}
 	w.exec(w.migrant, `COMMIT`)
 	w.finish(true)
@@ -81,15 +77,13 @@ func TestABatchWaitsForTheSpareOfAPlainBuild(t *testing.T) {
 		// The fill goes on only once the batch has held the lock on all spares for longer than it waits between two steps.
 		_, err := gate.Exec(t.Context(), `DO $$ BEGIN
 			WHILE NOT EXISTS (SELECT FROM pg_locks WHERE locktype = 'object' AND objsubid = 20) LOOP PERFORM pg_sleep(0.01); END LOOP;
-			PERFORM pg_sleep(0.5), pg_advisory_unlock(1);
+			PERFORM pg_sleep(1), pg_advisory_unlock(1);
 		END $$`)
 		built <- err
 	}()
 	go func() {
-		err := w.step()
-		if err == nil {
-			err = w.step()
-		}
+		step := fmt.Sprintf(`PERFORM tidemark.advance_spare(%d, %d, '%s');`, w.number, w.table, w.definition)
+		_, err := w.builder.Exec(t.Context(), `DO $$ BEGIN `+step+` COMMIT; `+step+` END $$`)
 		built <- err
 	}()
 	w.until(w.reader, `EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep')`)

@@ -36,7 +36,6 @@
 
 #include "apply/apply.h"
 #include "gate/gate.h"
-#include "node/node.h"
 
 #define NAME_PREFIX			"tidemark_spare"
 #define POLL_US				2000
@@ -176,14 +175,13 @@ find_builder(Oid spare, bool *is_blocked)
 void
 tm_await_builder(Oid spare)
 {
-	for (int64 worked_at = tm_monotonic(); tm_stage_of_spare(spare) != TM_SPARE_COMPLETE && tm_monotonic() - worked_at < BETWEEN_STEPS_US;)
+	for (int idle_looks = 0; tm_stage_of_spare(spare) != TM_SPARE_COMPLETE && idle_looks < BETWEEN_STEPS_US / POLL_US;)
 	{
 		bool		is_blocked;
 
 		pg_usleep(POLL_US);
 		CHECK_FOR_INTERRUPTS();
-		if (find_builder(spare, &is_blocked) != 0 && !is_blocked)
-			worked_at = tm_monotonic();
+		idle_looks = find_builder(spare, &is_blocked) != 0 && !is_blocked ? 0 : idle_looks + 1;
 		AcceptInvalidationMessages();
 	}
 }
