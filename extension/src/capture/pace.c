@@ -55,6 +55,9 @@
 /* A longer time between two looks was mostly spent idle or waiting, and earns no more credit. */
 #define LONGEST_WORK_US		250000
 
+/* As TM_SLEEP_PER_WORK.  The twin takes about twice as long for a schema change, and more for each batch that has one. */
+#define SLEEP_PER_CHANGE	4
+
 /* The longest sleep for commits that the twin has yet to apply, in one transaction. */
 #define LONGEST_BACKLOG_US	1000000
 
@@ -337,7 +340,7 @@ on_transaction_event(XactEvent event, void *arg)
 	}
 	if (transaction.earns)
 	{
-		schema_credit += TM_SLEEP_PER_WORK * (tm_monotonic() - transaction.changing_since);
+		schema_credit += SLEEP_PER_CHANGE * (tm_monotonic() - transaction.changing_since);
 		schema_credit = Min(schema_credit, LONGEST_BACKLOG_US);
 	}
 	memset(&transaction, 0, sizeof(transaction));
