@@ -83,3 +83,8 @@ The machines mostly waited, so it is the coordination that must change. In the o
 4. **One batch at a time.** A seal takes 24 ms on the median node and over 120 ms on the last, and the next target waits for that. A deeper barrier gained nothing on four nodes, but should here.
 
 We had meant to raise the load beyond 300,000, and did not get there. The machines cost 148 core-hours.
+
+## The second question
+
+The timekeeper, a partner that is asked once for each flush, quicker promises and a deeper barrier are now built. Each was judged on one machine, which cannot show a tail over 60.
+**Does the same fleet now carry the load, and where does the time go now?** PostgreSQL alone runs first on the same machines, to tell what they can carry.
