@@ -19,6 +19,15 @@ so a mark waits for a whole life of a part, and not for half. Three things added
 | A decision is told without a write | The home waits as it does for an application's read, until the replica and the partner have every visible commit, and then checks its lease. If it cannot, it writes as before. This takes effect at `tidemark upgrade`. |
 | Parts are committed side by side, and the questions go on | Five connections, and a sixth for raising floors, in place of three. A mark needs only that the commit is logged. |
 
+**What the first gains by itself.** Two idle servers, with parts whose clients had paused before their decisions. One run each, of 3.6 s; the mean lag of the newest mark in ms, of which half an interval is the grid's own:
+
+| Paused parts | 0 | 1 | 4 |
+|---|---|---|---|
+| Before | 10.1 | 22.1 | 29.1 |
+| After | 10.2 | 14.7 | 14.8 |
+
+The other two have tests, and no measurement. They matter on a large fleet with slow homes, which was not run again. The life of a healthy part is as long as it was.
+
 **Not built.**
 
 - **A floor taken after the PREPARE's flush.** It would take one flush out of the part's life. But the floor is in the ticket, whose hash the PREPARE record stores.

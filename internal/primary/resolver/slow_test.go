@@ -45,6 +45,7 @@ func TestAHomeIsAskedWhileAMarkIsDueAndNotBefore(t *testing.T) {
 	isSlowWithin := func(ms int) bool {
 		return p.lastValue(admin, `SELECT cardinality(tidemark.await_slow_parts(%d))`, ms) == "1"
 	}
+	pgtest.Eventually(t, "a line has just passed", func() bool { return p.lastValue(admin, `SELECT tidemark.clock() %% %d < %[1]d / 3`, grid) == "t" })
 	p.prepare()
 	pgtest.Eventually(t, "the part is found slow", func() bool { return isSlowWithin(1000) })
 	p.lastValue(admin, `SELECT tidemark.raise_floor('%s', tidemark.clock())`, gid)
