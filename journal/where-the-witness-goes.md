@@ -10,7 +10,7 @@
 |---|---|---|
 | 4 ms | 65, 73, 66 | 95, 104, 86 |
 | 40 ms | 101, 108, 102 | 111, 128, 142 |
-| 76 ms | 144, 145 | 173, 156 |
+| 76 ms | 144, 145, 142 | 173, 156, 172 |
 
 So the median follows the round trip one to one. The gain turns into an equal loss when the roles are switched, which is the last row.
 

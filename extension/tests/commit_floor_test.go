@@ -4,17 +4,24 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
-func TestAPromiseLiesBelowADecisionThatIsLoggedAndNotYetVisible(t *testing.T) {
-	s, admin, app := commitPrimary(t)
-	// A ceiling far ahead lets the clock and the marks run on without the replica.
+// crashedReplica first puts the ceiling far ahead, which lets the clock and the marks run on without the replica.
+func crashedReplica(t *testing.T, s *pgtest.Server, admin *pgx.Conn) *pgtest.Server {
 	s.Exec(`SET tidemark.internal = on; UPDATE tidemark.clock_ceiling SET ceiling = ceiling + 600e6`)
 	commitAsk(t, admin, `SELECT tidemark.advance_clock(tidemark.clock() + 500000)`)
 	commitAwait(t, admin, `ceiling > clock + 300e6 FROM tidemark.state()`)
 	replica := commitReplica(t, s, admin)
 	replica.Crash()
+	return replica
+}
+
+func TestAPromiseLiesBelowADecisionThatIsLoggedAndNotYetVisible(t *testing.T) {
+	s, admin, app := commitPrimary(t)
+	replica := crashedReplica(t, s, admin)
 	decided := commitStart(t, app, `BEGIN; `+commitDecide("tidemark:n0:a")+`; COMMIT; SELECT tidemark.last_commit_ts()`)
 	commitAwait(t, admin, `EXISTS (SELECT FROM pg_stat_activity WHERE usename = 'app' AND wait_event = 'SyncRep')`)
 	commitAwait(t, admin, `resolved > `+commitAsk(t, admin, `SELECT tidemark.clock()`)+` FROM tidemark.state()`)
@@ -115,12 +122,7 @@ func TestAHomeTellsADecisionWithoutAWriteAndOnlyOnceThePartnerHasHeard(t *testin
 
 func TestAHomeTellsNoDecisionThatItsReplicaLacks(t *testing.T) {
 	s, admin, _ := commitPrimary(t)
-	// A ceiling far ahead lets a commit go on to its wait for the replica.
-	s.Exec(`SET tidemark.internal = on; UPDATE tidemark.clock_ceiling SET ceiling = ceiling + 600e6`)
-	commitAsk(t, admin, `SELECT tidemark.advance_clock(tidemark.clock() + 500000)`)
-	commitAwait(t, admin, `ceiling > clock + 300e6 FROM tidemark.state()`)
-	replica := commitReplica(t, s, admin)
-	replica.Crash()
+	replica := crashedReplica(t, s, admin)
 	decided := commitStart(t, s.Connect("app"), `BEGIN; `+commitDecide("tidemark:n0:a")+`; COMMIT`)
 	commitAwait(t, admin, `EXISTS (SELECT FROM pg_stat_activity WHERE usename = 'app' AND wait_event = 'SyncRep')`)
 	commitExpect(t, admin, `SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE usename = 'app' AND wait_event = 'SyncRep'`, "t")
