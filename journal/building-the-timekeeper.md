@@ -1,6 +1,6 @@
 # Building the timekeeper
 
-2027-01-10. The state of the commits f7a4bc3f and 41c1dc94, which build [the design](the-timekeeper.md). They are in the history and not in the tree, so bring them back with `git cherry-pick`. **It is not fit to merge.** The main path works on real servers, and the list at the end is what it lacks.
+2027-01-10. The state of the commits f7a4bc3f and 41c1dc94, which build [the design](the-timekeeper.md). That build was not fit to merge. [The next entry](finishing-the-timekeeper.md) closes the list at the end.
 
 ## What is built
 

@@ -170,6 +170,19 @@ func TestNoSyncPointBreaksTheOrderOfCommitsWhenAClockJumpsOrStands(t *testing.T)
 	startClients(t, rig.Options{}).disturb()
 }
 
+// The server keeps its offsets meanwhile, and nobody checks them.
+func TestTheOrderHoldsWhenAClockJumpsWhileItsMarkerRestarts(t *testing.T) {
+	c, ctx := startClients(t, rig.Options{}), t.Context()
+	c.awaitPoint()
+	ended, err := trial.Ask[int](ctx, c.Leaders("east")[0].AdminConninfo,
+		`SELECT count(pg_terminate_backend(pid, 10000)) FROM pg_stat_activity WHERE backend_type = 'tidemark marker'`)
+	if err != nil || ended != 1 {
+		t.Fatalf("%d markers have ended (%v)", ended, err)
+	}
+	pgtest.Must(t, c.LoseTime(ctx, -200*time.Millisecond, "server:east-n0"))
+	c.expectOrder()
+}
+
 func TestTheOrderHoldsOnANetworkThatPassesNoDatagrams(t *testing.T) {
 	c, ctx := startClients(t, rig.Options{}), t.Context()
 	cfg, err := config.Load(c.SiteConfigPath("east"))

@@ -2,7 +2,10 @@
 
 2027-01-05
 
-**All but [a part that cannot be mended](#what-cannot-be-mended) is closed.** It was what is left after two fixes, [C10](C10-commits-out-of-order.md) and [C10b](C10b-order-while-an-agent-is-down.md), which hold replies for every difference that has been measured.
+**Mended from format 4 on, by [the timekeeper](../finishing-the-timekeeper.md).** The [proof below](#what-cannot-be-mended) holds for timestamps, which may still be out of order. But no sync point lies between them any more.
+The script compared timestamps, so `TestNoSyncPointBreaksTheOrderOfCommitsWhenAClockJumpsOrStands` replaces it. The rest of this entry is its history.
+
+It was what is left after two fixes, [C10](C10-commits-out-of-order.md) and [C10b](C10b-order-while-an-agent-is-down.md), which hold replies for every difference that has been measured.
 
 **How it shows.** A node's agent is down, and only then does a wall clock step by 200 ms. A client commits A on the faster node and then B on the other, and passes no timestamp. A sync point can hold B without A. The same can happen
 in the first tenths of a second after a step, with a difference too small to measure, and if the agents that had seen the difference start anew during the silence.
