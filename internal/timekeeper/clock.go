@@ -30,7 +30,7 @@ const (
 
 // clock is a timekeeper's. It reads no clock itself, and belongs to one goroutine at a time.
 type clock struct {
-	// life begins with the agreed time of its start, so an older one has a lower number. It is 0 at first.
+	// life is random, but for its high bits: those are the time of its start, so an older one has a lower number. It is 0 at first.
 	life int64
 	// The clock showed base at the raw time since, and has gained slew from then on.
 	base, since, slew fleet.Timestamp
@@ -64,7 +64,7 @@ func (c *clock) steer(raw, agreed fleet.Timestamp) {
 	}
 	c.base, c.since, c.slew = now, raw, 0
 	if idle || max(goal-now, now-goal) > together {
-		c.base, c.life = goal, int64(agreed)<<10|rand.Int64N(1<<10)
+		c.base, c.life = goal, int64(agreed)>>17<<28|rand.Int64N(1<<28)
 	} else if near := slices.DeleteFunc(c.advice, func(by fleet.Timestamp) bool { return by == 0 || max(by, -by) > furthestBehind }); len(near) > 0 {
 		c.slew = slewFor(near[len(near)/2], mostSlew)
 	} else {
