@@ -19,7 +19,7 @@ It also became the main job's bottleneck. On 60 real machines [the gossip held e
 | 7. The backlog at an upgrade | The slowest leader's clock, in the role record as `gossiped_through` | The same |
 | 8. The third timekeeper | The agents of *all* the first node's servers, and then coordinators to make three. Whoever leads is among them, with no look-up. | Its leader |
 | 9. A step of the wall clock | Unchanged, since it is safe: a step is forgotten only after a second, and no wait counts as longer than that. It has a test now. | A second system call for each datagram |
-| 10. A marker that restarts | RESTART | |
+| 10. A marker that restarts | It has a test, in which the clock jumps meanwhile. | |
 
 ## The timekeepers do not talk to each other
 
@@ -57,7 +57,7 @@ Its two lab tests need format 3, and were replaced by one on the timekeeper. Its
 
 ## What was measured
 
-MEASURED
+Nothing yet on real machines.
 
 ## The costs
 

@@ -37,15 +37,16 @@
 /* The longest time between two questions, whatever the grid. */
 #define ASK_AT_LEAST	50000
 #define LONGEST_GAP		2000000
-/* For so many exchanges a run waits for one that can extend it. */
-#define PUT_OFF			6
 /*
- * A sync point needs every node's verdict, so a node's exchanges must seldom be too slow.
- * The margin grows at each that is, and shrinks at the others, until one in thirty is.
+ * For so many exchanges a run waits for one that can extend it.  A sync point needs every
+ * node's verdict.  If many nodes are late with theirs, it is only as late as the last of
+ * them.  If each gave up some lines instead, hardly any line would be left.
  */
-#define SLACK_GROWS		240
-#define SLACK_SHRINKS	8
-#define MOST_SLACK		2500
+#define PUT_OFF			32
+/* The margin grows at each exchange that is too slow, and shrinks at the others, until one in thirty is. */
+#define SLACK_GROWS(slack)	(240 + (slack) / 4)
+#define SLACK_SHRINKS(slack) (SLACK_GROWS(slack) / 30)
+#define MOST_SLACK		10000
 #define STEADY_AFTER	1000000
 /* Timestamps that are further ahead than a restart puts them are not waited out: the timekeepers are asked to catch up. */
 #define WAITED_OUT		(TM_CEILING_LEAD_US + 100000)
@@ -322,7 +323,8 @@ hear(Timekeeper *keeper, const TmAnswer *answer)
 	keeper->gap = Max(keeper->gap - keeper->gap / 8, Min(now - keeper->asked_at, LONGEST_GAP));
 	keeper->asked_at = question->left_at;
 	if (keeper->usable && width(question->narrowest) > 0)
-		keeper->slack = Min(Max(keeper->slack + (fits(exchange, question->narrowest, MARGIN / 5) ? -SLACK_SHRINKS : SLACK_GROWS), 0), MOST_SLACK);
+		keeper->slack = Min(Max(keeper->slack + (fits(exchange, question->narrowest, MARGIN / 5) ?
+												 -SLACK_SHRINKS(keeper->slack) : SLACK_GROWS(keeper->slack)), 0), MOST_SLACK);
 	memmove(keeper->samples + 1, keeper->samples, sizeof(Bounds) * (SAMPLES - 1));
 	keeper->samples[0] = exchange;
 	keeper->sampled = Min(keeper->sampled + 1, SAMPLES);
