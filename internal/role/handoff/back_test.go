@@ -260,22 +260,29 @@ func TestTheReportsHaveEveryReignSinceTheLastSyncPoint(t *testing.T) {
 	expectListed(lost)
 }
 
-func TestStartingAgainAsksBeforeItDiscardsCommitsThatNoReportLists(t *testing.T) {
-	o := withNotes(t, 2)
+// startStuck gives a failover in which west's n0 has opened and n1 cannot, and an earlier sync point that the archive has.
+func startStuck(t *testing.T) (o operator, earlier uint64, awaitReign func(command string, reign fleet.Epoch)) {
+	o = withNotes(t, 2)
 	ctx := t.Context()
-	earlier := o.head().Number
+	earlier = o.head().Number
 	pgtest.Eventually(t, "the archive has the point", func() bool {
 		_, err := o.Output(ctx, "verify", "--archive", "--point", fmt.Sprint(earlier))
 		return err == nil
 	})
 	pgtest.Must(t, o.Kill(ctx, "server:east", "agent:west-n1"))
-	awaitReign := func(command string, reign fleet.Epoch) {
+	awaitReign = func(command string, reign fleet.Epoch) {
 		pgtest.Eventually(t, "the clusters are swapped", func() bool {
 			_, _ = o.Output(ctx, strings.Fields(command+" --yes --accept-loss --deadline 1s")...) // it waits for n1 in vain
 			return o.role().Reign == reign
 		})
 	}
 	awaitReign("failover --to west", 2)
+	return o, earlier, awaitReign
+}
+
+func TestStartingAgainAsksBeforeItDiscardsCommitsThatNoReportLists(t *testing.T) {
+	o, earlier, awaitReign := startStuck(t)
+	ctx := t.Context()
 	o.note("west", 0, "only here")
 	pgtest.Eventually(t, "the slot is dropped", func() bool {
 		return trial.Exec(ctx, o.Leaders("west")[0].AdminConninfo, "SELECT pg_drop_replication_slot('tidemark')") == nil
@@ -302,21 +309,8 @@ func TestStartingAgainAsksBeforeItDiscardsCommitsThatNoReportLists(t *testing.T)
 }
 
 func TestStartingAgainFromAnOldDiskSaysThatItsReportIsIncomplete(t *testing.T) {
-	o := withNotes(t, 2)
+	o, earlier, awaitReign := startStuck(t)
 	ctx := t.Context()
-	earlier := o.head().Number
-	pgtest.Eventually(t, "the archive has the point", func() bool {
-		_, err := o.Output(ctx, "verify", "--archive", "--point", fmt.Sprint(earlier))
-		return err == nil
-	})
-	pgtest.Must(t, o.Kill(ctx, "server:east", "agent:west-n1"))
-	awaitReign := func(command string, reign fleet.Epoch) {
-		pgtest.Eventually(t, "the clusters are swapped", func() bool {
-			_, _ = o.Output(ctx, strings.Fields(command+" --yes --accept-loss --deadline 1s")...) // it waits for n1 in vain
-			return o.role().Reign == reign
-		})
-	}
-	awaitReign("failover --to west", 2)
 	o.note("west", 0, "on the old disk")
 	oldDisk := replacements[0]
 	o.saveDisk(oldDisk, "west", 0)
