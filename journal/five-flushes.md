@@ -13,7 +13,11 @@
 
 **What the overlap needed.** A marker that waits for the nodes can be taken back, and it used to reach the file only after that. Now the file can hold one that was never sent. A rebuild that finds two proposals for a number adopts neither,
 so it would have lost a sync point that it kept before. Such a marker is erased with the next write, before its successor is sent. The primary's agents are still asked before the write ([F10f](bugs/F10f-a-rebuild-adopted-refused-proposals.md)).
-A proposal that still waits when its round ends stays in the file, as one does that etcd has refused.
+
+**The cost.** A proposal that still waits when its round ends stays in the file, as one does that etcd has refused. It is then a rival of the next round's first marker. If etcd is lost before anybody has overheard that one,
+a rebuild leaves it in its recorded gap. That window existed for the markers under way at the end of a round, and is now one marker wider.
+
+**An independent test broke the first version** ([H1600](bugs/H1600-a-rival-on-a-disk-that-hangs.md)).
 
 ## Not built: storing the proposal during the seal
 

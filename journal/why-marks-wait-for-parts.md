@@ -17,7 +17,7 @@ so a mark waits for a whole life of a part, and not for half. Three things added
 |---|---|
 | The home is asked an eighth of an interval after each line | If the promise falls short, it is asked again after a quarter, and then at growing pauses. A client is still left alone for its first interval. |
 | A decision is told without a write | The home waits as it does for an application's read, until the replica and the partner have every visible commit, and then checks its lease. If it cannot, it writes as before. This takes effect at `tidemark upgrade`. |
-| Parts are committed side by side, and the questions go on | Five connections, and a sixth for raising floors, in place of three. A mark needs only that the commit is logged. |
+| Parts are committed side by side, and the questions go on | Five connections, and a sixth for raising floors, in place of three. A mark needs only that the commit is logged. The reserve is unchanged: a primary uses none of its four connections for apply. |
 
 **What the first gains by itself.** Two idle servers, with parts whose clients had paused before their decisions. One run each, of 3.6 s; the mean lag of the newest mark in ms, of which half an interval is the grid's own:
 

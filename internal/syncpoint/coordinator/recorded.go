@@ -39,14 +39,14 @@ func (r *round) recordNext() {
 // record fails if the marker must not be sent. One that is refused is not written, since a rebuild might adopt it.
 //
 // An earlier round, here or in another coordinator, may have proposed a rival to the first marker, so that one is not sent unless it
-// has been recorded. The others follow markers of this round and can have no earlier rival, so they go out even if the disk hangs.
+// has been recorded. Nor is one whose rival has yet to be erased. The others can have no rival on any disk, so they go out even if this one hangs.
 func (r *round) record(previous, m fleet.Marker, retracted []fleet.Marker) error {
 	if r.vet != nil {
 		if err := r.vet(r.ctx, previous, m); err != nil {
 			return err
 		}
 	}
-	if err := r.onPropose(m, retracted...); previous.Number == r.opening {
+	if err := r.onPropose(m, retracted...); previous.Number == r.opening || len(retracted) > 0 {
 		return err
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/barrier"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -127,6 +128,30 @@ func TestAMarkerIsSentOnlyOnceTheDiskHasItAndNoRival(t *testing.T) {
 		}
 		if finishWrite(); len(r.proposals) != 1 || len(onDisk) != 1 || !onDisk[last.Hash()] {
 			t.Errorf("%d markers were sent, and the disk has %v", len(r.proposals), onDisk)
+		}
+	})
+}
+
+// A rebuild would find only the marker that was taken back, and adopt it in place of the one that was published.
+func TestAMarkerIsNotSentWhileAHungDiskKeepsItsRival(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		hangs := false
+		r := playRound(t, func(fleet.Marker, ...fleet.Marker) error {
+			if hangs {
+				return problem.New(problem.Unreachable, "the disk hangs")
+			}
+			return nil
+		})
+		r.note(r.seal(1))
+		r.seal(2)
+		r.rejoin()
+		hangs = true
+		// The node is welcomed once the first marker is in the ledger.
+		r.step(barrier.Published{})
+		r.note(r.seal(2))
+		if len(r.proposals) != 1 {
+			t.Errorf("%d markers were sent, want only the first", len(r.proposals))
 		}
 	})
 }
