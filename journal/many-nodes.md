@@ -123,3 +123,5 @@ They now ask every node's agent once a second whether it steers its clock, and t
 A new coordinator asks the agents of the primary's first five nodes for the last sync point that they saw, in case etcd has been restored. If one sends changes and does not answer, it waits 20 s. The stand-ins listened on no port, so every election and every switchover
 ran into that wait, at any size of the fleet. The guess above was right too, by reading: coordinators stood in for the gossip of all 500 nodes. Stand-ins now answer both calls, and the first five follow the ledger. The product did not change.
 A real fleet meets that wait only if the standby's coordinators cannot reach the primary's agents while the twins can.
+
+One run with 200 pairs, on four starved cores: the successor was elected 0.34 s after the kill, and published 0.71 s later. 500 pairs did not finish within 100 s on those cores, so the goal of 2 s is not shown at that size.
