@@ -24,7 +24,7 @@ Those trials slept between rows whenever any of the three was a fixed number of 
 | The bound | A credit of twice the time worked, of which at most 0.25 s counts between two looks | A fixed time, which suits no size. The wait for a replica that moves has no bound, since the commit would wait as long. |
 | A hook for each row of a query | The function through which the writing node fetches its rows is replaced, at the executor's start | Keeping the real one in a static variable, as the trial did, which misses nested statements and `WITH`. |
 | A hook for each row of `COPY` | It is given `WHERE tidemark.pace()`, a stable function | A volatile one ends multi-row inserts. Replacing the table's access method patches PostgreSQL. A timer cannot know that no buffer is locked. |
-| `statement_timeout` | No sleep after half of it | Moving the timer, which would break the timeout's promise. A statement that needs over two thirds of its timeout can still be pushed over it. |
+| `statement_timeout` | No sleep after half of it | Moving the timer, which would break the timeout's promise. A statement that needs over half of its timeout can still be pushed over it. |
 | The wait event before PostgreSQL 17 | The name of a lock of ours, so its type is `LWLock` | `Extension`, which five other waits share. |
 
 A small transaction pays for two hooks, one comparison for each row, and one callback. That was not measured by itself.
@@ -71,12 +71,21 @@ So the next steps are a summary that holds only the definitions that changed, wh
 | `CREATE INDEX` | 4.7 | 7.0; 13.1; 1.5 | 20.3; 3.6; 2.4 |
 | `DELETE` | 3.5 | 14.6; 13.1; 1.4 | 21.8; 3.8; 3.6 |
 
-The longest wait of a payment in the update fell from 7.2 to 1.1 s.
+The longest wait of a payment in the update fell from 7.2 to 1.1 s. That run was made before early apply counted its present wait, and the quiet machine could not be had again. The ages of one row include the backlog that the row before had left.
+
+On four shared cores, with 2 million rows and 300 transfers a second, paced only: the plain index reached an age of 0.3 s. The load, the update and the delete reached 2.8, 8.7 and 5.0 s, and their secured ages were nearly as high.
+A second run there, sampled by hand, kept the decoder within 31 MB. Its age was 0.3 s at the update's commit and 1.6 s after the delete's, and 3.4 s once amid the update, for a reason that was not found.
+The delete slept 7.4 s for 4.2 s of work, which is near its bound.
+
+**So the goal of 1 s is not shown for any statement but the index and one `COPY`,** and nothing was run on 20 million rows. For a delete it conflicts with three times stock's time, since the unpaced delete alone took four times that in the overloaded run.
+The slow replica's 0.34 s is the earlier trial's figure. Here only a stalled replica was tested.
 
 ## What went wrong
 
 - The twin first judged its speed by the pieces that it had dealt. Its lanes take their first steps at once, so a very slow twin seemed infinitely fast. The wait that is going on now counts too. The test of shortcuts did not pass before this, but its move was also at fault: it slowed both sides, and the twin's four lanes then kept up.
 - A test's slow reader slept after each message, keepalives too, and so made the decoder seem stalled on PostgreSQL 18. It now sleeps by bytes, and each statement is tried until it has slept.
+- At first every decoder that used the plugin reported its position, a verification's too. A review by a model found that. Only the twin's stream does now. No test shows the difference.
+- The whole suite failed on the list of functions that an application may call. `tidemark.pace` was added to it, since `COPY` calls that with the role's own rights.
 - The first benchmark ran beside the documents of `week` on one disk. Payments alone overloaded that, and the disk filled after one pair of runs.
 
 ## Not built
