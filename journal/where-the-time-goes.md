@@ -88,3 +88,40 @@ We had meant to raise the load beyond 300,000, and did not get there. The machin
 
 The timekeeper, a partner that is asked once for each flush, quicker promises and a deeper barrier are now built. Each was judged on one machine, which cannot show a tail over 60.
 **Does the same fleet now carry the load, and where does the time go now?** PostgreSQL alone runs first on the same machines, to tell what they can carry.
+
+## The second answer: the rate is near, and the age is not
+
+The build was 22cd84e0, timed in the same way (c06458dc, in the history only). The fleet had the same shape on other machines, whose hosts were calmer: the median primary lost 0.1 of a core, and two or three lost about 3.
+So not all of the gain is ours. Everything was at its default. All 33 million transfers agreed with the ledgers, and `verify --deep` found no mismatch in 186 million rows.
+
+| Load | Offered | Committed | Commit p50 | Age p50 | Age p99 | Points a second | Seconds |
+|---|---|---|---|---|---|---|---|
+| PostgreSQL alone | 300,000 | 285,000 to 291,000 | | | | | 15 |
+| e | 300,000 | **251,659** | 3 to 10 s, in the queue | 661 ms | **8,793 ms** | 7.3 | 60 |
+| f | 150,000 | 147,493 | 10 to 22 ms | 501 ms | 1,680 ms | 10.7 | 40 |
+
+None has a score, since each is under 99% of its offer. PostgreSQL alone did not carry the load either, so the next run needs larger machines, or must replace the starved ones.
+
+| Phase | e: half, 90%, last | e: last, slowest 1% | f: half, 90%, last | f: last, slowest 1% |
+|---|---|---|---|---|
+| Commits in flight have ended | 4, 15, 92 | 106 | 1, 7, 101 | 146 |
+| Prepared parts have ended or moved on | 53, 106, 226 | 281 | 24, 82, 206 | 308 |
+| The mark is flushed | 57, 111, 251 | 306 | 25, 85, 231 | 340 |
+| Decoded and hashed | 63, 118, 274 | 316 | 27, 88, 249 | 349 |
+| Sent | 71, 131, 306 | 330 | 30, 94, 276 | 391 |
+| Arrived | 114, 175, 361 | 376 | 71, 137, 331 | 447 |
+| **A target is named** | 464 | **8,052** | 364 | **1,562** |
+| Sealed | 499, 533, 597 | 9,043 | 382, 395, 436 | 1,681 |
+| Five nodes have stored the proposal | 613 | 9,052 | 447 | 1,687 |
+| Published | 666 | 9,103 | 494 | 1,739 |
+
+In e the median primary computed on 4.6 of its 6 cores: 2.5 for the application, 0.09 for decoding, 0.5 for the rest of PostgreSQL, 0.34 for the agent and 1.3 for tunnels and others. Its disk was busy for 26% of the time, and it sent 3.6 MB/s.
+Of its 120 connections, 45 waited in Tidemark's library, 20 for the WAL's flush, 6 for a row and 15 for the client. A standby computed on 0.65 of its 4 cores. [All tables](data/phases-22cd84e0.txt) have the rest.
+
+### What stands in the way now
+
+1. **Lines that are not found sound set the p99.** Once no target was named for 7.9 s, and 16 more times for 0.6 to 2 s, while cuts went on arriving from all nodes. The next target then skipped the whole gap. We infer that starved machines could not
+   check those lines against [the timekeeper](building-the-timekeeper.md), since nothing else makes the barrier skip lines that have arrived. The trace has no verdicts, so that is not shown. `status` said that the cause was not known.
+2. **One starved primary sets the median.** It was the last for 81% of the lines in e, and had lost 3.1 of its 6 cores. Half of the nodes have a line after 114 ms, and the last after 361. No barrier can publish without that node. But of its 226 ms before the mark,
+   134 are the wait for prepared parts, which shipping them when they are prepared would remove.
+3. **A commit still waits about 11 ms in the library** at full load, and 6 ms at half of it. With no replica the partner's round trip and flush cannot overlap with anything. Nodes still changed their partner 414 times in three minutes.
