@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -79,7 +80,9 @@ func TestPgUpgradeKeepsARaisedXidEpoch(t *testing.T) {
 		logs, _ := filepath.Glob(filepath.Join(next.Dir, "pg_upgrade_output.d/*/log/pg_upgrade_dump_*.log"))
 		for _, name := range logs {
 			log, _ := os.ReadFile(name)
-			t.Logf("%s", log[max(0, len(log)-600):])
+			if _, failure, failed := strings.Cut(string(log), "error:"); failed {
+				t.Logf("%.600s", failure)
+			}
 		}
 		t.Fatalf("%v:\n%s", err, said)
 	}
