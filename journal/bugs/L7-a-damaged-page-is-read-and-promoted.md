@@ -39,7 +39,9 @@ Only the chosen one was built. amcheck cannot be paced, and holds one snapshot, 
 and at least four times as long as the check took. The background scan compares an index with the rows only up to 1 GiB of table. That bound is a judgement, and was not measured. A replayed statement ends a check at once.
 
 My first version compared every index with its rows. But once an index's function has been replaced, as the runbook for a failed row advises, its old entries fit on neither twin. That would have put a sound table in quarantine,
-and stopped an automatic failover. Such an index gets the check of its structure alone.
+and stopped an automatic failover. I then spared the indexes that call an application's function. An independent test found that a text search configuration or a setting such as `bytea_output`
+does the same, so every index with an expression or a predicate now gets the check of its structure alone. That test also found that an index whose check kept failing was only logged, or ended the whole scan.
+The scan now goes on and is incomplete; that path has no test.
 
 **What is left.** In a larger table only `verify --deep` finds a lost write that leaves the tree whole. Nothing checks other kinds of index, the primary's, or a replica's, or finds an entry too many.
 A server without amcheck's library gets a warning from `doctor` and no check; that path was not run. The function is new, so checks begin at `tidemark upgrade`.

@@ -13,7 +13,7 @@ Yet going back is just what an operator does after a break-in, when the thief's 
 | **Object if a statement since has altered or dropped a role** | Chosen. The archive's indexes and the node's history have those statements. |
 
 Any `ALTER ROLE` counts, since `NOLOGIN` and `VALID UNTIL` revoke as well. If the statements cannot be read, it objects too. Statements that went with a lost disk before they were archived are lost like any commit, under `--accept-loss`.
-The statement's kind is told from the start of its text, because history has no member for it.
+The statement's kind is told from the start of its text, because history has no member for it. A change by hand, or one from another database that had not been logged yet, is not seen.
 
 **Unlogged tables.** Their rows stay behind at every handoff, which only the limits said. The plan now names them. It is no objection: PostgreSQL empties them after any crash, and an automatic failover must not stop for them.
 

@@ -87,9 +87,10 @@ func TestABadPageOfTheStandbyIsNeverPromoted(t *testing.T) {
 
 func TestADamagedIndexOfTheStandbyIsFoundAndNeverPromoted(t *testing.T) {
 	s := startSite(t, rig.Options{})
-	// The entries of an index whose function has been replaced do not fit their rows, and that is no damage of the standby's.
+	// The entries of an index whose function has been replaced, or that goes by a setting, do not fit their rows, and that is no damage of the standby's.
 	s.write(`CREATE FUNCTION shard_0000.folded(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT upper($1)';
 		CREATE INDEX by_note ON shard_0000.cold (shard_0000.folded(note)); CREATE INDEX by_length ON shard_0000.cold (length(note)) WHERE id > 9`)
+	s.write(`SET bytea_output = escape; CREATE INDEX by_setting ON shard_0000.cold (md5(int4send(id)::text))`)
 	s.write(`CREATE OR REPLACE FUNCTION shard_0000.folded(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT initcap($1)'`)
 	s.fresh()
 	s.expect("--deep")

@@ -2,6 +2,8 @@ package verify
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -25,12 +27,11 @@ const (
 
 const (
 	selectIndexes = `
-		SELECT t.id, indexrelid, relname::text, coalesce(pg_relation_size(indexrelid), 0), coalesce(pg_relation_size(relid), 0), EXISTS (
-			SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass))
+		SELECT t.id, indexrelid, relname::text, coalesce(pg_relation_size(indexrelid), 0), coalesce(pg_relation_size(relid), 0),
+		       indexprs IS NOT NULL OR indpred IS NOT NULL
 		FROM tidemark.tables t JOIN pg_index ON indrelid = relid JOIN pg_class c ON c.oid = indexrelid JOIN pg_am am ON am.oid = relam
 		WHERE t.id = ANY ($1) AND indisvalid AND relkind = 'i' AND amname = 'btree' ORDER BY 1, 2`
-	undefinedFile    = "58P01"
-	lockNotAvailable = "55P03"
+	undefinedFile = "58P01"
 )
 
 type btree struct {
@@ -38,8 +39,9 @@ type btree struct {
 	OID               uint32
 	Name              string
 	Bytes, TableBytes int64
-	// CallsFunctions says that it calls an application's. If that has been replaced, the older entries do not fit their rows, on either twin.
-	CallsFunctions bool
+	// HasExpression says that it has one, or a predicate. A function, a dictionary or a setting may have changed since its entries were made.
+	// They then do not fit their rows on either twin, which is no damage.
+	HasExpression bool
 }
 
 // withIndexChecker runs a step on a connection that tidemark.end_blockers knows by its name, and lets no schema change wait for.
@@ -58,16 +60,14 @@ func (a *audit) withIndexChecker(ctx context.Context, step func(*pgx.Conn) error
 }
 
 // damagedIndexes describes the first damaged index of each of the tables that has one. It finds none before format 4, or on a server
-// without amcheck's library, of which "tidemark doctor" warns.
-func (a *audit) damagedIndexes(ctx context.Context, tables []int64) (map[change.TableID]string, error) {
+// without amcheck's library, of which "tidemark doctor" warns. If the check of one index keeps failing, as when schema changes end it again
+// and again, passOver is told and the others are checked. With no passOver, that is an error.
+func (a *audit) damagedIndexes(ctx context.Context, tables []int64, passOver func(btree, error)) (map[change.TableID]string, error) {
 	damaged := map[change.TableID]string{}
-	if len(tables) == 0 {
-		return damaged, nil
-	}
 	var left []btree
-	listed := false
 	// Each attempt goes on with the index at which the last one failed, and each index that is done renews the patience.
-	for !listed || len(left) > 0 {
+	for listed := len(tables) == 0; !listed || len(left) > 0; {
+		var failure error // of the last check
 		err := a.withIndexChecker(ctx, func(conn *pgx.Conn) (err error) {
 			if !listed {
 				if left, err = listIndexes(ctx, conn, tables); err != nil {
@@ -77,11 +77,11 @@ func (a *audit) damagedIndexes(ctx context.Context, tables []int64) (map[change.
 			}
 			for before := len(left); len(left) > 0; left = left[1:] {
 				if index := left[0]; damaged[index.Table] == "" {
-					complaint, err := a.checkIndex(ctx, conn, index)
-					if err != nil && len(left) < before {
+					var complaint string
+					if complaint, failure = a.checkIndex(ctx, conn, index); failure != nil && len(left) < before {
 						return nil
-					} else if err != nil {
-						return err
+					} else if failure != nil {
+						return failure
 					} else if complaint != "" {
 						damaged[index.Table] = "Its index " + index.Name + " is damaged: " + complaint + "."
 					}
@@ -89,8 +89,11 @@ func (a *audit) damagedIndexes(ctx context.Context, tables []int64) (map[change.
 			}
 			return nil
 		})
-		if err != nil {
+		if err != nil && (passOver == nil || !errors.Is(err, failure) || ctx.Err() != nil) {
 			return nil, err
+		} else if err != nil {
+			passOver(left[0], err)
+			left = left[1:]
 		}
 	}
 	return damaged, nil
@@ -115,27 +118,25 @@ func (a *audit) checkIndex(ctx context.Context, conn *pgx.Conn, index btree) (co
 		return "", err
 	}
 	began := time.Now()
-	againstRows := !index.CallsFunctions && (a.progress == nil || index.TableBytes <= smallTableBytes)
+	againstRows := !index.HasExpression && (a.progress == nil || index.TableBytes <= smallTableBytes)
 	_, err = conn.Exec(ctx, `SELECT tidemark.check_index($1::oid, $2)`, index.OID, againstRows)
 	a.meter.rest(index.Bytes, indexRest*time.Since(began))
-	e := database.ServerError(err)
-	if e.SeverityUnlocalized != "ERROR" {
-		return "", err
-	}
-	switch class, inFunction := e.Code[:2], e.Where != ""; {
-	case e.Code == "XX001" || e.Code == "XX002" || !inFunction && (class == "XX" || class == "58"): // corruption, or a file that cannot be read
+	// Any other error, such as that of an application's comparison, says nothing about the disk.
+	switch e := database.ServerError(err); {
+	case e.SeverityUnlocalized != "ERROR":
+	case e.Code == "XX001" || e.Code == "XX002": // corrupted data, and a corrupted index
 		return e.Message, nil
-	case class == "40" || class == "53" || e.Code == lockNotAvailable || class == "57" && !inFunction:
-		return "", err
+	case e.Where == "" && (e.Code[:2] == "XX" || e.Code[:2] == "58"): // a page or a file that cannot be read
+		return e.Message, nil
 	}
-	// The index's expression or comparison has failed, which says nothing about the disk, and would fail again.
-	a.Log.Warn("could not check an index", "index", index.Name, "sqlstate", e.Code)
-	return "", nil
+	return "", err
 }
 
 // checkIndexes reports those of the tables whose index is damaged, and has them put in quarantine. Their rows have been found right.
 func (a *audit) checkIndexes(ctx context.Context, tables []int64, contents history.Contents) error {
-	damaged, err := a.damagedIndexes(ctx, tables)
+	damaged, err := a.damagedIndexes(ctx, tables, func(index btree, why error) {
+		a.uncompared = fmt.Sprintf("the index %s of %v could not be checked: %v", index.Name, contents.Definitions[index.Table], why)
+	})
 	var suspects []int64
 	for id := range damaged {
 		suspects = append(suspects, int64(id))

@@ -237,7 +237,7 @@ func (a *audit) examineOnce(ctx context.Context, tables []int64) (damaged []int6
 		}
 	}
 	look.meter.bytesPerSecond = 0 // the verdict must not wait, and the guard rests afterwards
-	indexes, err := look.damagedIndexes(ctx, without(tables, damaged))
+	indexes, err := look.damagedIndexes(ctx, without(tables, damaged), nil)
 	if err != nil {
 		return nil, err
 	}

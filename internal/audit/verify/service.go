@@ -170,7 +170,7 @@ func (s *Service) Mend(ctx context.Context, request *wire.MendRequest) (*wire.Ch
 	var mends []history.Mend
 	var u fleet.Timestamp
 	var rewriteLater []change.TableID
-	indexes, err := a.damagedIndexes(ctx, request.Tables)
+	indexes, err := a.damagedIndexes(ctx, request.Tables, func(btree, error) {}) // the rows can be mended all the same
 	if err != nil {
 		return nil, err
 	}

@@ -44,7 +44,7 @@ func (s *scout) findLoginChange(ctx context.Context, n *scouted, w Way, point fl
 	look := func(text []byte) {
 		statement, err := change.ParseSchemaChange(text)
 		if err != nil || slices.ContainsFunc(append(statement.Then, statement.SQL), changesLogin.MatchString) {
-			found = "a role has been altered or dropped since that sync point"
+			found = "a role or a user mapping has been altered or dropped since that sync point"
 		}
 	}
 	view, err := s.view()

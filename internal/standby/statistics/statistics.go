@@ -75,7 +75,8 @@ const neglectedSQL = `
 	SELECT c.oid, c.oid::regclass::text, concat('vacuum ', pg_stat_get_vacuum_count(c.oid), ' ', date_trunc('hour', now()))
 	FROM pg_class c, tidemark.node
 	WHERE side = 'standby' AND relkind = 'r' AND relpersistence = 'p' AND relnamespace <> 'tidemark'::regnamespace
-	  AND relnamespace::regnamespace::name <> ALL (excluded_schemas::name[]) AND EXISTS (
+	  AND relnamespace::regnamespace::name <> ALL (excluded_schemas::name[])
+	  AND coalesce(pg_stat_get_last_vacuum_time(c.oid), '-infinity') < now() - current_setting('autovacuum_naptime')::interval AND EXISTS (
 		SELECT FROM pg_class part, pg_options_to_table(part.reloptions)
 		WHERE part.oid IN (c.oid, c.reltoastrelid) AND CASE option_name WHEN 'autovacuum_enabled' THEN NOT option_value::boolean END
 		  AND greatest(pg_stat_get_dead_tuples(part.oid), pg_stat_get_ins_since_vacuum(part.oid)) >
