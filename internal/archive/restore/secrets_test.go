@@ -109,7 +109,7 @@ func TestSecretsAreSealedInABaseSnapshotAndNeedTheNodesKey(t *testing.T) {
 	t.Log("a refill waits for the key, and keeps the node's tables meanwhile")
 	pgtest.Must(t, os.WriteFile(agentsFile, beforeRotation, 0o600))
 	pgtest.Must(t, s.Kill(t.Context(), "east"))
-	failover := []any{"failover --to west --accept-loss --point", point.Number}
+	failover := []any{"failover --to west --accept-loss --accept-old-passwords --point", point.Number}
 	pgtest.Eventually(t, "the plan names the agent, and objects", func() bool { // not while the agent is slow to answer
 		code, plan := s.try(nil, append(failover, "--dry-run")...)
 		return code == refused && strings.Contains(plan, "The agent of west-n0-a lacks a key") && strings.Contains(plan, "key_missing")
