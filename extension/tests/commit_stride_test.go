@@ -60,11 +60,17 @@ func TestAStarvedNodeSkipsLinesUnlessItIsBusy(t *testing.T) {
 		commitExpect(t, admin, `ROLLBACK PREPARED 'tidemark:n1:a'`, "")
 	}
 
-	busy := s.Connect("postgres")
-	var working sync.WaitGroup
-	t.Cleanup(working.Wait)
-	working.Go(func() {
-		_, _ = busy.Exec(t.Context(), `DO $$ BEGIN LOOP PERFORM pg_current_xact_id(); ROLLBACK; END LOOP; END $$`) // the test's end stops it
-	})
-	commitAwaitMarks(t, admin, 2, false)
+	for _, work := range []string{
+		`LOOP PERFORM pg_current_xact_id(); ROLLBACK; END LOOP`,
+		`LOOP PERFORM pg_logical_emit_message(false, 'bulk', repeat('x', 1 << 20)), pg_sleep(0.01); END LOOP`,
+	} {
+		commitAwaitMarks(t, admin, 5, true)
+		busy := s.Connect("postgres")
+		pid := busy.PgConn().PID()
+		var working sync.WaitGroup
+		working.Go(func() { _, _ = busy.Exec(t.Context(), `DO $$ BEGIN `+work+`; END $$`) }) // it runs until it is ended
+		commitAwaitMarks(t, admin, 2, false)
+		s.Exec(`SELECT pg_terminate_backend($1)`, pid)
+		working.Wait()
+	}
 }

@@ -4,7 +4,7 @@
  *
  * A mark, and the sync point that follows it, cost the same whether they carry
  * one commit or a thousand.  On a machine that is short of CPU, that cost delays
- * the commits themselves.  So a node that has few commits, and whose marker keeps
+ * the commits themselves.  So a node that writes little, and whose marker keeps
  * waking late, marks only every second, fourth or eighth line.
  *
  * The nodes need not agree.  A mark resolves every line below it, and a sync point
@@ -16,6 +16,7 @@
 #include "postgres.h"
 
 #include "access/transam.h"
+#include "access/xlog.h"
 
 #include "node/node.h"
 #include "workers/workers.h"
@@ -30,8 +31,9 @@
 /* The delay is a mean over about this many wake-ups, and none counts for more than LONGEST_DELAY.  So one pause changes nothing. */
 #define WAKE_UPS			32
 #define LONGEST_DELAY		10000
-/* With more transactions in a mark, its fixed cost is too small a share to be worth any age. */
+/* With more than this in a mark, its fixed cost is too small a share to be worth any age. */
 #define MOST_TRANSACTIONS	40
+#define MOST_WAL			(1024 * 1024)
 
 static int64 mean_delay;
 
@@ -46,12 +48,17 @@ void
 tm_stride_choose(int64 grid, int64 span)
 {
 	static uint64 last_xid;
+	static XLogRecPtr last_end;
+	XLogRecPtr	end = GetXLogInsertRecPtr();
 	uint64		xid = U64FromFullTransactionId(ReadNextFullTransactionId());
 	int64		widest = Min((mean_delay - USUAL_DELAY) * SPACING_PER_DELAY, WIDEST_SPACING);
 	int			stride = 1;
 
-	widest = Min(widest, Min(span, WIDEST_SPACING) * MOST_TRANSACTIONS / (int64) Max(xid - last_xid, 1));
+	span = Min(span, WIDEST_SPACING);
+	widest = Min(widest, span * MOST_TRANSACTIONS / (int64) Max(xid - last_xid, 1));
+	widest = Min(widest, span * MOST_WAL / (int64) Max(end - last_end, 1));
 	last_xid = xid;
+	last_end = end;
 	while (2 * stride * grid <= widest)
 		stride *= 2;
 	tm_shared->skipped_lines = stride - 1;

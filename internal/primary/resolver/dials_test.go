@@ -26,7 +26,7 @@ func TestAStarvedFleetGetsFewConnectionsAndAPausedClientStillGetsOne(t *testing.
 	if allowed < 15 || allowed > 32 {
 		t.Errorf("5000 slow parts in 10 s got %d connections, want about two a second", allowed)
 	}
-	if servedAt == 0 || servedAt-pausesAt > 400*time.Millisecond {
+	if servedAt == 0 || servedAt-pausesAt > pausedAfter {
 		t.Errorf("a client that paused at %v got a connection at %v", pausesAt, servedAt)
 	}
 }
