@@ -1,6 +1,6 @@
 # The fixed cost of a sync point, and overload
 
-**Partly mended.** A pair with nearly no load costs 0.26 of a core, down from 0.31. The goal of 0.15 was missed. DENSE_VERDICT
+**Partly mended.** A pair with nearly no load costs 0.26 of a core, down from 0.31. The goal of 0.15 was missed. **The size `dense` is still open:** no run of it has passed.
 
 ## The problem
 
@@ -26,8 +26,9 @@ Five of the six runs were ended by our own time limit before they had been judge
 
 ## What was changed against it
 
-- **A stride** (`extension/src/workers/stride.c`). A marker that wakes late marks only every second, fourth or eighth line, unless that would put more than 40 transactions into a mark.
-- **A ration** of new connections for slow parts: two a second for each node, with a reserve for parts that stay slow.
+- **A stride** (`extension/src/workers/stride.c`). A marker that wakes late marks only every second, fourth or eighth line, unless that would put more than 40 transactions or 1 MB of WAL into a mark.
+- **A ration** of new connections for slow parts: two a second for each node. A part that stays slow for 100 ms needs none. At first such parts only had a reserve, but a review by a model
+  showed that a real fleet has enough of them to use it up, so that a client who had paused would hold all sync points for a second.
 - **Agents spread their inquiries** after a lapse, to about ten a second in the whole fleet. Coordinators do not, and one of them can renew every lease. If all coordinators are down, a fleet of 60 may take 11 s longer to resume.
 
 [The barrier's entry](barrier-and-interval.md) had said that all nodes would have to skip the same lines. They need not. A mark resolves every line below it, and the barrier takes the least offer.
@@ -50,7 +51,9 @@ Eight pairs at 1,333 a second on four cores of a busy machine, in memory, 10 s o
 | 96 times the delay | 27; 1,197 | 349; 1,296 | 1,249 | 19.1 | 0.41 |
 | As it is now | 4; 495 | 194; 627 | 1,302 | 13.4 | 0.31 |
 
-DENSE_TABLE
+**At the real size, an earlier state of this work still lost its leases.** It had the ration, the spread and the smaller fixed cost, but only 48 times the delay. Of three runs, one never finished enrolling within 165 s, on a host that
+took cores away. In the other two the machine had no idle time and wrote 130 to 230 MB a second, with up to 200 processes waiting for the disk, and renewals timed out at etcd. Failures to resume were no longer among the three commonest warnings.
+Our time limit ended both before they had been judged, so they give no figures. etcd shares that one disk with 120 servers, which no change here addresses.
 
 **The cost.** One starved node with few commits adds up to 140 ms to the whole fleet's age, and to a commit that waits for `tidemark.max_loss`. So does a machine whose timers are always more than 0.35 ms late, even if it is idle.
 
@@ -102,4 +105,5 @@ About 0.2 of a core is the price of 50 sync points a second, at some 4 ms each, 
 - Join the primary's five polls of 10 a second into one wait. Each is short now because its snapshot holds back pruning.
 - Let a fleet in which no node commits widen too. That needs a message from the standby to each primary.
 
-The ration and the spread of inquiries were not measured by themselves.
+The ration and the spread of inquiries were not measured by themselves. No metric says that a stride is in force. Two earlier runs of `dense` had a second violation whose kind was not kept. We could not find out what it was.
+A run that has lost its leases would be reported as `unfinished` beside `slow-primary`, which would explain it, but that is a guess.
