@@ -28,7 +28,8 @@ Five of the six runs were ended by our own time limit before they had been judge
 
 - **A stride** (`extension/src/workers/stride.c`). A marker that wakes late marks only every second, fourth or eighth line, unless that would put more than 40 transactions or 1 MB of WAL into a mark.
 - **A ration** of new connections for slow parts: two a second for each node. A part that stays slow for 100 ms needs none. At first such parts only had a reserve, but a review by a model
-  showed that a real fleet has enough of them to use it up, so that a client who had paused would hold all sync points for a second.
+  showed that a real fleet has enough of them to use it up, so that a client who had paused would hold all sync points for a second. **The ration has a cost:** in that review's simulation of a large fleet
+  with five or more slow parts a second on each node, a paused client holds the marks 100 ms longer than without it.
 - **Agents spread their inquiries** after a lapse, to about ten a second in the whole fleet. Coordinators do not, and one of them can renew every lease. If all coordinators are down, a fleet of 60 may take 11 s longer to resume.
 
 [The barrier's entry](barrier-and-interval.md) had said that all nodes would have to skip the same lines. They need not. A mark resolves every line below it, and the barrier takes the least offer.
@@ -54,6 +55,8 @@ Eight pairs at 1,333 a second on four cores of a busy machine, in memory, 10 s o
 **At the real size, an earlier state of this work still lost its leases.** It had the ration, the spread and the smaller fixed cost, but only 48 times the delay. Of three runs, one never finished enrolling within 165 s, on a host that
 took cores away. In the other two the machine had no idle time and wrote 130 to 230 MB a second, with up to 200 processes waiting for the disk, and renewals timed out at etcd. Failures to resume were no longer among the three commonest warnings.
 Our time limit ended both before they had been judged, so they give no figures. etcd shares that one disk with 120 servers, which no change here addresses.
+
+The state that was landed has not been run at the real size.
 
 **The cost.** One starved node with few commits adds up to 140 ms to the whole fleet's age, and to a commit that waits for `tidemark.max_loss`. So does a machine whose timers are always more than 0.35 ms late, even if it is idle.
 
