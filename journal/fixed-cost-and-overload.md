@@ -50,7 +50,10 @@ Eight pairs at 1,333 a second on four cores of a busy machine, in memory, 10 s o
 |---|---|---|---|---|---|
 | Before | 1,010; 2,210 | 452; 1,551 | 1,495, from its queue | 10.6 | 0.43 |
 | 96 times the delay | 27; 1,197 | 349; 1,296 | 1,249 | 19.1 | 0.41 |
-| As it is now | 4; 495 | 194; 627 | 1,302 | 13.4 | 0.31 |
+| 400 times the excess | 4; 495 | 194; 627 | 1,302 | 13.4 | 0.31 |
+| As it is now, with the looser ration and the bound on WAL, beside other builds and tests | 23; 1,010 | 341; 878 | 1,271 | 9.4 | 0.41 |
+
+The last three runs committed under 99% of the offered rate in their windows, so they have no score. No run had any other violation.
 
 **At the real size, an earlier state of this work still lost its leases.** It had the ration, the spread and the smaller fixed cost, but only 48 times the delay. Of three runs, one never finished enrolling within 165 s, on a host that
 took cores away. In the other two the machine had no idle time and wrote 130 to 230 MB a second, with up to 200 processes waiting for the disk, and renewals timed out at etcd. Failures to resume were no longer among the three commonest warnings.
