@@ -17,8 +17,8 @@ A read is right if somebody who would know says, *after the client's statement c
 | A replica of the primary | its agent, which asks the leader for the end of its log. The leader asks its partner. | `past/questions.c`, `internal/agent/readers.go` |
 | A standby's server that is not its node's only one | its agent, which asks etcd: for the head on a replica, and on a leader whether it still leads | the same |
 
-So once a rival's partners have dismissed it, and etcd renews it no more, neither it nor its replicas answer anything. The successor stores that fact together with its own admission, and takes the lease at once.
-It still waits if a partner has lost its notes or did not answer, and before format 4. `model/succession.pml` has the rule, and three variants that fail.
+So once a rival's partners have dismissed it, and etcd renews it no more, neither it nor its replicas answer anything. The successor stores that fact together with its own admission, and takes the lease as soon as the twin has turned to it.
+It still waits if a partner has lost its notes or did not answer, if the twin is away, and before format 4. `model/succession.pml` has the rule, and three variants that fail.
 
 ## The options
 
@@ -37,6 +37,8 @@ Only the chosen ones were built.
 Every use of the lease was read for this. One was a loss that the plan had missed. A home *promises* another node's prepared part that no decision will lie below a timestamp, and writes nothing for that.
 A dismissed rival would have promised beyond a decision that its successor had already made, and the marks would have passed half a transfer. So on a node with replicas a promise asks the partner too.
 A cheaper way was not built: a promise below a ceiling that every admissible successor must have needs no question.
+
+That reading missed the marks, which do not use the lease, but rested on the wait: [D1200](bugs/D1200-a-replaced-leader-goes-on-marking.md). The model has no marks.
 
 An error or a notice of a transaction that has written asks too, since "insufficient funds" is an answer. `tidemark.state()` still shows the rival's lease, and its writes are still taken and never acknowledged.
 

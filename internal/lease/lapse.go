@@ -70,6 +70,7 @@ type Memory struct {
 
 	lookout      lookout                   // see KeepLookout
 	ownNode      atomic.Pointer[sight]     // see TimeRenewals
+	followed     atomic.Pointer[string]    // see NoteFollowed
 	wardAnswered atomic.Pointer[time.Time] // when a server last answered a backup, on the raw clock
 
 	mu sync.Mutex

@@ -36,16 +36,25 @@ func TimeRenewals(ctx context.Context, env Env, role fleet.Role) error {
 	}
 }
 
-// endOfRivalsLease gives the time from which the last lease of a node releases no answer. The verdict is one that shows the observed server as
+// endOfRivalsLease gives the time by which the last lease of a node has ended. The verdict is one that shows the observed server as
 // the leader, so the renewal that it names was the rival's last. seen may be nil. model/succession.pml checks this rule.
 func endOfRivalsLease(now time.Time, o Observation, v store.Verdict, lease time.Duration, seen *sight) time.Time {
 	switch {
-	case handedBack(o, v.Leased), v.Dismissed:
+	case handedBack(o, v.Leased):
 		return now
 	case seen != nil && seen.Revision != 0 && seen.LastRenewal == v.Last:
 		return seen.at.Add(Outlast(lease))
 	}
 	return now.Add(Outlast(lease))
+}
+
+// NoteFollowed records that the twin has opened a stream from a life of this agent's server. It has then left any earlier leader's.
+func (m *Memory) NoteFollowed(life string) { m.followed.Store(&life) }
+
+// rivalIsSilent reports whether the rival's lease no longer matters. Its partners' dismissal ends its answers to clients. But with a replica
+// of its own it goes on logging marks, and a twin that took those would let a sync point pass commits of the observed server.
+func (r *renewer) rivalIsSilent(o Observation) bool {
+	return r.dismissed && r.followed != nil && *r.followed == o.Leader.Incarnation
 }
 
 // handedBack reports whether the server's disk shows that a life gave its lease back, after its last commit.
@@ -66,7 +75,7 @@ func rivalMayGoOn(candidate Observation, incumbent store.Incumbent) bool {
 // the rival a partner again. One that comes before the replacement makes that fail, and etcd allows none after it.
 //
 // From format 4 on, the rival's reads and those of its replicas need the partner too. So if all partners are known to have dismissed it, the
-// candidate need not wait for the end of its lease.
+// candidate need not wait for the end of its lease: see rivalIsSilent.
 func requireLastWord(ctx context.Context, env Env, q database.Querier, role fleet.Role, candidate Observation, incumbent store.Incumbent) (confirmed, dismissed bool, err error) {
 	// A candidate that is refused keeps trying, and must not hold up the true leader's commits.
 	said := recall(ctx, env, role, incumbent.Heard)

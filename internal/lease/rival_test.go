@@ -63,3 +63,21 @@ func TestARivalIsSilencedOnlyIfEveryPartnerThatItMayHaveHasAnswered(t *testing.T
 		}
 	}
 }
+
+func TestANewLeaderWaitsForADismissedRivalUntilTheTwinHasTurnedToIt(t *testing.T) {
+	role := fleet.Role{Primary: "east", Phase: fleet.Open, Epoch: 1, Reign: 1, Nodes: []fleet.NodeName{"n0"}, Lease: 6 * time.Second}
+	o := Observation{State: database.State{Side: fleet.Primary, Reign: 1, Ceiling: 1}, Leader: store.Leader{Server: "b", Incarnation: "8"}}
+	for _, dismissed := range []bool{false, true} {
+		r, now := renewer{cluster: "east", node: "n0", role: role}, time.Unix(100, 0)
+		verdict := store.Verdict{Role: role, Leader: o.Leader, Holder: store.Holder{Server: "a", Revision: 1}, Dismissed: dismissed}
+		if _, err := r.hear(now, o, store.Renewal{}, verdict); err != nil {
+			t.Fatal(err)
+		}
+		for i, followed := range []*string{nil, new("5"), new("8")} {
+			r.followed = followed
+			if _, err := r.ask(now, o); (err == nil) != (dismissed && i == 2) {
+				t.Errorf("dismissed %t, case %d: %v", dismissed, i, err)
+			}
+		}
+	}
+}

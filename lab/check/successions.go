@@ -30,6 +30,7 @@ func successionFaults() []Fault {
 }
 
 // moveTwice kills a leader that took over from a hand-back, while the agent of its replica has missed its last renewals.
+// The twin's agents are paused too, since a successor that the twin has turned to need not wait for a dismissed leader's lease.
 func moveTwice(ctx context.Context, r *Run) error {
 	if r.setup.Lab.Replicas == 0 {
 		return nil
@@ -43,6 +44,10 @@ func moveTwice(ctx context.Context, r *Run) error {
 	if err := errors.Join(r.Lab.Pause(ctx, "agent:"+first.Name), r.Linger(ctx, time.Second, 4*time.Second)); err != nil {
 		return err
 	}
+	twin := "agent:" + r.Standby() + "-" + first.Node
+	if err := r.Lab.Pause(ctx, twin); err != nil {
+		return err
+	}
 	asked := time.Now()
 	left, err := trial.Ask[int64](ctx, leader().AdminConninfo, "SELECT lease_ms FROM tidemark.state()")
 	if err != nil {
@@ -54,7 +59,7 @@ func moveTwice(ctx context.Context, r *Run) error {
 	if early := time.Until(asked.Add(time.Duration(left) * time.Millisecond)); early > 0 {
 		return fmt.Errorf("%s got a lease %v before that of the last leader had ended", leader().Name, early)
 	}
-	return nil
+	return r.Lab.Resume(ctx, twin)
 }
 
 func awaitLease(ctx context.Context, server rig.Server) error {
