@@ -77,7 +77,16 @@ On four shared cores, with 2 million rows and 300 transfers a second, paced only
 A second run there, sampled by hand, kept the decoder within 31 MB. Its age was 0.3 s at the update's commit and 1.6 s after the delete's, and 3.4 s once amid the update, for a reason that was not found.
 The delete slept 7.4 s for 4.2 s of work, which is near its bound.
 
-**So the goal of 1 s is not shown for any statement but the index and one `COPY`,** and nothing was run on 20 million rows. For a delete it conflicts with three times stock's time, since the unpaced delete alone took four times that in the overloaded run.
+The last runs were made there with the final code, one with `tidemark.pace` off and one with it on. Both had the spare and the parallel compression, and no violation.
+
+| 2 million rows | Off: time; age; secured age, s | On |
+|---|---|---|
+| `COPY` | 5.3; 3.3; 0.6 | 8.1; 0.5; 0.5 |
+| `UPDATE` | 13.5; 3.2; 0.4 | 16.1; 0.5; 0.4 |
+| `CREATE INDEX` | 2.1; 0.8; 0.3 | 2.2; 0.3; 0.3 |
+| `DELETE` | 1.4; 6.5; 2.5 | 5.3; 2.8; 0.6 |
+
+**So the goal of 1 s was met in one small run, but not for the delete, and is not shown on 5 or 20 million rows.** The twin needs about 8 s for a delete that the primary does in 1.4 s, so no sleep gives both 1 s of age and three times stock's time. Only a faster apply can.
 The slow replica's 0.34 s is the earlier trial's figure. Here only a stalled replica was tested.
 
 ## What went wrong
