@@ -83,3 +83,44 @@ The lab's helpers woke late there, so that stock's median was 3.9 to 4.7 ms, whe
 | And the overlap | 1.19, 1.11, 1.22 | 1.43, 1.62, 1.57 |
 
 So **the first two steps gain nothing that this could show.** The earlier trial gave them 7 and 10%, with flushes that varied. The lab's do not, so little queues. With one client the overlap gave 1.08, 1.03 and 1.10.
+
+**Against the goals, on 32 quiet cores** (816c757f, with all other changes of that day). `bench --size local --nodes 2 --cost --rounds 1 --replicas 1 --local-rtt 1ms --flush 500us --warmup 5s --for 5s`, three times, with files in memory and the overlap on.
+The leaders and their agents had 8 cores.
+
+| | Stock | Tidemark | Ratio | Goal |
+|---|---|---|---|---|
+| Peak, a second | 12,725; 14,184; 13,788 | 8,765; 9,534; 9,563 | 0.69, 0.67, 0.69 | 0.85 |
+| p50 at half of stock's peak, ms | 4.8, 5.0, 4.7 | 6.3, 7.1, 6.6 | 1.31, 1.43, 1.40 | 1.2 |
+| p99 | 112, 15.6, 15.1 | 98, 31.1, 29.9 | 0.88 (stock had a stall), 1.99, 1.98 | 1.35 |
+| CPU at the peak, µs a transfer: the primary's servers, replicas included | 447, 442, 433 | 659, 641, 633 | | |
+| WAL senders; agents | 24; 0 | 54; 81 | | |
+
+**All three goals are missed.** The commit before this work was not run in this form, and nothing was run on separate machines.
+
+CPU bounds it, and no longer the wait. A transfer costs 1.66 times stock's, and half of stock's peak is three quarters of ours, so commits queue for cores. Of the 200 µs more in the servers, the library's own code is about 35.
+The rest was not taken apart. It holds the replicas' replay of 60% more WAL, the servers' fixed work, and a further sleep for each commit. So the estimate of 0.87 as this design's ceiling, which counted only the library and the shipping, was too high.
+The next step is a profile of the leaders alone at the peak on a quiet machine. Decoding on the replica would take about 110 of the 310 added µs off the leader at most.
+
+## The hooks
+
+`extension/src/shortcut.c` lets `BEGIN`, `COMMIT` and built-in immutable functions pass fifteen and twenty hooks by. In one `perf` run each, at 1,200 transfers a second on a busy machine, the library went from 15.1% to 13.2% of PostgreSQL's own time in a backend.
+That is about 5 µs, nearly all from the statements. The functions' half gained nothing that showed. The profile is flat, and probably mostly cache misses.
+One hook did more for a `COMMIT` than it seemed to: it renews the indexes that deferred constraints use. The shortcut calls that.
+
+**Not done:** one hook of each kind, and one function for a commit's phases. The executor's and the transaction's hooks are as they were.
+
+## Why `local` has a p99 of half a second
+
+`bench --size local --warmup 5s --for 10s`, without replicas, on one disk, in turn with physical streaming:
+
+| | Physical | Tidemark |
+|---|---|---|
+| Commit p50, ms | 2.1, 2.1, 2.1 | 397, 476, 103 |
+| p99 | 8.0, 8.8, 8.6 | 668, 749, 564 |
+| Committed a second, of 20,000 offered | 20,000 | 20,608; 20,795; 21,005 |
+| CPU of all parts, µs a transfer | 762 to 779 | 1,112 to 1,125 |
+| Idle; runnable processes, in one sample of each run | 36 to 38%; 30 to 33 | 18 to 19%; 65 to 144 |
+
+The ratio is 66 to 86, and **the goal of 3 is missed.** More is committed than offered, so these times are not those of commits. They are the generator's queue, from the first seconds, in which connections are new and nothing is planned yet.
+It drains slowly because the capacity is only 3 to 5% above the offered rate. The generator has 50 workers a node, which allow a mean of about 8 ms for a transfer on one node. A commit flushes twice in a row on a disk that both regions share, and waits for a core at each wake-up.
+That last part is inferred: a sampling of wait events in these runs failed. A longer warm-up or more workers would hide the queue, and were not tried. Less CPU, or a machine for each region, would remove it.

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -23,6 +24,7 @@ type overlapped struct {
 	leader *pgtest.Server
 	admin  *pgx.Conn
 	notes  *notebook
+	secret int64
 }
 
 func startOverlapped(t *testing.T) overlapped {
@@ -38,7 +40,7 @@ func startOverlapped(t *testing.T) overlapped {
 	pgtest.Must(t, err)
 	leader.Exec(`SELECT tidemark.grant_lease(token, 1, 600000, 20000)
 		FROM tidemark.begin_lease() token, tidemark.listen(token, 'partner', $1, $2, 600000, '127.0.0.1', $3, $4)`, a.secret, clock(), port, a.key)
-	o := overlapped{t, leader, leader.Connect("postgres"), a.notes}
+	o := overlapped{t, leader, leader.Connect("postgres"), a.notes, a.secret}
 	// The clock's ceiling is not raised while the replicas are paused, and a commit that met it would not begin.
 	leader.Exec(`SET tidemark.internal = on; UPDATE tidemark.clock_ceiling SET ceiling = tidemark.clock() + 3600000000`)
 	pgtest.Eventually(t, "the ceiling is far ahead", func() bool { return o.number(`SELECT ceiling - clock FROM tidemark.state()`) > 600e6 })
@@ -120,6 +122,31 @@ func (o overlapped) expectHeld(reply chan error, why string) {
 	if len(reply) > 0 {
 		o.t.Error("a commit was acknowledged on the word of a note " + why)
 	}
+}
+
+func TestABackendThatIsStoppedWhileItReadsAnswersKeepsThemFromNobody(t *testing.T) {
+	o := startOverlapped(t)
+	app := o.leader.Connect("postgres")
+	byDatagram := func() bool {
+		const asked = `SELECT ('x' || encode(substr(tidemark.peer_hear($1, 0, $2), 1, 8), 'hex'))::bit(64)::bigint FROM set_config('tidemark.internal', 'on', true)`
+		before := o.number(asked, o.secret, clock())
+		_, err := app.Exec(t.Context(), `INSERT INTO t VALUES (2)`)
+		pgtest.Must(t, err)
+		return o.number(asked, o.secret, clock()) == before
+	}
+	pgtest.Eventually(t, "a datagram is enough", byDatagram)
+	o.notes.writing.Lock()
+	reply := o.commit()
+	const waiting = `SELECT coalesce(max(pid), 0) FROM pg_stat_activity WHERE query ^@ 'INSERT' AND state = 'active' AND wait_event = 'Extension' AND now() > query_start + '50 ms'`
+	var pid int64
+	pgtest.Eventually(t, "the commit waits for the partner", func() bool { pid = o.number(waiting); return pid != 0 })
+	pgtest.Must(t, syscall.Kill(int(pid), syscall.SIGSTOP))
+	resume := sync.OnceFunc(func() { _ = syscall.Kill(int(pid), syscall.SIGCONT) })
+	defer resume()
+	o.notes.writing.Unlock()
+	pgtest.Eventually(t, "a datagram is enough for the others", byDatagram)
+	resume()
+	pgtest.Must(t, <-reply)
 }
 
 const neverReverted = "tidemark.memory_snapshots = never"
