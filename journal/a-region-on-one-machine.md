@@ -22,4 +22,6 @@ The call is held, and then made. So on a real disk the time is added. It has no 
 Go's timers round a wait of 0.5 ms up to a whole one in an idle program, so both helpers use `nanosleep`.
 
 A site has one configuration, and an agent shares its server's machine. So connections to a server stay direct, except a replica's. That spares the partner's own connection, which a commit uses only when a datagram is 10 ms late.
+**An independent test showed that this can flatter.** Once that connection has been quicker it goes on being so, and commits keep to it: with `--local-rtt 3ms`, one client's mean commit took 2.75 ms. That is open.
+It makes figures for asking in turn too good. With the overlap the datagram's answer is usually there first.
 The load connects directly too. That makes the ratios harder to meet, since a client's round trip would be added to both sides.
