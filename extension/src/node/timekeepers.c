@@ -43,10 +43,13 @@
  * them.  If each gave up some lines instead, hardly any line would be left.
  */
 #define PUT_OFF			32
-/* The margin grows at each exchange that is too slow, and shrinks at the others, until one in thirty is. */
-#define SLACK_GROWS(slack)	(240 + (slack) / 4)
-#define SLACK_SHRINKS(slack) (SLACK_GROWS(slack) / 30)
-#define MOST_SLACK		10000
+/*
+ * The margin grows at each exchange that is a little too slow, and shrinks at those that
+ * fit, until one in thirty is.  It lengthens the hold of replies, so it stays small.
+ */
+#define SLACK_GROWS		240
+#define SLACK_SHRINKS	8
+#define MOST_SLACK		2000
 #define STEADY_AFTER	1000000
 /* Timestamps that are further ahead than a restart puts them are not waited out: the timekeepers are asked to catch up. */
 #define WAITED_OUT		(TM_CEILING_LEAD_US + 100000)
@@ -322,9 +325,10 @@ hear(Timekeeper *keeper, const TmAnswer *answer)
 	keeper->unanswered = 0;
 	keeper->gap = Max(keeper->gap - keeper->gap / 8, Min(now - keeper->asked_at, LONGEST_GAP));
 	keeper->asked_at = question->left_at;
-	if (keeper->usable && width(question->narrowest) > 0)
-		keeper->slack = Min(Max(keeper->slack + (fits(exchange, question->narrowest, MARGIN / 5) ?
-												 -SLACK_SHRINKS(keeper->slack) : SLACK_GROWS(keeper->slack)), 0), MOST_SLACK);
+	if (fits(exchange, question->narrowest, MARGIN / 5))
+		keeper->slack = Max(keeper->slack - SLACK_SHRINKS, 0);
+	else if (fits(exchange, question->narrowest, keeper->slack - MOST_SLACK))
+		keeper->slack = Min(keeper->slack + SLACK_GROWS, MOST_SLACK);
 	memmove(keeper->samples + 1, keeper->samples, sizeof(Bounds) * (SAMPLES - 1));
 	keeper->samples[0] = exchange;
 	keeper->sampled = Min(keeper->sampled + 1, SAMPLES);
