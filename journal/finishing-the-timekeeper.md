@@ -41,9 +41,11 @@ A timekeeper now does nothing unless it is asked, and a renewer calls one only w
 ## Noisy machines
 
 A line needs the verdict of all 60 nodes, and real machines stalled for 50 to 300 ms many times a minute. With a fixed margin, if one exchange in three is slow, nearly every line waits 20 ms for some node's next mark.
-So a node's margin grows by 240 µs at each slow exchange and shrinks by 8 µs at each other, up to 2.5 ms. About one in thirty is then slow, and a slow one is repeated at once.
-The margin costs no age: the node's clock leads by as much as its question waits. It only lengthens that node's hold. A run now waits for six exchanges and not for 100 ms, which a stall used up.
-These are reasons, and were not measured one by one.
+So a node's margin grows by 240 µs at each exchange that is a little too slow and shrinks by 8 µs at each that fits, up to 2 ms. A slow exchange is repeated at once.
+The margin costs no age: the node's clock leads by as much as its question waits. It only lengthens that node's hold.
+
+A run waits for 32 exchanges for one that can extend it. If many nodes are late with a verdict, a sync point is as late as the last of them. If each gives up a few lines instead, the gaps add up, and with 60 nodes little is left.
+[Two other settings](#what-was-measured) were tried first.
 
 The marker waits for the answer of the timekeeper that it goes by. The first build took the first answer, and two nodes' marks could then have had no timekeeper in common until the next line.
 
@@ -53,15 +55,34 @@ It runs only until `tidemark upgrade`, and goes with the next format. A plain ho
 so a hold that keeps 0.3.0's promise is up to 500 ms on every commit, for as long as the upgrade takes. A hold of 20 ms would be bearable, and would reopen C10 and C10b for that time. The former library also takes 0.7 s over each commit until an agent
 has told it that its clock is compared, and the former agents wait for the others' word. So the part that could go is small, and cutting it would only have added risk.
 
-Its two lab tests need format 3, and were replaced by one on the timekeeper. Its other tests and the rolling upgrade remain.
+Its two lab tests need format 3, and were replaced by one on the timekeeper. Its other tests and the rolling upgrade remain, but no lab test checks the order of commits below format 4 any more.
 
 ## What was measured
 
-Nothing yet on real machines.
+All on one machine of 32 cores, with 60 nodes in each region, `tidemark-lab up --empty --local-rtt 3ms` and a link of 80 ms. One client inserts on one node. Each phase lasts 7 s. *Slow* freezes both of the primary's coordinators
+for 0.7 s of every 0.8 or so, and *dead* kills them, which leaves one timekeeper. The age is the highest that sync points reached, which bounds the secured age. Each pair took turns. **Nothing was run on real machines.**
+
+| Pair | Version | Runs | Mean commit, ms | Highest age in ms: calm | slow | dead |
+|---|---|---|---|---|---|---|
+| 1 | The gossip | 2 | 77 to 144 | 1,883, 2,165 | 1,419 | 1,032 |
+| 1 | Margin to 2.5 ms, wait for 6 | 2 | 12 to 29 | 2,775, 683 | 1,204, 2,558 | **4,825, 6,669** |
+| 2 | The same | 3 | 4.2 to 21 | 1,161, 625, 396 | 1,214, 729, 501 | 750, 756, 850 |
+| 2 | Margin to 10 ms, wait for 32 | 3 | **15 to 29** | 432, 466, 266 | 415, 512, 409 | 596, 589, 489 |
+| 3 | The same | 3 | **16 to 26** | 285, 307, 314 | 502, 375, 355 | 474, 974, 705 |
+| 3 | Margin to 2 ms, wait for 32: **the product** | 3 | 2.8 to 5.3 | 354, 346, 261 | 564, 442, 564 | 673, 719, 673 |
+
+In the first pair the host withheld 4 to 10 of the 32 cores. One run of each version timed out, and one of the gossip's failed after its first phase. The product has not been measured on so starved a host, so it is not shown that it mends the 6.7 s.
+The second version was a wrong guess: the lab's relay is so uneven that the margin went to its limit on a quiet host too. The lab does not delay a partner's connection to its server, which is how a commit can take under 3 ms.
+
+The whole lab used 16 to 22 cores with every version, and 17 with the gossip, which published far fewer sync points. The timekeeper's own idle cost was not measured. By count it is three questions and answers for each node and line.
+
+The lab tests in `internal/timekeeper` passed six times in a row on two cores, with the first version. One has a node's clocks run 4% fast. MUTATED
 
 ## The costs
 
 - The time during which a primary's node was down or paused has no sync point, and is one batch on the other nodes. Very many migrations in it can exhaust their locks (T901).
+- After a crash, the second by which the clock's ceiling leads is waited out too. An independent test saw a gap of 1.68 s for a server that was down for 0.56 s.
+- A marker whose every flush takes over 2 s can join no two exchanges, so sync points would stop and not just be slow. That is by reading.
 - One node that is far ahead stops all sync points. Before, they went on without its commits, which broke the order.
 - A fleet that is ahead comes back by 0.08%, and not by 1%.
 - A region whose round trip is above 100 ms has no sync points. That is by reading.
