@@ -60,7 +60,7 @@ Its two lab tests need format 3, and were replaced by one on the timekeeper. Its
 ## What was measured
 
 All on one machine of 32 cores, with 60 nodes in each region, `tidemark-lab up --empty --local-rtt 3ms` and a link of 80 ms. One client inserts on one node. Each phase lasts 7 s. *Slow* freezes both of the primary's coordinators
-for 0.7 s of every 0.8 or so, and *dead* kills them, which leaves one timekeeper. The age is the highest that sync points reached, which bounds the secured age. Each pair took turns. **Nothing was run on real machines.**
+for 0.7 s of every 0.8 or so, and *dead* kills them, which leaves one timekeeper. The age is the highest that sync points reached, which bounds the secured age. Each pair took turns.
 
 | Pair | Version | Runs | Mean commit, ms | Highest age in ms: calm | slow | dead |
 |---|---|---|---|---|---|---|
@@ -69,14 +69,26 @@ for 0.7 s of every 0.8 or so, and *dead* kills them, which leaves one timekeeper
 | 2 | The same | 3 | 4.2 to 21 | 1,161, 625, 396 | 1,214, 729, 501 | 750, 756, 850 |
 | 2 | Margin to 10 ms, wait for 32 | 3 | **15 to 29** | 432, 466, 266 | 415, 512, 409 | 596, 589, 489 |
 | 3 | The same | 3 | **16 to 26** | 285, 307, 314 | 502, 375, 355 | 474, 974, 705 |
-| 3 | Margin to 2 ms, wait for 32: **the product** | 3 | 2.8 to 5.3 | 354, 346, 261 | 564, 442, 564 | 673, 719, 673 |
+| 3 | Margin to 2 ms, wait for 32: **the product's** | 3 | 2.8 to 5.3 | 354, 346, 261 | 564, 442, 564 | 673, 719, 673 |
 
 In the first pair the host withheld 4 to 10 of the 32 cores. One run of each version timed out, and one of the gossip's failed after its first phase. The product has not been measured on so starved a host, so it is not shown that it mends the 6.7 s.
 The second version was a wrong guess: the lab's relay is so uneven that the margin went to its limit on a quiet host too. The lab does not delay a partner's connection to its server, which is how a commit can take under 3 ms.
 
 The whole lab used 16 to 22 cores with every version, and 17 with the gossip, which published far fewer sync points. The timekeeper's own idle cost was not measured. By count it is three questions and answers for each node and line.
 
-The lab tests in `internal/timekeeper` passed six times in a row on two cores, with the first version. One has a node's clocks run 4% fast. MUTATED
+The lab tests in `internal/timekeeper` passed six times in a row on two cores, with the first version. One has a node's clocks run 4% fast.
+
+## On real machines it still stalls
+
+The second version ran the main job on 60 real primaries. They committed 252,000 a second, against 38,000 with the gossip. But no target was named for 7.9 s once, and for 0.6 to 2 s sixteen times in 140 s, while cuts kept arriving.
+**So the limit of 1.5 s is missed there.** Two or three primaries had lost half their cores, the first node's agent was on a busy one, and a tunnel in user space added those machines' delays to each datagram.
+
+The cause was not shown. Reading found two, and both were changed afterwards. Neither change has been measured, or has a test that fails without it.
+
+- A node left out every timekeeper above 15 ms if it had a nearer one. A busy first node then used only its own agent, and all the others only the coordinators, so none was common. A node now uses at least its two nearest.
+- Advice was the difference of two midpoints. If the timekeeper that all go by has uneven delays, that told the good ones to step again and again. Within what the bounds allow, they are now only asked to slew.
+
+`status` also passes over runs that have stopped growing, so that it names the node. The next step is to run that job again, and to record each node's runs and each timekeeper's lives.
 
 ## The costs
 

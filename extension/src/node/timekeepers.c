@@ -31,7 +31,10 @@
 #define DRIFT(span)		((span) * 11 / 10000 + 1)
 /* Timekeepers whose clocks are this close go together. */
 #define TOGETHER		2000
-/* Replies wait for about a round trip.  So a far timekeeper is used only if there is no near one, and a very far one never. */
+/*
+ * Replies wait for about a round trip.  So a far timekeeper is used only if there are not two
+ * near ones, and a very far one never.  One is too few: it may be near to this node alone.
+ */
 #define NEAR			15000
 #define FURTHEST		100000
 /* The longest time between two questions, whatever the grid. */
@@ -203,7 +206,8 @@ room_of(const Timekeeper *keeper)
 static void
 choose(void)
 {
-	int64		nearest = FURTHEST;
+	int64		nearest = PG_INT64_MAX;
+	int64		second = FURTHEST;
 	int			most_company = 0;
 
 	each_keeper(keeper)
@@ -211,11 +215,13 @@ choose(void)
 		if (is_heard(keeper))
 			keeper->usual = typical(keeper);
 		keeper->usable = is_heard(keeper) && room_of(keeper) >= 0;
-		if (keeper->usable)
-			nearest = Min(nearest, width(keeper->usual));
+		if (!keeper->usable)
+			continue;
+		second = Min(second, Max(nearest, width(keeper->usual)));
+		nearest = Min(nearest, width(keeper->usual));
 	}
 	each_keeper(keeper)
-		keeper->usable &= width(keeper->usual) <= Min(Max(NEAR, 2 * nearest), FURTHEST);
+		keeper->usable &= width(keeper->usual) <= Min(Max(NEAR, 2 * second), FURTHEST);
 	chosen = NULL;
 	each_keeper(keeper)
 	{
@@ -367,8 +373,13 @@ ask(bool advises)
 		goal = own_lead;
 	each_keeper(keeper)
 	{
+		int64		advice = keeper->usable ? goal - middle(keeper->usual) : 0;
+
+		/* A step ends all runs against a timekeeper.  None is asked for a difference that uneven delays could explain. */
+		if (chosen != NULL && goal == middle(chosen->usual) && are_together(keeper, chosen))
+			advice = Min(Max(advice, -TOGETHER / 2), TOGETHER / 2);
 		if (advises && is_heard(keeper))
-			tm_exchange_ask(keeper - keepers, nonce, keeper->life, keeper->usable ? goal - middle(keeper->usual) : 0, room_of(keeper));
+			tm_exchange_ask(keeper - keepers, nonce, keeper->life, advice, room_of(keeper));
 		else
 			tm_exchange_ask(keeper - keepers, nonce, 0, 0, 0);
 		keeper->unanswered = Min(keeper->unanswered + 1, TM_SILENT_AFTER);

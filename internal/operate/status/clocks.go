@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/timekeeper"
 	"github.com/tidemark-db/tidemark/internal/truetime"
+	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // ThisMachine is the subject of a warning about the clock of whoever asked.
@@ -80,6 +81,11 @@ func (d *diagnosis) checkClocks() {
 	}
 }
 
+// recentRuns leaves out those that a leader has not been able to extend for a while.
+func recentRuns(db *wire.Database) fleet.Runs {
+	return slices.DeleteFunc(fleet.DecodeRuns(db.GetSound()), func(r fleet.Run) bool { return fleet.Timestamp(db.GetResolved()).Sub(r.Through) > time.Second/2 })
+}
+
 // uncheckedClocks names the primary's leaders that find no lines sound against the timekeeper that serves the most nodes.
 func (d *diagnosis) uncheckedClocks() (holdups []Holdup) {
 	if !d.Role.Upgraded() || len(d.pairs) < 2 {
@@ -87,7 +93,7 @@ func (d *diagnosis) uncheckedClocks() (holdups []Holdup) {
 	}
 	served, best := map[int64]int{}, int64(0)
 	for _, p := range d.pairs {
-		for _, run := range fleet.DecodeRuns(p.primary.database().GetSound()) {
+		for _, run := range recentRuns(p.primary.database()) {
 			if served[run.Life]++; served[run.Life] > served[best] {
 				best = run.Life
 			}
@@ -95,7 +101,7 @@ func (d *diagnosis) uncheckedClocks() (holdups []Holdup) {
 	}
 	for _, p := range d.pairs {
 		db := p.primary.database()
-		if db == nil || db.Sound == nil || slices.ContainsFunc(fleet.DecodeRuns(db.Sound), func(r fleet.Run) bool { return r.Life == best }) {
+		if db == nil || db.Sound == nil || slices.ContainsFunc(recentRuns(db), func(r fleet.Run) bool { return r.Life == best }) {
 			continue
 		}
 		var names []string
