@@ -59,12 +59,24 @@ We searched for every use of it. These would have gone wrong:
 While sync points keep up: one query a second on each primary. From a quarter of `max_slot_wal_keep_size` on, the log is decoded a second time, from a temporary copy of the slot, and compressed into the archive, which may be in
 another region. If the twin's stream does not have the slot, the WAL is read a third time to move it. A rejoin's report from the overflow leaves out the large values that an update did not change, as the stream does, and names their columns.
 
+## What a review found
+
+A review by a model, which read the code, found no loss. It found these:
+
+| Find | Outcome |
+|---|---|
+| Only a primary removed objects without a record. So those of a primary that lost its disk stayed until that cluster was the primary again. The hour between looks also began anew after each error. | Mended: a leader looks in either role, by a timer that lasts as long as its agent. The removal had no test, and has one now. The hourly timer has none. |
+| With no archive, `recopy` failed while any other node of the primary was down, since the forecast asked them all. | Mended: such a node is left out of the forecast. |
+| A node cannot overflow until its twin's agent has reached the archive once, since that places the mark by which a lost mount is told. | Left, and in the runbook. The agent does so at its start, before the first copy ends. |
+| The docs did not say that `verify --deep` refuses, or that the report lacks large unchanged values. | They do now. |
+| A span's key could reach the server's log, or a role with `pg_read_all_data`. | Our connections already keep parameters out of the log. That role can read the key, as it can read every table and `pg_authid`. |
+
 ## What is left
 
 - An open or prepared transaction still holds the slot's WAL, and so does an agent that is down.
 - If the archive is away too, the slot is lost at its limit, as before.
 - Whoever can delete a node's objects, such as its twin's machine, can destroy the overflow. That costs a copy, or a rejoin's list. Before, the slot would have been lost in the same stall, at four times that WAL.
-- It stops after a week. An object that a crash has left without its record is removed after that time too.
+- It stops after a week. An object that a crash has left without its record is removed after that time too, unless its node has been removed.
 - `status` does not show the overflow. A failure to write it is in the agent's log, and `status` warns at half of the limit as before.
 - The refusal without an archive goes by 2 s of WAL and by 35 MB/s. It is not made for the copy that follows a lost slot, since nothing would be gained.
-- The secured watermark still stops during a copy.
+- The secured watermark still stops during a copy. [What else was planned for copies](what-copies-still-lack.md) is not built either.

@@ -15,6 +15,19 @@ The workers also shared each table, and took its new pages in turns. So every ra
   from format 4 on, since the former release knows only the old.
 - **A table with a BRIN index, or one that is clustered, is stored by one worker,** piece after piece, so its rows keep their order exactly. Such tables go before the other large ones, which are stored beside them.
 
+## What was measured
+
+**The goal is missed.** `scripts/copy-speed 2000000 1` ran once after the change, on four cores of a busy machine, with the lab in memory. The tools and the copy take turns, and the copy counts from the order to its first sync point.
+
+| Turn | The tools | The copy | The copy's speed over theirs |
+|---|---|---|---|
+| 1 | 5.7 s | 12.3 s | 0.47 |
+| 2 | 6.5 s | 6.7 s | 0.98 |
+| 3 | 5.6 s | 6.9 s | 0.81 |
+
+We do not know why the first was slow. The lab's first base snapshot may still have been under way. The earlier trial's 0.6 was of another job, so these figures do not show what the change gained.
+A comparison of the two commits on a quiet machine gave nothing: we made its job too large, and every run timed out. The profile is now flat, and the table's checksum is its largest part, at 15 to 20%.
+
 ## The options for the order
 
 | | Verdict |

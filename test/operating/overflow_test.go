@@ -149,4 +149,10 @@ func TestWithoutAnArchiveACopyThatWouldCostASlotIsRefused(t *testing.T) {
 	d.expectRefusal("would lose its slot", "recopy", "--node", "n0", "--yes", "--dry-run")
 	setPages("1")
 	d.tidemark("recopy", "--node", "n0", "--yes", "--dry-run")
+
+	// Another node that is down does not stand in the way of a copy that is long enough to be judged.
+	stop()
+	must(t, d.Kill(t.Context(), "east-n1"))
+	setPages("20000")
+	d.tidemark("recopy", "--node", "n0", "--yes", "--dry-run")
 }

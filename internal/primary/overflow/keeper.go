@@ -53,6 +53,7 @@ type Keeper struct {
 	server config.Server
 
 	released atomic.Uint64 // the twin needs no commit before this LSN
+	sweptAt  time.Time     // only Sweep uses it
 
 	mu     sync.Mutex
 	holder *holder // nil unless this process has the slot open
@@ -76,7 +77,7 @@ func (h *holder) confirm(lsn fleet.LSN) error {
 
 // NewKeeper gives one that stores nothing until Run.
 func NewKeeper(cfg *config.Config, server config.Server) *Keeper {
-	return &Keeper{config: cfg, server: server}
+	return &Keeper{config: cfg, server: server, sweptAt: time.Now()}
 }
 
 // take opens the slot at a position, and ends whoever had it. It is called with the lock held.
@@ -118,7 +119,7 @@ func (k *Keeper) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	defer database.Close(conn)
 	k.released.Store(0) // it may be of another disk's log
-	for sweptAt := time.Now(); ; {
+	for {
 		now, err := measure(ctx, conn)
 		if err != nil {
 			return err
@@ -127,10 +128,6 @@ func (k *Keeper) Run(ctx context.Context, logger *slog.Logger) error {
 			if err := k.tidy(ctx, conn, logger); err != nil {
 				return err
 			}
-		}
-		if time.Since(sweptAt) > sweepEvery {
-			sweptAt = time.Now()
-			k.sweep(ctx, conn, logger, sweptAt)
 		}
 		stored, err := k.relieve(ctx, conn, logger, now)
 		if err != nil {

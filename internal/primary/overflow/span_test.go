@@ -2,7 +2,9 @@ package overflow
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -194,4 +196,28 @@ func TestOnlyTheClustersOwnNamesAreParsed(t *testing.T) {
 			t.Errorf("%q passes for one of east's", other)
 		}
 	}
+}
+
+func TestASweepRemovesOnlyTheClustersOldObjectsThatHaveNoRecord(t *testing.T) {
+	cfg, store, _ := newArchive(t)
+	old := time.Now().Add(-longestKept - time.Minute)
+	orphan, recorded := newName("east", old), newName("east", old)
+	kept := []string{partName(recorded, 0), partName(newName("east", old.Add(time.Hour)), 0), partName(newName("west", old), 0)}
+	all := append([]string{partName(orphan, 0), partName(orphan, 1)}, kept...)
+	for _, object := range all {
+		pgtest.Must(t, store.PutOverflow(t.Context(), server.Node, object, []byte("x")))
+	}
+	sweepLeaves := func(failure error, want []string) {
+		t.Helper()
+		err := NewKeeper(cfg, server).sweep(t.Context(), func(context.Context) ([]string, error) { return []string{recorded}, failure })
+		if !errors.Is(err, failure) {
+			t.Fatalf("the sweep gave %v, and not %v", err, failure)
+		}
+		left, err := store.ListOverflow(t.Context(), server.Node)
+		if pgtest.Must(t, err); !slices.Equal(slices.Sorted(slices.Values(left)), slices.Sorted(slices.Values(want))) {
+			t.Fatalf("the sweep left %v, and not %v", left, want)
+		}
+	}
+	sweepLeaves(errors.New("the server is down"), all)
+	sweepLeaves(nil, kept)
 }

@@ -59,25 +59,45 @@ func (k *Keeper) Clear(ctx context.Context, logger *slog.Logger) error {
 	}
 }
 
-// sweep removes this cluster's objects that no record names, as when an agent died amid a span. The server may be on an older disk than
-// the one that has their records, so it waits until they are older than any overflow can be.
-func (k *Keeper) sweep(ctx context.Context, q database.Querier, logger *slog.Logger, now time.Time) {
+// Sweep removes this cluster's objects that no record names, as when an agent died amid a span, or a primary lost its disk.
+// It is for a leader in either role, and looks once an hour until ctx ends.
+func (k *Keeper) Sweep(ctx context.Context, logger *slog.Logger) {
+	for k.config.Archive.URL != "" && supervise.Pause(ctx, time.Until(k.sweptAt.Add(sweepEvery))) == nil {
+		k.sweptAt = time.Now()
+		if err := k.sweep(ctx, k.recorded); err != nil && ctx.Err() == nil {
+			logger.Warn("could not remove leftover parts of the log from the archive", "error", err)
+		}
+	}
+}
+
+// recorded gives the names of the server's spans.
+func (k *Keeper) recorded(ctx context.Context) (names []string, err error) {
+	conn, err := database.Connect(ctx, k.server, "overflow")
+	if err != nil {
+		return nil, err
+	}
+	defer database.Close(conn)
+	err = conn.QueryRow(ctx, `SELECT ARRAY(SELECT name FROM tidemark.overflow ORDER BY name COLLATE "C")`).Scan(&names)
+	return names, err
+}
+
+// sweep is one look. The server may be on an older disk than the one that has an object's record, so an object stays until it is older
+// than any overflow can be.
+func (k *Keeper) sweep(ctx context.Context, recorded func(context.Context) (sorted []string, err error)) error {
 	store, err := archive.Open(k.config)
 	if err != nil {
-		return // there is none
+		return err
 	}
-	var recorded []string
 	objects, err := store.ListOverflow(ctx, k.server.Node)
-	if err == nil {
-		err = q.QueryRow(ctx, `SELECT ARRAY(SELECT name FROM tidemark.overflow ORDER BY name COLLATE "C")`).Scan(&recorded)
+	if err != nil || len(objects) == 0 {
+		return err
 	}
+	names, err := recorded(ctx)
 	for i := 0; err == nil && i < len(objects); i++ {
 		name, made, ok := parsePartName(k.server.Cluster, objects[i])
-		if _, isRecorded := slices.BinarySearch(recorded, name); ok && !isRecorded && now.Sub(made) > longestKept {
+		if _, isRecorded := slices.BinarySearch(names, name); ok && !isRecorded && time.Since(made) > longestKept {
 			err = store.DeleteOverflow(ctx, k.server.Node, objects[i])
 		}
 	}
-	if err != nil && ctx.Err() == nil {
-		logger.Warn("could not remove leftover parts of the log from the archive", "error", err)
-	}
+	return err
 }

@@ -53,7 +53,9 @@ func RequireCopyFits(ctx context.Context, cfg *config.Config, role fleet.Role, c
 
 func requireSlotLasts(ctx context.Context, node config.Node, lasts time.Duration) error {
 	conn, server, err := database.ConnectLeader(ctx, node, "copy forecast")
-	if err != nil {
+	if problem.Has(err, problem.Unreachable) {
+		return nil // Sync points wait for that node in any case, and the copy can use the time.
+	} else if err != nil {
 		return err
 	}
 	defer database.Close(conn)

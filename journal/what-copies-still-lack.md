@@ -1,0 +1,27 @@
+# What copies still lack
+
+2027-01-10
+
+Five changes were planned, so that copying one large node would not harm the fleet. One is built, [the overflow](the-slots-overflow.md), and a part of another, [the copy itself](the-speed-of-a-copy.md).
+There is no code for the rest. This is what reading the code showed about it.
+
+| Planned | State |
+|---|---|
+| A new node joins only once it has caught up, so that adding 2 GB costs under 1 s of age | Not built. Adding a node still stops the sync points for as long as its copy lasts (N50). |
+| A copy goes on from where it was after any process restarts | As before: after a restart of the primary's agent or server, the unfinished tables start again. |
+| The secured watermark goes on through a copy, and `status` says how long a failover would take | Not built. |
+| A restore reads the archive once, and can run on each node's machine | Not built. |
+| The ways to recover move out of the standby's session | Not begun. |
+
+## Why a new node cannot simply be copied first
+
+- A node that is not in the role record has no lease, and so nothing tells when it has come back on an older disk. A copy that was made before it joins would need that guard.
+- Arming its extension, which the stream needs, refuses its writes until it has a lease.
+- Any change of the role record restarts every stream, so the join itself costs age.
+
+So the role record needs a third state for a node, in which it has a lease and a stream but no part in sync points. Commits across nodes must not involve it until it has joined.
+The workaround is to add a node while it is empty, and then to move shards to it.
+
+## The secured watermark
+
+The overflow is half of what that needs, since it keeps an unbroken log of the copied node outside the primary. But only the primary's own record has a span's key. A failover could not read it, so it secures nothing.
