@@ -76,7 +76,8 @@ The second version was a wrong guess: the lab's relay is so uneven that the marg
 
 The whole lab used 16 to 22 cores with every version, and 17 with the gossip, which published far fewer sync points. The timekeeper's own idle cost was not measured. By count it is three questions and answers for each node and line.
 
-The lab tests in `internal/timekeeper` passed six times in a row on two cores, with the first version. One has a node's clocks run 4% fast.
+The lab tests in `internal/timekeeper` passed six times in a row on two cores, with the first version. One has a node's clocks run 4% fast. They passed twice more with the product.
+Without the barrier's check, 16 sync points broke the order. Without `Feed.Sound`, the test of an outage had no sync point when it was stopped after a minute.
 
 ## On real machines it still stalls
 
