@@ -1,6 +1,6 @@
 # A search of rejoins, the way back, upgrades and commits across nodes
 
-2027-01-10. By a model that had written none of this code. **It took well under the two hours that were asked for:** about a quarter of an hour by the machine's clock, and most of that was reading.
+2027-01-10. By a model that had written none of this code. **It took well under the two hours that were asked for:** under ten minutes by the machine's clock. Only the first two suspects were tried on the real programs.
 
 **Read against the promises:** `role/rejoin` but for long rows and `unapplied`, `role/handoff/back.go` and `point.go`, `promote.Intact`, `cli/rejoin.go`, `role/upgrade`, the resolver but for its crew, the SQL of decisions, and the client's attempt.
 The C code of tickets and prepared parts was not read.
