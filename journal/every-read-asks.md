@@ -53,7 +53,21 @@ An error or a notice of a transaction that has written asks too, since "insuffic
 
 ## The cost
 
-The table in [the manual](../docs/reference/sql.md#plain-reads) has the round trips.
+**It is high for small reads.** These are of one node with two replicas on each side, and 80 ms between the regions. The whole lab and `pgbench` shared four cores of a busy machine, and the two builds took turns.
+Before is c8f4bcca. The statement reads a table of one row, for 2 s, so this is the worst case.
+
+| Statements a second | 1 client, before | after | 16 clients, before | after |
+|---|---|---|---|---|
+| The primary's leader, three runs | 11,400 to 14,500 | 4,300 to 5,300 | 68,000 to 115,000 | 13,600 to 22,800 |
+| The same with 1 ms inside the region, one run | 10,500 | 550 | 54,000 | 5,700 |
+| Its replica, one run | 10,400 | 610 | 65,000 | 5,900 |
+| The standby's leader, one run | 8,600 | 14 | 41,000 | 190 |
+| Its replica, one run | 6,800 | 15 | 45,000 | 150 |
+
+Each reader on the leader sends a datagram of its own. To let those that wait together share one should bring back much of the throughput, and was not built. No mix of payments and reads was measured.
+
+**The gain.** A leader was killed, and its replica promoted 2 s later. The longest gap between commits was 6.85, 6.30 and 6.48 s before, and 3.39, 4.00 and 3.39 s after. Beside other labs on the same cores it was 4.05 and 4.13 s.
+So the goal of 3.5 s was met in two runs of three. In one log, admission came 1.05 s after the promotion, which includes the restart of the other replica, and the lease 0.4 s later. The twin's new stream takes several round trips between the regions.
 
 - Without a partner, a read on the leader waits for a renewal, as a commit does.
 - A replica of the primary is not read while its leader is down or sealed. `tidemark.stale_reads` is then the only way, and has no bound.
@@ -62,5 +76,6 @@ The table in [the manual](../docs/reference/sql.md#plain-reads) has the round tr
 ## What is left
 
 - A leader and its partner that are frozen together answer reads, as they acknowledge commits (N58). That is among the assumptions.
+- A transaction on a replica that holds a lock which replay waits for, and then reads another table, waits 10 s and fails. The replica's other readers wait too. That was found by reading.
 - Only a client's backend asks the partner. The first copy of a subscription and a background worker go by the lease alone.
 - A replica's agent on the standby believes the etcd that it reaches, so after a forced failover an old side that still has a quorum lets its replicas be read.
