@@ -12,7 +12,7 @@ The trial kept the old path for lookup tables, reader tables and schema changes.
 **Lanes.** Each is a reserved connection, and a batch that failed for want of one would fail again. A default of eight would have made every existing server fail `doctor` until its next restart. So without `agent.apply_workers` the agent takes four, and up to four more
 if the server reserves them, beyond three for administrators. The guide now reserves enough.
 
-**Not measured.** No quiet machine was free, so the goal of 1.5 is open. The earlier trial of the same design reached 1.19 on eight cores, without decoding. By arithmetic, 22 µs a transfer in the lanes bounds four at 180,000 a second and eight at 360,000,
+**Not measured.** One attempt on 32 cores, with a backlog of 700,000, gave nothing: the host was contended, and all six runs passed the 75 s that we had allowed each. So the goal of 1.5 is open. The earlier trial of the same design reached 1.19 on eight cores, without decoding. By arithmetic, 22 µs a transfer in the lanes bounds four at 180,000 a second and eight at 360,000,
 and the one goroutine that reads at about 300,000. Lanes still idle while a batch's first chunk is read, and while its last tasks end. The commands are `bench --size local --drain --backlog 2000000`, with and without `--peer physical`.
 
 **The cost.** One more chunk in memory, of at most 8 MiB, and up to four more backends.
