@@ -35,3 +35,7 @@ Chores are not all of the tail. In two stretches with no chore and no event, 105
 - We missed the first start of the timetable, and had left the rate at 10,000 a second. We gave that start up before any fault, and began again with the same seed and new data.
 - The backfill took 145 s, and had 72 s in the timetable. Orders do not wait, so the next three turns overlapped.
 - The machines stood idle for over 20 minutes in all. The two clusters cost about 227 core-hours, where 200 were allowed.
+
+## The driver
+
+6fa7633f took the driver for several machines out. 79189098 brings it back, and is in the history only: take it with `git cherry-pick`. Its two tests passed once, before the timekeeper was merged.
