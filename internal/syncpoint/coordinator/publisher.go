@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/try"
 )
 
 // sendGap keeps two appends from racing each other through the client and the server.
@@ -61,10 +62,12 @@ func (p *publisher) run(ctx context.Context, proposals <-chan fleet.Marker) erro
 				}
 			}
 			first = false
+			try.Ev("recorded", m.U)
 			p.send(ctx, m)
 		case err := <-oldest.result:
 			if err == nil {
 				p.flights = p.flights[1:]
+				try.Ev("published", oldest.marker.U)
 				p.published(oldest.marker)
 				continue
 			}
@@ -74,6 +77,7 @@ func (p *publisher) run(ctx context.Context, proposals <-chan fleet.Marker) erro
 				return err
 			}
 			again := p.flights
+			try.Ev("resent", oldest.marker.U)
 			p.flights = nil
 			for _, f := range again {
 				p.send(ctx, f.marker)
