@@ -3,8 +3,8 @@
  *		Keeps a slow client from holding the marks back.
  *
  * No mark may pass a prepared part's floor, and its client may pause anywhere
- * between PREPARE and COMMIT PREPARED.  So once a part has waited for one interval
- * of the grid, its agent asks the home, and again after each further one.
+ * between PREPARE and COMMIT PREPARED.  So once a part has waited for as long as
+ * lies between two marks, its agent asks the home, and again after each such time.
  *
  * A home that has not decided promises a timestamp that any decision will be
  * above, and the agent raises the floor to that.  Neither stores anything.  The
@@ -50,7 +50,7 @@ tm_await_slow_parts(PG_FUNCTION_ARGS)
 	pgstat_report_activity(STATE_IDLE, NULL);	/* as in peer_hear() */
 	for (;;)
 	{
-		int64		due = tm_prepared_report_slow(tm_get(&tm_shared->grid), gids);
+		int64		due = tm_prepared_report_slow(tm_mark_spacing(), gids);
 		int64		now = tm_monotonic();
 
 		if (gids->nelems > 0 || now >= until || until - now > wait)

@@ -42,4 +42,8 @@ extern PGDLLEXPORT void tm_marker_main(Datum arg);
 extern void tm_smart_shutdown_init(void);
 extern void tm_let_smart_shutdown_end(void);
 
+/* stride.c */
+extern void tm_stride_note_delay(int64 delay);
+extern void tm_stride_choose(int64 grid, int64 span);
+
 #endif							/* TIDEMARK_WORKERS_H */
