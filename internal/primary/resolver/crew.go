@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/puddle/v2"
+	"golang.org/x/time/rate"
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -34,6 +35,7 @@ type crew struct {
 	Env
 	local   *puddle.Pool[*pgx.Conn]
 	workers map[fleet.NodeName]worker
+	ration  *rate.Limiter
 
 	life    context.Context
 	end     context.CancelFunc
@@ -49,7 +51,7 @@ func startCrew(ctx context.Context, env Env) (*crew, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &crew{Env: env, local: local, workers: map[fleet.NodeName]worker{}}
+	c := &crew{Env: env, local: local, workers: map[fleet.NodeName]worker{}, ration: newRation()}
 	c.life, c.end = context.WithCancel(ctx)
 	return c, nil
 }
@@ -98,6 +100,7 @@ func (c *crew) workerFor(name fleet.NodeName) worker {
 func (c *crew) serve(ctx context.Context, name fleet.NodeName, w worker) (err error) {
 	h := &home{node: c.Cluster.Node(name)}
 	defer h.close()
+	dials := dials{ration: c.ration}
 	if len(h.node.Servers) == 0 {
 		w.slow = nil // there is nobody to ask
 	}
@@ -109,7 +112,9 @@ func (c *crew) serve(ctx context.Context, name fleet.NodeName, w worker) (err er
 			h.close()
 			c.closeIdle()
 		case gids := <-w.slow:
-			err = c.pass(ctx, h, gids)
+			if h.conn != nil || dials.allow(gids, time.Now()) {
+				err = c.pass(ctx, h, gids)
+			}
 		case gids := <-w.overdue:
 			err = c.resolve(ctx, name, h, gids)
 		}
