@@ -2,6 +2,7 @@ package lease
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,7 +33,20 @@ const (
 	shortLapseLeases = 3
 	// askEvery paces a process whose questions get no good answer.
 	askEvery = 500 * time.Millisecond
+	// askPausePerNode paces an agent instead, in a large fleet.
+	askPausePerNode = 100 * time.Millisecond
 )
+
+// askPause is how long a process goes by a bad answer. An inquiry goes to every agent of both sides. If all of a large primary's agents
+// asked without a rest, a fleet that lost its leases by overload would never again answer in time. So they spread their turns. The
+// coordinators keep the short pause, and one good answer lets any of them renew every lease.
+func (m *Memory) askPause(role fleet.Role) time.Duration {
+	spread := time.Duration(len(role.Nodes))*askPausePerNode - askEvery
+	if !m.OfAgent || spread <= 0 {
+		return askEvery
+	}
+	return askEvery + rand.N(2*spread)
+}
 
 // Lapsed is the code for a primary that has been without leases, and cannot learn whether it is still the primary.
 const Lapsed problem.Code = "lease_lapsed"
@@ -49,6 +63,9 @@ func precedes(a, b time.Time) bool { return a.Before(b) && a.Round(0).Before(b.R
 // coordinator covers a server that restarts by the leases of the others.
 // The zero Memory has seen nothing. It is safe for concurrent use.
 type Memory struct {
+	// OfAgent is false in a coordinator.
+	OfAgent bool
+
 	asking sync.Mutex // held while others are asked, so that one answer serves all renewers
 
 	lookout      lookout                   // see KeepLookout
@@ -185,7 +202,7 @@ func (m *Memory) settle(last *verdict, role fleet.Role, server database.State, f
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if v.err != nil {
-		v.until = time.Now().Add(askEvery)
+		v.until = time.Now().Add(m.askPause(role))
 		m.hope = v
 	}
 	*last = v

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 	"unsafe"
 
@@ -116,5 +117,30 @@ func TestAnAnswerFromBeforeEtcdWasAskedProvesNothing(t *testing.T) {
 	after := m.settle(&m.proof, role, database.State{}, time.Now(), func() error { return refusal })
 	if before != nil || after == nil || m.hope.err == nil {
 		t.Errorf("the verdicts were %v and %v, and the next round begins with %v", before, after, m.hope.err)
+	}
+}
+
+func TestTheAgentsOfALargeFleetSpreadTheirInquiries(t *testing.T) {
+	// inquiries counts those of a fleet's processes in a minute, while the standby gives no good answer.
+	inquiries := func(nodes, processes int, ofAgent bool) (count int) {
+		synctest.Test(t, func(t *testing.T) {
+			role := fleet.Role{Epoch: 1, Lease: 6 * time.Second, Nodes: make([]fleet.NodeName, nodes)}
+			for range processes {
+				m := Memory{OfAgent: ofAgent}
+				for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(retryAfter) {
+					_ = m.settle(&m.hope, role, database.State{}, time.Now(), func() error {
+						count++
+						return problem.New(Lapsed, "the standby is silent")
+					})
+				}
+			}
+		})
+		return count
+	}
+	if small, coordinator := inquiries(4, 1, true), inquiries(60, 1, false); small != 120 || coordinator != 120 {
+		t.Errorf("a small fleet's agent asked %d times and a large one's coordinator %d, want twice a second", small, coordinator)
+	}
+	if large := inquiries(60, 60, true); large < 300 || large > 1200 {
+		t.Errorf("60 agents asked %d times, want about ten a second in all", large)
 	}
 }
