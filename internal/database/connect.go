@@ -143,6 +143,13 @@ func CommitLocally(ctx context.Context, q Querier) error {
 	return err
 }
 
+// QueueCommit commits what a batch has so far, so that further statements can follow the commit in the same round trip. BEGIN adopts the
+// batch's implicit transaction. It comes last so that a statement which fails leaves no transaction open.
+func QueueCommit(statements *pgx.Batch) {
+	statements.Queue(`BEGIN`)
+	statements.Queue(`COMMIT`)
+}
+
 func connect(ctx context.Context, server config.Server, purpose, synchronousCommit string) (*pgx.Conn, error) {
 	settings, err := Settings(server, purpose)
 	if err != nil {

@@ -24,6 +24,14 @@ func SlotPosition(ctx context.Context, q Querier) (lsn fleet.LSN, err error) {
 	return lsn, err
 }
 
+// SlotIsWithin reports whether the slot exists, and is confirmed to within some bytes of the log's end.
+func SlotIsWithin(ctx context.Context, q Querier, bytes int64) (within bool, err error) {
+	err = q.QueryRow(ctx, `
+		SELECT EXISTS (SELECT FROM pg_replication_slots
+		               WHERE slot_name = $1 AND wal_status <> 'lost' AND pg_current_wal_flush_lsn() - confirmed_flush_lsn <= $2::bigint)`, SlotName, bytes).Scan(&within)
+	return within, err
+}
+
 // EnsureSlot makes the slot anew if it is missing or lost, and gives its position. A new slot knows nothing of earlier
 // commits, so on a primary this may be called only on the way to a copy, and it leaves a record for SlotGap.
 func EnsureSlot(ctx context.Context, q Querier) (fleet.LSN, error) {

@@ -17,6 +17,24 @@ func SaveMarkers(ctx context.Context, q database.Querier, markers []fleet.Marker
 	if len(markers) == 0 {
 		return nil
 	}
+	statements := insertMarkers(markers)
+	statements.Queue(`
+		WITH closed AS (
+			DELETE FROM tidemark.marker_gaps
+			WHERE (SELECT true FROM tidemark.markers WHERE number = (SELECT below - 1 - skipped FROM tidemark.markers WHERE number = below))
+			   OR (SELECT true FROM tidemark.markers WHERE number = below) IS NULL)
+		INSERT INTO tidemark.marker_gaps SELECT $1::bigint
+		WHERE $2::bigint > 0 AND NOT EXISTS (SELECT FROM tidemark.markers WHERE number = $2) ON CONFLICT DO NOTHING`,
+		int64(markers[0].Number), int64(markers[0].Predecessor()))
+	return q.SendBatch(ctx, statements).Close()
+}
+
+// AppendMarkers is a cheaper SaveMarkers, for a caller who has just stored the marker before these on the same connection. So it leaves no gap.
+func AppendMarkers(ctx context.Context, q database.Querier, markers []fleet.Marker) error {
+	return q.SendBatch(ctx, insertMarkers(markers)).Close()
+}
+
+func insertMarkers(markers []fleet.Marker) *pgx.Batch {
 	statements := &pgx.Batch{}
 	for _, m := range markers {
 		statements.Queue(`
@@ -28,15 +46,7 @@ func SaveMarkers(ctx context.Context, q database.Querier, markers []fleet.Marker
 			statements.Queue(`UPDATE tidemark.markers SET departs = true WHERE number = $1 AND departs IS NULL`, int64(m.Number))
 		}
 	}
-	statements.Queue(`
-		WITH closed AS (
-			DELETE FROM tidemark.marker_gaps
-			WHERE (SELECT true FROM tidemark.markers WHERE number = (SELECT below - 1 - skipped FROM tidemark.markers WHERE number = below))
-			   OR (SELECT true FROM tidemark.markers WHERE number = below) IS NULL)
-		INSERT INTO tidemark.marker_gaps SELECT $1::bigint
-		WHERE $2::bigint > 0 AND NOT EXISTS (SELECT FROM tidemark.markers WHERE number = $2) ON CONFLICT DO NOTHING`,
-		int64(markers[0].Number), int64(markers[0].Predecessor()))
-	return q.SendBatch(ctx, statements).Close()
+	return statements
 }
 
 // NewestGap gives the first number that is missing in the node's newest gap, and the first that is there again; or zeros.

@@ -15,21 +15,21 @@ import (
 // keptProposals is well above the number of markers that can be published and not yet be in the node's table of markers.
 const keptProposals = 512
 
-// SaveProposals stores markers that are about to be sent to etcd. Each replaces an earlier proposal for its number.
-func SaveProposals(ctx context.Context, q database.Querier, term Term, proposals []fleet.Marker) error {
+// ProposalStatements store markers that are about to be sent to etcd. Each replaces an earlier proposal for its number.
+func ProposalStatements(term Term, proposals []fleet.Marker) (*pgx.Batch, error) {
 	statements := term.Statements()
 	for _, m := range proposals {
 		stored, err := proto.Marshal(wire.NewMarker(m))
 		if err != nil {
-			return err
+			return nil, err
 		}
 		statements.Queue(`INSERT INTO tidemark.proposals VALUES ($1, $2) ON CONFLICT (slot) DO UPDATE SET marker = excluded.marker`,
 			int32(m.Number%keptProposals), stored)
 	}
-	return q.SendBatch(ctx, statements).Close()
+	return statements, nil
 }
 
-// Proposals gives what SaveProposals has stored, in no order. It passes over any that is damaged.
+// Proposals gives what ProposalStatements have stored, in no order. It passes over any that is damaged.
 func Proposals(ctx context.Context, q database.Querier) (proposals []fleet.Marker, err error) {
 	var stored []byte
 	rows, _ := q.Query(ctx, `SELECT marker FROM tidemark.proposals LIMIT $1`, keptProposals)

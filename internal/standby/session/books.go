@@ -91,6 +91,8 @@ func (b *books) storeMarkers(ctx context.Context) error {
 	}
 	defer database.Close(conn)
 	noted := false
+	var newest uint64 // that this connection has stored
+	var gapsSeenAt time.Time
 	save := func(markers ...fleet.Marker) error {
 		last := markers[len(markers)-1]
 		if !noted {
@@ -108,9 +110,14 @@ func (b *books) storeMarkers(ctx context.Context) error {
 				})
 			}()
 		}
-		if err := history.SaveMarkers(ctx, conn, markers); err != nil {
+		store := history.AppendMarkers
+		if markers[0].Predecessor() != newest || time.Since(gapsSeenAt) > tidyEvery {
+			store, gapsSeenAt = history.SaveMarkers, time.Now()
+		}
+		if err := store(ctx, conn, markers); err != nil {
 			return fmt.Errorf("could not store marker %d: %w", last.Number, err)
 		}
+		newest = last.Number
 		b.seat.amend(func(r *wire.Report) { r.StoredMarker = b.replica.storedMarker(last.Number) })
 		b.Monitor.update(func(m *Progress) { m.Point = last })
 		return nil
@@ -134,12 +141,16 @@ func (b *books) storeMarkers(ctx context.Context) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case m := <-b.seat.markers:
-			b.final(m.U, true)
+			markers := []fleet.Marker{m}
+			for len(b.seat.markers) > 0 {
+				markers = append(markers, <-b.seat.markers)
+			}
+			b.final(markers[len(markers)-1].U, true)
 			select {
 			case b.published <- struct{}{}:
 			default:
 			}
-			err = save(m)
+			err = save(markers...)
 		}
 	}
 	return err
@@ -170,11 +181,14 @@ func (b *books) storeProposals(ctx context.Context) error {
 			}
 		}
 		last := proposals[len(proposals)-1]
-		if err := history.SaveProposals(ctx, conn, b.term, proposals); err != nil {
-			return fmt.Errorf("could not store the proposal of sync point %d: %w", last.Number, err)
-		}
-		if _, _, err := b.replica.await(ctx, conn); err != nil {
+		statements, err := history.ProposalStatements(b.term, proposals)
+		if err != nil {
 			return err
+		}
+		database.QueueCommit(statements)
+		b.replica.queueWait(statements)
+		if err := conn.SendBatch(ctx, statements).Close(); err != nil {
+			return fmt.Errorf("could not store the proposal of sync point %d: %w", last.Number, err)
 		}
 		hash := last.Hash()
 		b.seat.tell(func(r *wire.Report) { r.Noted = hash[:] })
@@ -184,6 +198,13 @@ func (b *books) storeProposals(ctx context.Context) error {
 // skipRest is the inverse of the share of its time that tidy may spend on the slot, while a transaction is applied early.
 const skipRest = 10
 
+// Each advance of the slot empties all of its backend's caches, so that every statement is planned anew. A slot that is no
+// more than littleLog behind is therefore advanced only once in skipAtLeastEvery.
+const (
+	littleLog        = 1 << 20
+	skipAtLeastEvery = 5 * time.Second
+)
+
 // tidy saves checkpoints, prunes history, and keeps the standby's own slot from holding WAL.
 func (b *books) tidy(ctx context.Context, isApplyingEarly func() bool) error {
 	conn, err := database.ConnectUnsynced(ctx, b.Server, "tidy")
@@ -191,7 +212,7 @@ func (b *books) tidy(ctx context.Context, isApplyingEarly func() bool) error {
 		return err
 	}
 	defer database.Close(conn)
-	var nextSkip time.Time
+	var nextSkip, skippedAt time.Time
 	return supervise.Every(ctx, tidyEvery, func(ctx context.Context) error {
 		b.mu.Lock()
 		checkpoint, finalU := b.checkpoint, b.finalU
@@ -217,6 +238,12 @@ func (b *books) tidy(ctx context.Context, isApplyingEarly func() bool) error {
 		if began.Before(nextSkip) && isApplyingEarly() {
 			return nil
 		}
+		if began.Sub(skippedAt) < skipAtLeastEvery {
+			if near, err := database.SlotIsWithin(ctx, conn, littleLog); near || err != nil {
+				return err
+			}
+		}
+		skippedAt = began
 		defer func() { nextSkip = began.Add(skipRest * time.Since(began)) }()
 		if _, err := database.SkipSlot(ctx, conn); err != nil && ctx.Err() == nil {
 			b.Log.Debug("could not advance the standby's slot", "error", err) // it can be busy; WAL waits a second longer

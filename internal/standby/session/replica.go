@@ -5,7 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
@@ -31,6 +32,7 @@ type replica struct {
 
 	mu     sync.Mutex
 	heard  bool            // solo has been set
+	exists bool            // when it was last looked for
 	solo   bool            // nothing waits for the replica
 	has    fleet.Timestamp // the newest batch that it is known to have flushed
 	sure   fleet.Timestamp // a batch that it must have committed, unless its disk is an old one
@@ -49,34 +51,49 @@ func newReplica(settled fleet.Timestamp) *replica {
 	return &replica{changed: make(chan struct{}, 1), sure: settled}
 }
 
-// await gives the replica its time to flush all that has been committed. replicated is nil if the node has no replica.
-func (r *replica) await(ctx context.Context, q database.Querier) (flushed fleet.LSN, replicated *fleet.LSN, err error) {
+// queueWait adds a statement that gives the replica its time to flush all that has been committed.
+func (r *replica) queueWait(statements *pgx.Batch) *pgx.QueuedQuery {
 	r.mu.Lock()
+	defer r.mu.Unlock()
 	patience := replicaPatience
 	if r.solo {
 		patience = 0
 	}
-	r.mu.Unlock()
-	err = q.QueryRow(ctx, `SELECT * FROM tidemark.await_replica($1)`, patience.Milliseconds()).Scan(&flushed, &replicated)
-	return flushed, replicated, err
+	return statements.Queue(`SELECT * FROM tidemark.await_replica($1)`, patience.Milliseconds())
 }
 
-// awaitReplica follows the seal of a batch. During a switchover it waits without limit. The node could not open without its replica,
-// so the switchover had better miss its deadline, and leave the primary as it is.
-func (s *session) awaitReplica(ctx context.Context, u fleet.Timestamp) error {
-	for {
-		flushed, replicated, err := s.replica.await(ctx, s.conn)
-		if err != nil {
-			return err
+// afterSeal adds that wait behind the seal of the batch at u, and notes its result.
+func (r *replica) afterSeal(statements *pgx.Batch, u fleet.Timestamp) {
+	r.queueWait(statements).QueryRow(func(row pgx.Row) error {
+		var flushed fleet.LSN
+		var replicated *fleet.LSN // nil if the node has no replica
+		err := row.Scan(&flushed, &replicated)
+		if err == nil {
+			r.note(flush{u, flushed}, replicated)
 		}
-		s.replica.note(flush{u, flushed}, replicated)
-		if replicated == nil || s.replica.through() == u || !s.isSwitchingOver(ctx) {
-			return nil
-		}
+		return err
+	})
+}
+
+// awaitReplicaAgain is for a batch that has been sealed, and whose replica has had its time once.
+func (s *session) awaitReplicaAgain(ctx context.Context, u fleet.Timestamp) error {
+	var statements pgx.Batch
+	s.replica.afterSeal(&statements, u)
+	return s.conn.SendBatch(ctx, &statements).Close()
+}
+
+// awaitReplicaInSwitchover follows the seal of a batch. During a switchover it waits without limit. The node could not open without its
+// replica, so the switchover had better miss its deadline, and leave the primary as it is.
+func (s *session) awaitReplicaInSwitchover(ctx context.Context, u fleet.Timestamp) error {
+	for s.replica.lacks(u) && s.isSwitchingOver(ctx) {
 		if err := supervise.Pause(ctx, time.Duration(s.role.Grid)); err != nil {
 			return err
 		}
+		if err := s.awaitReplicaAgain(ctx, u); err != nil {
+			return err
+		}
 	}
+	return nil
 }
 
 // isSwitchingOver goes by the newest role record that the agent has heard of, which may be later than the session's.
@@ -107,7 +124,7 @@ func (r *replica) note(sealed flush, replicated *fleet.LSN) {
 		// Nothing waits for a replica that is catching up, so it is back once it lacks only the batch that was sealed just now.
 		solo = r.has < sealed.u && !(r.solo && r.has == r.last.u)
 	}
-	r.last = sealed
+	r.last, r.exists = sealed, replicated != nil
 	if solo != r.solo || !r.heard {
 		r.solo, r.heard = solo, true
 		select {
@@ -115,6 +132,13 @@ func (r *replica) note(sealed flush, replicated *fleet.LSN) {
 		default:
 		}
 	}
+}
+
+// lacks reports whether the node has a replica that is not known to have flushed the batch at u.
+func (r *replica) lacks(u fleet.Timestamp) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.exists && r.has != u
 }
 
 // through gives the newest batch that the replica is known to have flushed.

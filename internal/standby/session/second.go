@@ -161,7 +161,10 @@ func (s *session) awaitSecondCopy(ctx context.Context, u fleet.Timestamp) error 
 			if why != nil {
 				s.Monitor.update(func(p *Progress) { p.Err = why })
 			}
-			if err := s.awaitReplica(ctx, u); err != nil { // it may return before a partner does
+			if err := s.awaitReplicaAgain(ctx, u); err != nil { // it may return before a partner does
+				return err
+			}
+			if err := s.awaitReplicaInSwitchover(ctx, u); err != nil {
 				return err
 			}
 		}
