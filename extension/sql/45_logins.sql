@@ -89,10 +89,12 @@ LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 $$;
 
 -- All that the renewal of a lease rests on, in one object. The server's own secret is not in it.
+-- Five processes ask each second, and a function in SQL would be planned anew each time.
 CREATE FUNCTION tidemark.lease_facts() RETURNS jsonb
-LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-    SELECT tidemark.require_login('tidemark_lease');
-    SELECT jsonb_build_object(
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM tidemark.require_login('tidemark_lease');
+    RETURN jsonb_build_object(
         'state', (SELECT to_jsonb(s) FROM tidemark.state() s),
         'handed_back_by', tidemark.handed_back_by()::text,
         'lease_wall_ms', tidemark.lease_wall_ms(),
@@ -106,7 +108,7 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
                            UNION ALL SELECT life::text FROM tidemark.clock_ceiling WHERE life <> tidemark.incarnation() AND tidemark.started_short()
                            UNION ALL SELECT tidemark.incarnation()::text WHERE tidemark.taken_back()),
         'knows_time', tidemark.agreed_time() IS NOT NULL);
-$$;
+END $$;
 
 -- The last mark that the log held when a life ended, or holds now. It is NULL if that life never wrote to this disk.
 CREATE FUNCTION tidemark.lease_life(incarnation text) RETURNS bigint

@@ -82,6 +82,9 @@ extern void tm_gate_take_settings(List *settings);
 /* The setting tidemark.internal: this session is Tidemark's own.  It is off inside the gate. */
 extern bool tm_internal;
 
+/* Counts the changes to functions that this backend has heard of. */
+extern uint64 tm_function_changes;
+
 /* The extension's schema, or InvalidOid if this database lacks the extension.  Never look it up by its name alone. */
 extern Oid	tm_own_schema(void);
 

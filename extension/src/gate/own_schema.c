@@ -13,6 +13,7 @@
 #include "access/htup_details.h"
 #include "access/stratnum.h"
 #include "access/table.h"
+#include "access/xact.h"
 #include "catalog/namespace.h"
 #include "catalog/objectaccess.h"
 #include "catalog/pg_extension.h"
@@ -22,16 +23,32 @@
 #include "utils/array.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
+#include "utils/inval.h"
+#include "utils/snapmgr.h"
 #include "utils/syscache.h"
 
 #include "gate/gate.h"
 
 static object_access_hook_type next_object_access;
 
+/* pg_extension sends no invalidations.  But creating, updating or dropping the extension always changes functions. */
+uint64		tm_function_changes = 1;
+
+/* The schema that was last found to be the extension's, and that count just before. */
+static Oid	known_schema;
+static uint64 known_after;
+
+static void
+count_function_change(Datum arg, int cache, uint32 hash)
+{
+	tm_function_changes++;
+}
+
 Oid
 tm_own_schema(void)
 {
 	Oid			schema = GetSysCacheOid1(NAMESPACENAME, Anum_pg_namespace_oid, CStringGetDatum("tidemark"));
+	uint64		changes = tm_function_changes;
 	Relation	extensions;
 	ScanKeyData key;
 	SysScanDesc scan;
@@ -39,6 +56,8 @@ tm_own_schema(void)
 
 	if (!OidIsValid(schema))
 		return InvalidOid;
+	if (schema == known_schema && changes == known_after && !HistoricSnapshotActive())
+		return schema;
 	extensions = table_open(ExtensionRelationId, AccessShareLock);
 	ScanKeyInit(&key, Anum_pg_extension_extname, BTEqualStrategyNumber, F_NAMEEQ, CStringGetDatum("tidemark"));
 	scan = systable_beginscan(extensions, ExtensionNameIndexId, true, NULL, 1, &key);
@@ -47,6 +66,13 @@ tm_own_schema(void)
 		schema = InvalidOid;
 	systable_endscan(scan);
 	table_close(extensions, AccessShareLock);
+
+	/* A transaction that has written may be in the middle of creating or dropping the extension. */
+	if (!TransactionIdIsValid(GetTopTransactionIdIfAny()) && !HistoricSnapshotActive())
+	{
+		known_schema = schema;
+		known_after = changes;
+	}
 	return schema;
 }
 
@@ -99,6 +125,7 @@ on_object_access(ObjectAccessType access, Oid class, Oid object, int column, voi
 void
 tm_own_schema_init(void)
 {
+	CacheRegisterSyscacheCallback(PROCOID, count_function_change, 0);
 	next_object_access = object_access_hook;
 	object_access_hook = on_object_access;
 }

@@ -25,10 +25,10 @@
 #include "postmaster/bgworker.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
-#include "utils/inval.h"
 #include "utils/rel.h"
 #include "utils/syscache.h"
 
+#include "gate/gate.h"
 #include "node/node.h"
 
 #define OWN_VERSION CppAsString2(TM_FORMAT) ".0"
@@ -36,22 +36,13 @@
 
 static needs_fmgr_hook_type next_needs_hook;
 
-/* pg_extension sends no invalidations.  But creating, updating or dropping the extension always changes functions. */
-static uint64 function_changes = 1;
-
-static void
-count_function_change(Datum arg, int cache, uint32 hash)
-{
-	function_changes++;
-}
-
 /* It is empty if the extension has not been created. */
 static const char *
 catalog_version(void)
 {
 	static char version[NAMEDATALEN];
 	static uint64 read_after;
-	uint64		changes = function_changes;
+	uint64		changes = tm_function_changes;
 	Relation	extensions;
 	ScanKeyData key;
 	SysScanDesc scan;
@@ -126,7 +117,6 @@ before_call(Oid function)
 void
 tm_format_init(void)
 {
-	CacheRegisterSyscacheCallback(PROCOID, count_function_change, 0);
 	next_needs_hook = needs_fmgr_hook;
 	needs_fmgr_hook = before_call;
 }
