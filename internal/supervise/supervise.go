@@ -88,16 +88,31 @@ func Follow[T any](ctx context.Context, values <-chan T, work func(context.Conte
 	}
 }
 
-// Every runs work at once and then at each tick, until it fails or ctx ends.
+// started is the time from which all of a process's ticks are counted.
+var started = time.Now()
+
+// untilTick is the time to the first tick that is more than least away. To wake a process costs more than most periodic work does. So
+// the ticks of a short period lie on its multiples, where they meet those of other work.
+func untilTick(period, least time.Duration) time.Duration {
+	if period > time.Second {
+		return period
+	}
+	return least + period - ((time.Since(started)+least)%period+period)%period
+}
+
+// NextTick is a pause of half a period to one and a half, for a loop that is to run once in each period.
+func NextTick(period time.Duration) time.Duration { return untilTick(period, period/2) }
+
+// Every runs work at once and then at each tick, until it fails or ctx ends. A tick that passes during the work is made up for, but only one.
 func Every(ctx context.Context, period time.Duration, work func(context.Context) error) error {
-	for tick := time.Tick(period); ; {
+	for tick := time.NewTimer(NextTick(period)); ; tick.Reset(untilTick(period, 0)) {
 		if err := work(ctx); err != nil {
 			return err
 		}
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		case <-tick:
+		case <-tick.C:
 		}
 	}
 }

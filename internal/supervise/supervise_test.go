@@ -58,3 +58,33 @@ func TestRetryBacksOffAndDoesNotFloodTheLog(t *testing.T) {
 		}
 	})
 }
+
+func TestPeriodicWorkSharesItsTicks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		ticks := make(chan time.Time, 1000)
+		for _, period := range []time.Duration{100 * time.Millisecond, 200 * time.Millisecond, 500 * time.Millisecond} {
+			var last time.Time
+			go Every(ctx, period, func(context.Context) error {
+				if gap := time.Since(last); !last.IsZero() {
+					if ticks <- time.Now(); gap < period/2 || gap > period*3/2 {
+						t.Errorf("%v passed between two rounds of a period of %v", gap, period)
+					}
+				}
+				last = time.Now()
+				time.Sleep(time.Millisecond)
+				return nil
+			})
+			time.Sleep(7 * time.Millisecond)
+		}
+		time.Sleep(11 * time.Second)
+		rounds, wakes := len(ticks), map[time.Time]bool{}
+		for range rounds {
+			wakes[<-ticks] = true
+		}
+		if rounds < 165 || rounds > 171 || len(wakes) > 101 {
+			t.Errorf("%d rounds took %d wake-ups, want 170 in 100", rounds, len(wakes))
+		}
+	})
+}

@@ -158,7 +158,7 @@ func (c *Copies) tend(ctx context.Context, i int, asked func()) {
 	for ctx.Err() == nil {
 		p, request := c.order(i, c.need())
 		if request.Order == wire.TendRequest_LOOK && !p.StandingIn && time.Since(calledAt) < lookEvery {
-			_ = supervise.Pause(ctx, tendEvery)
+			_ = supervise.Pause(ctx, supervise.NextTick(tendEvery))
 			continue
 		}
 		if c.keeper.Store.Awaited() {
@@ -178,7 +178,7 @@ func (c *Copies) tend(ctx context.Context, i int, asked func()) {
 		})
 		asked()
 		if err != nil || request.Order != wire.TendRequest_FOLLOW {
-			_ = supervise.Pause(ctx, tendEvery)
+			_ = supervise.Pause(ctx, supervise.NextTick(tendEvery))
 		}
 	}
 }

@@ -103,7 +103,7 @@ func (w *ward) fill(ctx context.Context, role fleet.Role) {
 			err = until(ctx, func() bool { _, offered := w.source(); return offered > w.frames.Holding().Received },
 				func(ctx context.Context) error { return w.standIn(ctx, role) })
 		}
-		if pause = tendEvery; errors.Is(err, errOvertaken) {
+		if pause = supervise.NextTick(tendEvery); errors.Is(err, errOvertaken) {
 			pause = 0
 		} else if err != nil {
 			w.env.Log.Debug("a stream into a second spool has ended", "node", w.node, "error", err)

@@ -41,7 +41,8 @@ type Builder struct {
 	log     *slog.Logger
 	applied func() fleet.Timestamp
 	list    atomic.Pointer[wire.BuildList]
-	untidy  atomic.Bool // the server may have spares
+	heard   chan struct{} // holds a token after each list
+	untidy  atomic.Bool   // the server may have spares
 
 	mu      sync.Mutex
 	workers map[int64]*worker // by the number of their build
@@ -54,13 +55,19 @@ type worker struct {
 
 // NewBuilder gives a Builder that does nothing until Run. applied tells how far apply has come, or gives 0 while it is not running.
 func NewBuilder(server config.Server, log *slog.Logger, applied func() fleet.Timestamp) *Builder {
-	b := &Builder{server: server, log: log, applied: applied, workers: map[int64]*worker{}}
+	b := &Builder{server: server, log: log, applied: applied, heard: make(chan struct{}, 1), workers: map[int64]*worker{}}
 	b.untidy.Store(true)
 	return b
 }
 
 // Hear takes the twin's newest list.
-func (b *Builder) Hear(list *wire.BuildList) { b.list.Store(list) }
+func (b *Builder) Hear(list *wire.BuildList) {
+	b.list.Store(list)
+	select {
+	case b.heard <- struct{}{}:
+	default:
+	}
+}
 
 // Settled gives the builds whose spares are complete, or have been given up.
 func (b *Builder) Settled() (numbers []int64) {
@@ -81,10 +88,26 @@ func (b *Builder) Run(ctx context.Context) error {
 	running.Go(func() {
 		_ = supervise.Retry(ctx, b.log, "dropping spares", func(ctx context.Context) error { return supervise.Every(ctx, sweepEvery, b.sweep) })
 	})
-	return supervise.Every(ctx, lookEvery, func(ctx context.Context) error {
+	for {
 		b.assign(ctx, &running)
-		return nil
-	})
+		var again <-chan time.Time
+		if !b.isIdle() {
+			again = time.After(lookEvery)
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-b.heard:
+		case <-again:
+		}
+	}
+}
+
+// isIdle reports whether only a new list can give assign anything to do.
+func (b *Builder) isIdle() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.workers) == 0 && len(b.list.Load().GetBuilds()) == 0
 }
 
 func numbersOf(list *wire.BuildList) []int64 {

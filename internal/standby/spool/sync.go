@@ -26,7 +26,7 @@ func (s *Spool) KeepSynced(ctx context.Context, log *slog.Logger, awaited func()
 			if err := s.Sync(ctx); err != nil {
 				return err
 			}
-			gap := syncGap
+			gap := supervise.NextTick(syncGap)
 			if awaited() {
 				gap = awaitedSyncGap
 			}

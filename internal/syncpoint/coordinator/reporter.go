@@ -57,7 +57,7 @@ func (r Reporter) report(ctx context.Context, role fleet.Role, to string, claim 
 		return wire.FromStatus(err)
 	}
 	sent, sentAt := &wire.Secured{}, time.Time{}
-	for tick := time.Tick(claimEvery); ; {
+	for {
 		var here, elsewhere <-chan struct{}
 		if r.Store.Awaited() {
 			here, elsewhere = r.Changes()
@@ -73,7 +73,7 @@ func (r Reporter) report(ctx context.Context, role fleet.Role, to string, claim 
 			return context.Cause(ctx)
 		case <-here:
 		case <-elsewhere:
-		case <-tick:
+		case <-time.After(supervise.NextTick(claimEvery)):
 		}
 	}
 	if _, err := stream.CloseAndRecv(); err != nil {
