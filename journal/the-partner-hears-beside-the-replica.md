@@ -30,7 +30,7 @@ These were missing from the first design, and were found by reading while it was
 | A partner keeps a former leader's note for good. After a later restart and a rebuilt etcd, the successor could no longer show its life. | `tidemark.lives.promoted` records it on the disk. |
 | Replay stops at a damaged record, so a replica that has run on may still lack what it confirmed. | Its life counts only if its log reaches what its WAL receiver flushed. |
 
-The last check is skipped if the stream ended with a page, since that may be within a record. So damage in the last 20 ms of WAL, together with the leader's loss at such a moment, passes. Refusing those would ask for consent after a single fault.
+The last check was at first skipped if the stream ended with a page. [B6](bugs/B6-damage-before-the-end-of-a-page.md) has the mend.
 The model has only the first two rows.
 
 ## How a replica states its life

@@ -232,9 +232,7 @@ func TestAReplicaLosesItsLifeWhenItsHypervisorRestoresASnapshot(t *testing.T) {
 	if excluded(whole) {
 		t.Error("the note does not name the replica's life")
 	}
-	var atPageEnd bool
-	pgtest.Must(t, conn.QueryRow(t.Context(), `SELECT (pg_last_wal_receive_lsn() - '0/0') % 8192 = 0`).Scan(&atPageEnd))
-	if !atPageEnd && !excluded(cutShort) {
+	if !excluded(cutShort) {
 		t.Error("a replica that has replayed less than it confirmed is taken for sound")
 	}
 	setGeneration(8)
