@@ -200,6 +200,7 @@ BEGIN
     IF EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database()) THEN
         RETURN NULL;
     END IF;
+    PERFORM tidemark.outlast_permits();
     clock := tidemark.advance_clock(0);
     -- A switchover closes on this record, and not on what an agent says of it.
     UPDATE tidemark.node SET drained_epoch = drain.epoch, drained_at = clock;

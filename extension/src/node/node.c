@@ -361,6 +361,9 @@ tm_node_load(void (*load_prepared) (void))
 	loading = false;
 
 	tm_shared->started_enrolled = node.mode != TM_UNENROLLED;
+	/* On the standby an earlier leader gives permits until etcd has admitted this one. */
+	if (node.mode != TM_STANDBY)
+		tm_inherit_permits(node.mode == TM_ARMED);
 	publish(&node, false);
 	pg_atomic_exchange_u32(&tm_shared->database, MyDatabaseId);
 	ConditionVariableBroadcast(&tm_shared->progress);

@@ -202,7 +202,10 @@ static WalReceiverConn *
 connect_to_leader(TM_WALRCV_CONNECT_PARAMETERS)
 {
 	if (MyBackendType == B_WAL_RECEIVER)
+	{
 		tm_state_life();
+		tm_state_incarnation();
+	}
 	return (next.walrcv_connect) (TM_WALRCV_CONNECT_ARGUMENTS);
 }
 

@@ -80,6 +80,13 @@ is_bare_metal(void)
 #endif
 }
 
+/* The setting also speaks for a hypervisor that hides itself. */
+bool
+tm_has_no_hypervisor(void)
+{
+	return snapshots != MAY_BE_RESTORED && is_bare_metal();
+}
+
 /* Why no revert of this machine can go unnoticed, or NULL.  "generation" is 0 if no counter is read. */
 static const char *
 why_no_hidden_revert(uint64 *generation)

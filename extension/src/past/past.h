@@ -117,6 +117,7 @@ extern bool tm_is_call_of_at(Node *node);
 
 /* questions.c */
 extern bool tm_ask_agent(bool on_standby, TmReach *must_reach);
+extern void tm_ask_for_head(void);
 extern bool tm_agent_is_silent_for(int ms);
 extern void tm_pause_for_answer(int ms);
 extern bool tm_has_log_of_answer(Snapshot snapshot);
@@ -130,6 +131,7 @@ typedef enum TmReadLease
 } TmReadLease;
 
 extern void tm_readers_init(void);
+extern int64 tm_present_standing(void);
 
 /* For a leader that is not on the standby side. */
 extern TmReadLease tm_leaders_read_lease(void);
@@ -163,6 +165,12 @@ extern void tm_note_rights_after(Node *tree, int64 u);
 /* sequences.c */
 extern void tm_sequences_init(void);
 extern void tm_redirect_sequence_call(FuncExpr *call);
+
+/* permit.c */
+extern bool tm_is_in_permit(bool on_standby, TmReach *must_reach);
+extern int64 tm_permit_is_due_at(int64 now);
+extern void tm_permit_set_out(void);
+extern void tm_set_permit(const TmPermit *permit);
 
 /* whole.c */
 

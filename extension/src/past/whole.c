@@ -276,7 +276,8 @@ static bool
 is_behind_ledger(Snapshot snapshot, int64 reached)
 {
 	TmReach		goal;
-	bool		behind = tm_followers_read_lease(true, &goal) != TM_READ_LEASE_HELD || reached < goal.head;
+	bool		behind = tm_followers_read_lease(true, &goal) != TM_READ_LEASE_HELD || reached < goal.head ||
+		(goal.log_end != InvalidXLogRecPtr && !tm_has_log_of_answer(snapshot));
 
 	return ((behind && tm_follows_agent(snapshot)) || is_rejoining(snapshot)) && !is_being_filled(snapshot);
 }
@@ -443,11 +444,21 @@ children_digest(List *tables)
 	return (int64) digest;
 }
 
+/* Replay is as a rule only microseconds behind what has been received. */
 static void
-pause_briefly(void)
+pause_briefly(int64 waited)
 {
-	(void) WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, POLL_MS, PG_WAIT_EXTENSION);
-	ResetLatch(MyLatch);
+	if (waited / 4 < POLL_MS * 1000)
+	{
+		pgstat_report_wait_start(PG_WAIT_EXTENSION);
+		pg_usleep(Max(waited / 4, 1));
+		pgstat_report_wait_end();
+	}
+	else
+	{
+		(void) WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, POLL_MS, PG_WAIT_EXTENSION);
+		ResetLatch(MyLatch);
+	}
 	CHECK_FOR_INTERRUPTS();
 }
 
@@ -459,7 +470,8 @@ pause_briefly(void)
 static void
 await_sound(Snapshot snapshot, List *tables, Flaw has_flaw, int patience_ms)
 {
-	int64		deadline = tm_monotonic() + patience_ms * INT64CONST(1000);
+	int64		began = tm_monotonic();
+	int64		deadline = began + patience_ms * INT64CONST(1000);
 	int64		children = children_digest(tables);
 
 	while (!IsInParallelMode() && may_move(snapshot))
@@ -472,7 +484,7 @@ await_sound(Snapshot snapshot, List *tables, Flaw has_flaw, int patience_ms)
 		UnregisterSnapshot(fresh);
 		if (sound || tm_monotonic() > deadline || is_in_the_way(tables))
 			return;
-		pause_briefly();
+		pause_briefly(tm_monotonic() - began);
 	}
 }
 
@@ -817,6 +829,8 @@ before_query(QueryDesc *query)
 	if (is_standby())
 	{
 		reads = reads_of(plan);
+		if (OidIsValid(reads.listing) && RecoveryInProgress() && !was_current(query->snapshot))
+			tm_ask_for_head();
 		if (OidIsValid(reads.listing))
 			require_current(query->snapshot, reads.tables, lacks_markers, reads.listing);
 		if (reads.tables != NIL || workers_may_read(plan))
