@@ -141,6 +141,11 @@ extern bool tm_follows_agent(Snapshot snapshot);
 extern bool tm_readers_must_ask(void);
 extern TmReadLease tm_followers_read_lease(bool on_standby, TmReach *must_reach);
 
+/* remembered.c */
+typedef int64 (*TmFind) (Snapshot snapshot, Oid of);
+
+extern int64 tm_remembered(TmFind find, Snapshot snapshot, Oid of);
+
 /* rewrites.c */
 extern void tm_rewrites_init(void);
 

@@ -165,12 +165,18 @@ is_reader(void)
 	return !tm_internal && !tm_in_gate() && !IsParallelWorker() && !(am_walsender && HistoricSnapshotActive());
 }
 
-static bool
-shows_standby(Snapshot snapshot)
+static int64
+find_standby(Snapshot snapshot, Oid unused)
 {
 	Datum		side;
 
-	return tm_only_row_column_in(snapshot, "node", "side", &side) && strcmp(TextDatumGetCString(side), "standby") == 0;
+	return OidIsValid(tm_own_schema()) && tm_only_row_column_in(snapshot, "node", "side", &side) && strcmp(TextDatumGetCString(side), "standby") == 0;
+}
+
+static bool
+shows_standby(Snapshot snapshot)
+{
+	return tm_remembered(find_standby, snapshot, InvalidOid);
 }
 
 static bool
@@ -179,7 +185,7 @@ is_standby(void)
 	if (!RecoveryInProgress())
 		return tm_node_here() && tm_mode() == TM_STANDBY;
 	/* A replica has no keeper to load the node. */
-	return OidIsValid(tm_own_schema()) && shows_standby(NULL);
+	return shows_standby(NULL);
 }
 
 /* A column of the last row in the order of an index.  False if there is no row, or it is NULL. */
@@ -223,12 +229,18 @@ keeps_lost_writes(Snapshot snapshot)
 	return strcmp(stage, "save") == 0 || strcmp(stage, "compare") == 0 || strcmp(stage, "ask") == 0;
 }
 
-static bool
-is_rejoining(Snapshot snapshot)
+static int64
+find_rejoining(Snapshot snapshot, Oid unused)
 {
 	Datum		todo;
 
 	return newest_value("reigns", "reigns_pkey", "todo", snapshot, &todo);
+}
+
+static bool
+is_rejoining(Snapshot snapshot)
+{
+	return tm_remembered(find_rejoining, snapshot, InvalidOid);
 }
 
 bool
@@ -238,17 +250,41 @@ tm_shows_applied_rows(Snapshot snapshot)
 }
 
 static int64
-newest_batch(Snapshot snapshot)
+find_newest_batch(Snapshot snapshot, Oid unused)
 {
 	return newest_u("batches", "batches_pkey", snapshot);
 }
 
+static int64
+newest_batch(Snapshot snapshot)
+{
+	return tm_remembered(find_newest_batch, snapshot, InvalidOid);
+}
+
+static int64
+find_newest_marker(Snapshot snapshot, Oid unused)
+{
+	return newest_u("markers", "markers_pkey", snapshot);
+}
+
+static int64
+newest_marker(Snapshot snapshot)
+{
+	return tm_remembered(find_newest_marker, snapshot, InvalidOid);
+}
+
 /* A copy or a refill begins by truncating history and batches.  An older snapshot then finds them empty too, and cannot tell. */
-static bool
-is_torn(Snapshot snapshot)
+static int64
+find_torn(Snapshot snapshot, Oid unused)
 {
 	return (newest_u("history", "history_order", snapshot) > newest_batch(snapshot) && !keeps_lost_writes(snapshot)) ||
 		tm_altered_after(snapshot, tm_own_relid("batches"));
+}
+
+static bool
+is_torn(Snapshot snapshot)
+{
+	return tm_remembered(find_torn, snapshot, InvalidOid);
 }
 
 static bool
@@ -260,8 +296,8 @@ is_unfinished(const char *table, Snapshot snapshot)
 }
 
 /* A copy reads each table at another moment.  They fit together only once the stream has passed the last of those. */
-static bool
-is_being_filled(Snapshot snapshot)
+static int64
+find_being_filled(Snapshot snapshot, Oid unused)
 {
 	Datum		ready_at;
 	Datum		batch;			/* a copy's own is at 0 */
@@ -269,6 +305,12 @@ is_being_filled(Snapshot snapshot)
 	return is_unfinished("copy", snapshot) || is_unfinished("restore", snapshot) ||
 		(newest_value("batches", "batches_pkey", "u", snapshot, &batch) &&
 		 tm_only_row_column_in(snapshot, "copy", "ready_at", &ready_at) && DatumGetInt64(batch) < DatumGetInt64(ready_at));
+}
+
+static bool
+is_being_filled(Snapshot snapshot)
+{
+	return tm_remembered(find_being_filled, snapshot, InvalidOid);
 }
 
 /* A server that is being filled has an error of its own. */
@@ -292,6 +334,18 @@ is_restored(void)
 		tm_only_row_column("restore", "finished", &value) && (!RecoveryInProgress() || !tm_node_column("side", &value));
 }
 
+static int64
+find_in_deployments_database(Snapshot unused, Oid database)
+{
+	return strcmp(get_database_name(database), tm_database) == 0;
+}
+
+static int64
+find_restored(Snapshot unused, Oid none)
+{
+	return is_restored();
+}
+
 /*
  * For a replica that is not of the standby.  Its disk may be from before its node had a lease, or had
  * Tidemark at all.  So without a waiver it needs its agent whatever its tables say, as a leader needs a lease.
@@ -301,8 +355,8 @@ replica_needs_agent(void)
 {
 	Datum		armed;
 
-	if (!tm_replica_is_waived() && strcmp(get_database_name(MyDatabaseId), tm_database) == 0)
-		return !is_restored();
+	if (!tm_replica_is_waived() && tm_remembered(find_in_deployments_database, NULL, MyDatabaseId))
+		return !tm_remembered(find_restored, NULL, InvalidOid);
 	return OidIsValid(tm_own_schema()) && tm_node_column("armed", &armed) && DatumGetBool(armed) && tm_follows_agent(NULL);
 }
 
@@ -337,7 +391,7 @@ read_lease(void)
 		return tm_leaders_read_lease();
 	if (!is_standby())
 		return RecoveryInProgress() && replica_needs_agent() ? tm_followers_read_lease(false, &goal) : TM_READ_LEASE_HELD;
-	if (keeps_lost_writes(NULL))
+	if (is_rejoining(NULL) && keeps_lost_writes(NULL))
 		return TM_READ_LEASE_NONE;
 	return tm_follows_agent(NULL) ? tm_followers_read_lease(true, &goal) : TM_READ_LEASE_HELD;
 }
@@ -360,7 +414,7 @@ static bool
 lacks_markers(Snapshot snapshot)
 {
 	return !tm_wants_stale_reads() && !was_current(snapshot) && is_standby() &&
-		is_behind_ledger(snapshot, newest_u("markers", "markers_pkey", snapshot));
+		is_behind_ledger(snapshot, newest_marker(snapshot));
 }
 
 static bool
@@ -609,7 +663,7 @@ static int64
 newest_published(void)
 {
 	Snapshot	fresh = RegisterSnapshot(GetLatestSnapshot());
-	int64		u = newest_u("markers", "markers_pkey", fresh);
+	int64		u = newest_marker(fresh);
 
 	UnregisterSnapshot(fresh);
 	return u;
@@ -624,7 +678,7 @@ note_for_finding(Snapshot snapshot)
 {
 	tm_finding_note_read();
 	tm_finding_note_batch(is_rejoining(snapshot) ? TM_NEVER_PUBLISHED : newest_batch(snapshot), newest_published);
-	tm_finding_note_published(newest_u("markers", "markers_pkey", snapshot));
+	tm_finding_note_published(newest_marker(snapshot));
 }
 
 /* "tables" are the replicated ones that are about to be read with this snapshot. */
@@ -652,13 +706,19 @@ make_whole(Snapshot snapshot, List *tables)
 	note_for_finding(snapshot);
 }
 
-static bool
-is_replicated_table(Oid relid)
+static int64
+find_replicated(Snapshot unused, Oid relid)
 {
 	char		kind = get_rel_relkind(relid);
 
 	return kind == RELKIND_PARTITIONED_TABLE ? tm_schema_in_scope(get_rel_namespace(relid)) :
 		(kind == RELKIND_RELATION || kind == RELKIND_SEQUENCE) && tm_in_scope(relid);
+}
+
+static bool
+is_replicated_table(Oid relid)
+{
+	return tm_remembered(find_replicated, NULL, relid);
 }
 
 /* A plan knows the functions that are not built in only by their hashes in the catalog cache. */
