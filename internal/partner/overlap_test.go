@@ -25,11 +25,19 @@ type overlapped struct {
 	admin  *pgx.Conn
 	notes  *notebook
 	secret int64
+
+	service *Service
+	port    int
 }
+
+var overlappedSettings = []string{"tidemark.stall_timeout = 2min", "tidemark.order_delay = 0", "wal_sender_timeout = 0", "wal_keep_size = 128MB"}
 
 func startOverlapped(t *testing.T) overlapped {
 	t.Parallel()
-	leader := pgtest.Start(t, "tidemark.stall_timeout = 2min", "tidemark.order_delay = 0", "wal_sender_timeout = 0", "wal_keep_size = 128MB")
+	return attendLeader(t, pgtest.Start(t, overlappedSettings...))
+}
+
+func attendLeader(t *testing.T, leader *pgtest.Server) overlapped {
 	leader.Exec(`CREATE TABLE t (a int)`)
 	leader.Exec(`SELECT tidemark.enrol('d', 'east', 'n0', 'primary', 1, 'shard_*', '{}')`)
 	s := NewService(&config.Config{StateDir: t.TempDir()}, "partner", "", slog.Default())
@@ -40,7 +48,7 @@ func startOverlapped(t *testing.T) overlapped {
 	pgtest.Must(t, err)
 	leader.Exec(`SELECT tidemark.grant_lease(token, 1, 600000, 20000)
 		FROM tidemark.begin_lease() token, tidemark.listen(token, 'partner', $1, $2, 600000, '127.0.0.1', $3, $4)`, a.secret, clock(), port, a.key)
-	o := overlapped{t, leader, leader.Connect("postgres"), a.notes, a.secret}
+	o := overlapped{t, leader, leader.Connect("postgres"), a.notes, a.secret, s, port}
 	// The clock's ceiling is not raised while the replicas are paused, and a commit that met it would not begin.
 	leader.Exec(`SET tidemark.internal = on; UPDATE tidemark.clock_ceiling SET ceiling = tidemark.clock() + 3600000000`)
 	pgtest.Eventually(t, "the ceiling is far ahead", func() bool { return o.number(`SELECT ceiling - clock FROM tidemark.state()`) > 600e6 })
