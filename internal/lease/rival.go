@@ -55,7 +55,7 @@ func (m *Memory) NoteFollowed(life string) { m.followed.Store(&life) }
 // readersPermit is TM_PRIMARYS_PERMIT_US: for how long a leader and its replicas may be read after the partner's last answer.
 const readersPermit = 100 * time.Millisecond
 
-// rivalIsSilent reports whether the rival's lease no longer matters. Its partners' dismissal ends its answers to clients within a permit.
+// rivalIsSilent reports whether the rival's lease no longer matters. Its partners' dismissal ends its answers to clients within readersPermit.
 // But with a replica of its own it goes on logging marks, and a twin that took those would let a sync point pass commits of the observed server.
 func (r *renewer) rivalIsSilent(now time.Time, o Observation) bool {
 	return r.dismissed && !now.Before(r.rivalsPermitEnds) && r.followed != nil && *r.followed == o.Leader.Incarnation

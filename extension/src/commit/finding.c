@@ -15,7 +15,7 @@
  *	   before that, but it does if the wait was cancelled, and after a restart.
  *	2. A second machine has heard of them (reply.c), and every node has passed the
  *	   grid line below them (order.c).  That machine has also said that this server
- *	   still leads: within a permit (node/permits.c), or else after the client's statement came.
+ *	   still leads: under a permit (node/permits.c), or else after the client's statement came.
  *	   Its own lease cannot show that: a successor does not wait for the end of it, and a
  *	   frozen machine's clocks stand still.
  *	3. With tidemark.max_loss, they are near enough to the secured watermark.
@@ -207,7 +207,7 @@ await_listener(XLogRecPtr doubted)
 
 	if (doubted != InvalidXLogRecPtr)
 		tm_outlast_readers(doubted);
-	if (anew && tm_leads_in_permit())
+	if (anew && tm_leads_under_permit())
 	{
 		led_after = GetCurrentStatementStartTimestamp();
 		anew = false;

@@ -6,13 +6,13 @@
  * wait for its own replay.  But a node can go on with another replica, or on the standby with
  * none, and the replica cannot tell.  So while it has readers, it holds permits (permits.c) from its
  * leader.  Until the permit ends, the leader releases no reply and reports no seal that this
- * replica has not flushed.  That costs nothing if it is the only one, and at most a permit if it dies.
+ * replica has not flushed.  That costs nothing if it is the only one, and at most one permit's length if it dies.
  * One that lags gets no further permit, and its readers ask.
  *
  * A grant comes with the end of the leader's log, which the replica must have replayed too.
  * So a commit waits only for the permits that it finds after its flush.
  *
- * A new leader does not know what its predecessor has granted, and so waits for the longest permit.
+ * A new leader does not know what its predecessor has granted, and so waits out the longest permit.
  */
 #include "postgres.h"
 
@@ -32,7 +32,7 @@
 
 #define FIRST_POLL_US	30
 #define LAST_POLL_US	2000
-/* A replica that is late by this part of a permit is given none. */
+/* A replica that is late by this part of a permit's length is given none. */
 #define LATE_PART		20
 
 static ClientAuthentication_hook_type next_authentication;
@@ -71,9 +71,9 @@ flushed_by(const TmHolder *holder)
 	return flushed;
 }
 
-/* Without a sender, it waits for the whole permit. */
+/* Without a sender, it waits out the whole permit. */
 static bool
-has_flushed_in_permit(const TmHolder *holder, XLogRecPtr through)
+flushes_in_time(const TmHolder *holder, XLogRecPtr through)
 {
 	for (int64 pause = FIRST_POLL_US;; pause = Min(pause + pause / 4, LAST_POLL_US))
 	{
@@ -99,7 +99,7 @@ void
 tm_outlast_readers(XLogRecPtr through)
 {
 	static int64 inherited_until_passed;
-	TmPermits    *permits = &tm_shared->permits;
+	TmPermits  *permits = &tm_shared->permits;
 	TmHolder	holders[TM_HOLDERS];
 
 	if (unlikely(tm_get(&permits->inherited_until) == 0))
@@ -107,7 +107,7 @@ tm_outlast_readers(XLogRecPtr through)
 	if (unlikely(tm_get(&permits->inherited_until) != inherited_until_passed))
 	{
 		inherited_until_passed = tm_get(&permits->inherited_until);
-		(void) has_flushed_in_permit(&(TmHolder) {.until = inherited_until_passed}, through);
+		(void) flushes_in_time(&(TmHolder) {.until = inherited_until_passed}, through);
 	}
 	pg_memory_barrier();
 	if (likely(tm_get(&permits->held_until) == 0) || tm_monotonic() >= tm_get(&permits->held_until))
@@ -116,7 +116,7 @@ tm_outlast_readers(XLogRecPtr through)
 	memcpy(holders, permits->holders, sizeof(holders));
 	SpinLockRelease(&permits->mutex);
 	for (int i = 0; i < TM_HOLDERS; i++)
-		(void) has_flushed_in_permit(&holders[i], through);
+		(void) flushes_in_time(&holders[i], through);
 }
 
 /* On the standby, a batch with a schema change is committed only after its publication.  No replica can have flushed that before. */
@@ -170,7 +170,7 @@ find_sender(int64 replica, TmHolder *holder)
 static bool
 add_holder(const TmHolder *holder, int64 now)
 {
-	TmPermits    *permits = &tm_shared->permits;
+	TmPermits  *permits = &tm_shared->permits;
 	TmHolder   *place = NULL;
 
 	SpinLockAcquire(&permits->mutex);
@@ -200,7 +200,7 @@ tm_grant_permit(int64 replica, bool on_standby)
 	if (replica == 0 || has_prepared_batch() || !find_sender(replica, &holder))
 		return false;
 	holder.until = tm_monotonic() + permit / LATE_PART;
-	if (!has_flushed_in_permit(&holder, expected))
+	if (!flushes_in_time(&holder, expected))
 		return false;
 	now = tm_monotonic();
 	holder.until = now + permit;

@@ -1,12 +1,12 @@
 /*
  * permits.c
- *		The short permits for which a server is read without asking anybody.
+ *		Short permits, under which a server is read without asking anybody.
  *
- * Somebody who would know says that a server is current.  For a permit from before it
- * was asked, nothing may then be confirmed to a client that this server lacks:
+ * Somebody who would know says that a server is current.  That is a permit, which runs from
+ * before the question.  While it lasts, nothing is confirmed to a client that this server lacks:
  *
  *	- The primary's leader has the word of its partner.  A successor has that partner
- *	  dismiss the leader, and then waits for a permit (internal/lease/rival.go).
+ *	  dismiss the leader, and then waits out the permit (internal/lease/rival.go).
  *	- A leader of the standby has the word of etcd, and a successor waits likewise.
  *	- A replica has the word of its leader, who waits for it meanwhile (holders.c).
  *
@@ -73,7 +73,7 @@ tm_is_surely_within(TmMoment now, TmMoment start, int64 span)
 void
 tm_note_partners_word(TmMoment asked_at)
 {
-	TmPermits    *permits = &tm_shared->permits;
+	TmPermits  *permits = &tm_shared->permits;
 
 	SpinLockAcquire(&permits->mutex);
 	if (asked_at.own > permits->led_at.own)
@@ -85,14 +85,14 @@ tm_note_partners_word(TmMoment asked_at)
 }
 
 /*
- * Is the primary's leader within a permit of its partner's word?  The answers to commits renew that.  Where there
+ * Does the primary's leader hold a permit from its partner?  The answers to commits renew that.  Where there
  * are none, one reader is told no before the permit ends, and so renews it for all.
  */
 bool
-tm_leads_in_permit(void)
+tm_leads_under_permit(void)
 {
 	static TmMoment led_at;
-	TmPermits    *permits = &tm_shared->permits;
+	TmPermits  *permits = &tm_shared->permits;
 	TmMoment	now = tm_moment();
 	int64		usable = TM_USABLE(TM_PRIMARYS_PERMIT_US);
 	bool		must_renew;

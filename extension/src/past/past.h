@@ -172,7 +172,7 @@ extern void tm_sequences_init(void);
 extern void tm_redirect_sequence_call(FuncExpr *call);
 
 /* permit.c */
-extern bool tm_is_in_permit(bool on_standby, TmReach *must_reach);
+extern bool tm_holds_permit(bool on_standby, TmReach *must_reach);
 extern int64 tm_permit_is_due_at(int64 now);
 extern void tm_permit_set_out(void);
 extern void tm_set_permit(const TmPermit *permit);

@@ -5,7 +5,7 @@
  * node/permits.c says who waits it out.  It runs from the moment at which the agent set out
  * to answer a question (questions.c), and the agent renews it while there are readers.
  *
- * A leader within its permit has all that was confirmed.  A replica has flushed all that, and so
+ * A leader under its permit has all that was confirmed.  A replica has flushed all that, and so
  * its reader waits only until the snapshot shows what the replica itself has flushed.
  *
  * If the machine can be frozen unnoticed, the permit is timed by a partner's clock too, which the
@@ -59,7 +59,7 @@ has_permit(bool on_standby)
 
 /* After a question that got no answer, readers wait for none until a later one has had one. */
 static bool
-is_in_permit_by_partner(void)
+lasts_by_partners_clock(void)
 {
 	TmReaders  *questions = &tm_shared->questions;
 	TmQuestions *line = &tm_shared->hearing.questions;
@@ -77,7 +77,7 @@ is_in_permit_by_partner(void)
 
 /* If so, this gives how far the rows must reach for a statement that has come before the call. */
 bool
-tm_is_in_permit(bool on_standby, TmReach *must_reach)
+tm_holds_permit(bool on_standby, TmReach *must_reach)
 {
 	TmReaders  *questions = &tm_shared->questions;
 	TmMoment	now = tm_moment();
@@ -87,7 +87,7 @@ tm_is_in_permit(bool on_standby, TmReach *must_reach)
 	if (!has_permit(on_standby) || now.own - permit.start.own >= usable(on_standby))
 		return false;
 	/* The partner's answer may be for a later permit. */
-	if (now.running != 0 ? !tm_is_surely_within(now, permit.start, usable(on_standby)) : !(is_in_permit_by_partner() && has_permit(on_standby)))
+	if (now.running != 0 ? !tm_is_surely_within(now, permit.start, usable(on_standby)) : !(lasts_by_partners_clock() && has_permit(on_standby)))
 		return false;
 	*must_reach = permit.reach;
 	if (RecoveryInProgress())
@@ -132,7 +132,7 @@ PG_FUNCTION_INFO_V1(tm_begin_permit);
 Datum
 tm_begin_permit(PG_FUNCTION_ARGS)
 {
-	TmPermit		next = next_permit;
+	TmPermit	next = next_permit;
 
 	next.reach = (TmReach) {.head = PG_GETARG_INT64(0),.log_end = PG_GETARG_INT64(1)};
 	next.on_standby = PG_GETARG_BOOL(2);
@@ -145,7 +145,7 @@ tm_begin_permit(PG_FUNCTION_ARGS)
 
 /* Only the answer to a datagram shows that a whole permit fits into the lease. */
 static bool
-leads_for_a_permit(void)
+leads_throughout_permit(void)
 {
 	pg_atomic_uint64 *answered = &tm_shared->hearing.questions.answered;
 	int64		last = ((volatile TmQuestions *) &tm_shared->hearing.questions)->last;
@@ -165,7 +165,7 @@ tm_give_permit(PG_FUNCTION_ARGS)
 		PG_RETURN_NULL();
 	if (!on_standby && (!tm_hearing_is_required() || tm_commit_awaits_renewal || tm_fence_verdict(TM_NEED_OPEN, 0) != TM_ALLOWED))
 		PG_RETURN_NULL();
-	if (!tm_grant_permit(PG_GETARG_INT64(0), on_standby) || (!on_standby && !leads_for_a_permit()))
+	if (!tm_grant_permit(PG_GETARG_INT64(0), on_standby) || (!on_standby && !leads_throughout_permit()))
 		PG_RETURN_NULL();
 	PG_RETURN_INT64(GetFlushRecPtr(NULL));
 }

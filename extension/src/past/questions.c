@@ -3,7 +3,7 @@
  *		A reader asks the server's agent how far the rows must reach.
  *
  * A node with several servers goes on without one that lags or is cut off.  That
- * server cannot tell, unless it is within a permit (permit.c).  Otherwise a client's
+ * server cannot tell, unless it is under a permit (permit.c).  Otherwise a client's
  * statement asks, and the agent finds out afterwards: from etcd on the standby, and
  * from the node's leader on a replica of the primary.  The reader then waits until its
  * snapshot has that much.  No clock takes part in that.
@@ -95,7 +95,7 @@ tm_ask_agent(bool on_standby, TmReach *must_reach)
 	if (!has_begun(on_standby))
 		begin(on_standby);
 	if (!own.is_answered)
-		own.is_answered = (own.number != 0 && take_answer()) || (!own.wants_head && tm_is_in_permit(on_standby, &own.answer));
+		own.is_answered = (own.number != 0 && take_answer()) || (!own.wants_head && tm_holds_permit(on_standby, &own.answer));
 	if (!own.is_answered && own.number == 0)
 	{
 		own.number = next_question();
