@@ -84,6 +84,9 @@ func Admit(ctx context.Context, env Env, conn *pgx.Conn, role fleet.Role) (store
 			if confirmed, incumbent.Dismissed, err = requireLastWord(ctx, env, conn, role, candidate, incumbent); err != nil {
 				return store.Leader{}, err
 			}
+			if incumbent.EndsAt, err = endOfRivalsLog(ctx, env, conn, role, candidate, incumbent); err != nil {
+				return store.Leader{}, err
+			}
 		}
 		leader, err := env.Store.Replace(ctx, role, server.Cluster, server.Node, incumbent, candidate.Leader)
 		if err != nil {

@@ -51,8 +51,9 @@ func endOfRivalsLease(now time.Time, o Observation, v store.Verdict, lease time.
 // NoteFollowed records that the twin has opened a stream from a life of this agent's server. It has then left any earlier leader's.
 func (m *Memory) NoteFollowed(life string) { m.followed.Store(&life) }
 
-// rivalIsSilent reports whether the rival's lease no longer matters. Its partners' dismissal ends its answers to clients. But with a replica
-// of its own it goes on logging marks, and a twin that took those would let a sync point pass commits of the observed server.
+// rivalIsSilent reports whether the rival's lease no longer matters. Its partners' dismissal ends its answers to clients. With a replica
+// of its own it goes on logging marks. store.Takeovers keeps those out of sync points, but a rebuild of etcd forgets that record. So while the
+// twin may not have heard of the observed server, that takes no writes early.
 func (r *renewer) rivalIsSilent(o Observation) bool {
 	return r.dismissed && r.followed != nil && *r.followed == o.Leader.Incarnation
 }
@@ -66,6 +67,24 @@ func handedBack(o Observation, leased store.Leader) bool {
 func rivalMayGoOn(candidate Observation, incumbent store.Incumbent) bool {
 	last := incumbent.Leased
 	return last.Server != "" && last.Server != candidate.Leader.Server && !handedBack(candidate, last)
+}
+
+// endOfRivalsLog gives the last of the incumbent's marks that the candidate has, or nil if the incumbent is known to log no more.
+// See store.Takeovers.
+func endOfRivalsLog(ctx context.Context, env Env, q database.Querier, role fleet.Role, candidate Observation, incumbent store.Incumbent) (*fleet.Timestamp, error) {
+	if !role.Upgraded() || incumbent.Incarnation == "" || incumbent.Server == candidate.Leader.Server || handedBack(candidate, incumbent.Leader) {
+		return nil, nil
+	}
+	end, found, err := lastMarkOf(ctx, q, incumbent.Leader)
+	if err != nil || found && incumbent.Ceiling != 0 {
+		return &end, err // lacksShipped has compared it with the watermark
+	}
+	if !found { // it has still shipped the marks of earlier lives, which lie below every commit of the candidate
+		end = candidate.BootCeiling
+	}
+	secured, err := env.Store.Secured(ctx)
+	end = max(end, secured.Through)
+	return &end, err
 }
 
 // requireLastWord is requireAllHeard for a candidate that is about to replace the incumbent in etcd.

@@ -34,7 +34,9 @@ type Secured struct {
 	// The part of "through" that would outlive the leader's machine. A partner leaves it out.
 	Twice int64 `protobuf:"varint,7,opt,name=twice,proto3" json:"twice,omitempty"`
 	// The lines that the twin has found sound, as fleet.Runs.
-	Sound         []byte `protobuf:"bytes,20,opt,name=sound,proto3" json:"sound,omitempty"`
+	Sound []byte `protobuf:"bytes,20,opt,name=sound,proto3" json:"sound,omitempty"`
+	// The revision of the node's fleet.Ended by which the spool goes.
+	Ended         int64 `protobuf:"varint,21,opt,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +127,13 @@ func (x *Secured) GetSound() []byte {
 	return nil
 }
 
+func (x *Secured) GetEnded() int64 {
+	if x != nil {
+		return x.Ended
+	}
+	return 0
+}
+
 type SecureReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -184,6 +193,8 @@ type Report struct {
 	NotesProposals bool `protobuf:"varint,40,opt,name=notes_proposals,json=notesProposals,proto3" json:"notes_proposals,omitempty"`
 	// In the first report: the node goes by a role record from before format 4, so its seals will not cover its tables' ids.
 	LacksIds bool `protobuf:"varint,60,opt,name=lacks_ids,json=lacksIds,proto3" json:"lacks_ids,omitempty"`
+	// In the first report: as in Secured.
+	Ended int64 `protobuf:"varint,61,opt,name=ended,proto3" json:"ended,omitempty"`
 	// The hash of the newest proposal that the node has stored durably, if that is news.
 	Noted []byte `protobuf:"bytes,41,opt,name=noted,proto3" json:"noted,omitempty"`
 	// The node has not stored the proposal of the ledger's head, as after it has lost its disk. It is given with earliest.
@@ -311,6 +322,13 @@ func (x *Report) GetLacksIds() bool {
 		return x.LacksIds
 	}
 	return false
+}
+
+func (x *Report) GetEnded() int64 {
+	if x != nil {
+		return x.Ended
+	}
+	return 0
 }
 
 func (x *Report) GetNoted() []byte {
@@ -622,7 +640,7 @@ var File_internal_wire_barrier_proto protoreflect.FileDescriptor
 
 const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/barrier.proto\x12\vtidemark.v1\x1a\x18internal/wire/feed.proto\"\xd9\x01\n" +
+	"\x1binternal/wire/barrier.proto\x12\vtidemark.v1\x1a\x18internal/wire/feed.proto\"\xef\x01\n" +
 	"\aSecured\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05reign\x18\x02 \x01(\x04R\x05reign\x12\x1a\n" +
@@ -631,8 +649,9 @@ const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\tstands_in\x18\x05 \x01(\bR\bstandsIn\x12%\n" +
 	"\x04word\x18\x06 \x01(\v2\x11.tidemark.v1.WordR\x04word\x12\x14\n" +
 	"\x05twice\x18\a \x01(\x03R\x05twice\x12\x14\n" +
-	"\x05sound\x18\x14 \x01(\fR\x05sound\"\r\n" +
-	"\vSecureReply\"\xaf\x03\n" +
+	"\x05sound\x18\x14 \x01(\fR\x05sound\x12\x14\n" +
+	"\x05ended\x18\x15 \x01(\x03R\x05ended\"\r\n" +
+	"\vSecureReply\"\xc5\x03\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x03R\x04term\x12\x1a\n" +
@@ -647,6 +666,7 @@ const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\rstored_marker\x18\b \x01(\x04R\fstoredMarker\x12'\n" +
 	"\x0fnotes_proposals\x18( \x01(\bR\x0enotesProposals\x12\x1b\n" +
 	"\tlacks_ids\x18< \x01(\bR\blacksIds\x12\x14\n" +
+	"\x05ended\x18= \x01(\x03R\x05ended\x12\x14\n" +
 	"\x05noted\x18) \x01(\fR\x05noted\x12\x1d\n" +
 	"\n" +
 	"lacks_head\x18* \x01(\bR\tlacksHead\"\x81\x01\n" +

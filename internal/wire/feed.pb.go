@@ -548,7 +548,9 @@ type Frame struct {
 	// It has a frame to itself, whose low and high are its timestamp.
 	Outcome *Outcome `protobuf:"bytes,13,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// On every frame but a heartbeat. It is outside the checksum, being its own.
-	Word          *Word `protobuf:"bytes,15,opt,name=word,proto3" json:"word,omitempty"`
+	Word *Word `protobuf:"bytes,15,opt,name=word,proto3" json:"word,omitempty"`
+	// On a frame with cuts: the incarnation of the server that has shipped it. Like schema_changes, it is outside the checksum.
+	Life          int64 `protobuf:"fixed64,14,opt,name=life,proto3" json:"life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -679,6 +681,13 @@ func (x *Frame) GetWord() *Word {
 		return x.Word
 	}
 	return nil
+}
+
+func (x *Frame) GetLife() int64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
 }
 
 // Piece says where a frame belongs in a transaction that is sent while it runs.
@@ -1234,7 +1243,7 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"\tsnapshots\x18\x02 \x03(\v2\x19.tidemark.v1.CopySnapshotR\tsnapshots\"B\n" +
 	"\fCopySnapshot\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x16\n" +
-	"\x06tables\x18\x02 \x03(\x03R\x06tables\"\xed\x03\n" +
+	"\x06tables\x18\x02 \x03(\x03R\x06tables\"\x81\x04\n" +
 	"\x05Frame\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12!\n" +
@@ -1251,7 +1260,8 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"slot_limit\x18\v \x01(\x03R\tslotLimit\x12(\n" +
 	"\x05piece\x18\f \x01(\v2\x12.tidemark.v1.PieceR\x05piece\x12.\n" +
 	"\aoutcome\x18\r \x01(\v2\x14.tidemark.v1.OutcomeR\aoutcome\x12%\n" +
-	"\x04word\x18\x0f \x01(\v2\x11.tidemark.v1.WordR\x04word\"A\n" +
+	"\x04word\x18\x0f \x01(\v2\x11.tidemark.v1.WordR\x04word\x12\x12\n" +
+	"\x04life\x18\x0e \x01(\x10R\x04life\"A\n" +
 	"\x05Piece\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x06R\vtransaction\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"\xa6\x01\n" +

@@ -96,6 +96,11 @@ func (r *Receiver) Serve(ctx context.Context, role fleet.Role) error {
 	if role.Standby != r.server.Cluster || !role.Publishes() || !slices.Contains(role.Nodes, r.server.Node) {
 		return nil
 	}
+	var following sync.WaitGroup
+	defer following.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	following.Go(func() { r.spool.FollowEnded(ctx, r.store.WatchEnded(ctx, role, r.server.Node)) })
 	return supervise.Follow(ctx, r.leaderChanges(ctx), func(ctx context.Context, leader fleet.ServerName) error {
 		return supervise.Follow(ctx, r.serverChanges(ctx), func(ctx context.Context, cfg *config.Config) error {
 			return r.serveUnder(ctx, cfg, role, leader)

@@ -83,7 +83,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 					return nil
 				}
 				role.Nodes = role.Covering()
-				return c.publish(ctx, store.Authority{Role: role, Term: term, Coordinator: c.self.Name})
+				return c.publishBetweenTakeovers(ctx, store.Authority{Role: role, Term: term, Coordinator: c.self.Name})
 			})
 		})
 	})
@@ -219,6 +219,10 @@ func (c *Coordinator) Attend(stream wire.Barrier_AttendServer) error {
 	}
 	// The node has yet to hear of the upgrade. A marker covers the tables' ids of all its nodes, or of none.
 	if hello.LacksIds && r.authority.Role.Upgraded() {
+		return c.idle()
+	}
+	// One of the two has yet to hear of a takeover.
+	if hello.Ended != r.authority.Takeovers.Ended[fleet.NodeName(hello.Node)] {
 		return c.idle()
 	}
 	if hello.Withdraws {
