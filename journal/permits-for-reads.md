@@ -48,7 +48,7 @@ Only the chosen ones were built.
 | Wait for a holder's *write*, and not its flush | Commits would hardly ever wait. But under load each read on the replica would wait for a flush. |
 | Ban a replica for some seconds once it has held up a commit | It needs state, and a slow replica would do harm again after each ban. Instead a replica must have caught up within a twentieth of a permit to get the next. |
 | Find a replica's WAL sender by `application_name` | Names repeat. The receiver states its server's incarnation instead. |
-| Read Hyper-V's clock too | Linux works it out from the host's last message, so it shows a pause only with the next. This is from knowledge of the driver, and was not tried. |
+| Read Hyper-V's clock too | Linux's `hv_util.c` adds the guest's own counter to the host's last message. So it may show a pause only with the next. |
 
 ## Traps
 
