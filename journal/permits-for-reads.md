@@ -61,7 +61,7 @@ Only the chosen ones were built.
 
 ## The figures
 
-FIGURES
+They are yet to be taken on a quiet machine.
 
 ## What is left
 
