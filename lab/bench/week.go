@@ -31,6 +31,8 @@ const (
 	nodesPerLargeTable = 4
 	// choreCatchUp bounds the wait for the standby after one chore.
 	choreCatchUp = 15 * time.Minute
+	// caughtUp is a wait for a sync point that shows no backlog.
+	caughtUp = 500 * time.Millisecond
 )
 
 // WeekOptions are what the workload "week" adds to a run's options.
@@ -258,7 +260,14 @@ func (r *run) doChore(ctx context.Context, c chore, rows int) (report ChoreRepor
 	if err != nil {
 		return report, err
 	}
-	return report, trial.Until(ctx, choreCatchUp, r.replicator.catchUp)
+	// The first sync point that has the chore may be old by then. The backlog behind it is this chore's too, and not the next one's.
+	return report, trial.Until(ctx, choreCatchUp, func(ctx context.Context) error {
+		began := time.Now()
+		if err := r.replicator.catchUp(ctx); err != nil || time.Since(began) < caughtUp {
+			return err
+		}
+		return r.replicator.catchUp(ctx)
+	})
 }
 
 func timeChore(ctx context.Context, server rig.Server, sql []string, copies int) (ChoreCost, error) {

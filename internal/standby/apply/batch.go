@@ -37,6 +37,8 @@ type batch struct {
 
 	schemaChanges checksum.Sum // of those that were replayed, as rows of change.SchemaChanges
 	schemaOrder   change.SchemaOrder
+	// defined and dropped have the ids that those changes list.
+	defined, dropped []change.TableID
 	// inTransaction is set from the first schema change on. All that follows goes into one transaction on conn.
 	inTransaction bool
 	// rewritten has the tables whose next rows a schema change has logged.
@@ -218,6 +220,10 @@ func (b *batch) changeSchema(ctx context.Context, committed fleet.Timestamp, tex
 		return err
 	}
 	b.state.Redefine(s)
+	b.dropped = append(b.dropped, s.Dropped...)
+	for _, d := range s.Defined {
+		b.defined = append(b.defined, d.ID)
+	}
 	b.lookups = nil
 	b.expectRows(s.Emptied)
 	return nil

@@ -96,15 +96,15 @@ func (a *Applier) ApplyEarly(ctx context.Context, source OpenTransaction) error 
 	g := &guess{Applier: a, source: source, giveUp: giveUp, reached: make(chan struct{}), ended: make(chan struct{})}
 	g.log.keeps = a.limits.KeepsCommits
 	defer close(g.ended)
-	for range a.limits.Lanes {
-		lane := newEarlyLane(chunksOfSums * a.limits.ChunkBytes / a.limits.Lanes)
-		defer lane.close()
-		g.lanes = append(g.lanes, lane)
-	}
 	defer a.early.enter(g)()
-	watcher, err := a.connectWatcher(guessing)
+	watcher, lanes, err := a.connectWatcher(guessing)
 	if err != nil {
 		return err
+	}
+	for range lanes {
+		lane := newEarlyLane(chunksOfSums * a.limits.ChunkBytes / lanes)
+		defer lane.close()
+		g.lanes = append(g.lanes, lane)
 	}
 	go func() { giveUp(g.watchWaits(guessing, watcher)) }()
 	go func() { giveUp(source.Watch(guessing)) }()

@@ -150,10 +150,11 @@ func (l *earlyLane) close() {
 }
 
 // connectWatcher fails unless the lanes can do without the connections that are reserved for the agent, which the batches may need.
-func (a *Applier) connectWatcher(ctx context.Context) (*pgx.Conn, error) {
+// It also gives their number. More than the least take only a small part of the connections that are free.
+func (a *Applier) connectWatcher(ctx context.Context) (_ *pgx.Conn, lanes int, _ error) {
 	conn, err := database.Connect(ctx, a.server, "early watch")
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	var free int
 	err = conn.QueryRow(ctx, `
@@ -164,9 +165,9 @@ func (a *Applier) connectWatcher(ctx context.Context) (*pgx.Conn, error) {
 	}
 	if err != nil {
 		database.Close(conn)
-		return nil, err
+		return nil, 0, err
 	}
-	return conn, nil
+	return conn, max(a.limits.Lanes, min(a.limits.EarlyLanes, free/4)), nil
 }
 
 // waitsSQL gives a session that waits for one of some processes, and whether one of those waits itself. The locks for extending a file
