@@ -61,7 +61,7 @@ func TestALargeTransactionIsAppliedWhileItRuns(t *testing.T) {
 	beside(`INSERT INTO shard_1.items VALUES (0, 0)`)
 	before := count(`SELECT max(d) FROM tidemark.sync_points`)
 	var xids []string
-	pgtest.Eventually(t, "every lane has begun", func() bool { xids = earlyXids(); return len(xids) == 4 })
+	pgtest.Eventually(t, "every lane has begun", func() bool { xids = earlyXids(); return len(xids) == 8 })
 	if n := count(`SELECT count(*) FROM shard_1.items`); n != 1 {
 		t.Fatalf("the standby shows %d rows before the commit", n)
 	}
