@@ -32,8 +32,8 @@ func Prune(ctx context.Context, q database.Querier, term Term, limit fleet.Times
 	}
 	statements := term.Statements()
 	statements.Queue(`DELETE FROM tidemark.batches WHERE u < $1`, oldest)
-	statements.Queue(`DELETE FROM tidemark.history WHERE u <= $1`, oldest)
-	statements.Queue(`DELETE FROM tidemark.commits WHERE u <= $1`, oldest)
+	statements.Queue(`DELETE FROM tidemark.history WHERE u BETWEEN 0 AND $1`, oldest) // see Staged
+	statements.Queue(`DELETE FROM tidemark.commits WHERE u BETWEEN 0 AND $1`, oldest)
 	statements.Queue(`DELETE FROM tidemark.turns WHERE u <= $1`, oldest)
 	// A prepared batch may have updated one.
 	statements.Queue(`

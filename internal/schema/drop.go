@@ -35,7 +35,7 @@ func dropScript(ctx context.Context, q database.Querier, wantPublic bool) ([]str
 		return nil, err
 	}
 	rows, _ := q.Query(ctx, `SELECT format('SELECT tidemark.drop_set_aside(%s, true)', id) FROM tidemark.set_aside_tables`)
-	script, err := pgx.AppendRows([]string{RetirePublications, `DELETE FROM tidemark.discarded_tables`}, rows, pgx.RowTo[string])
+	script, err := pgx.AppendRows([]string{RetirePublications, `SELECT tidemark.retire_spares()`, `DELETE FROM tidemark.discarded_tables`}, rows, pgx.RowTo[string])
 	if err != nil {
 		return nil, err
 	}

@@ -192,18 +192,13 @@ tm_describe_column(TmColumn *column, Form_pg_attribute attribute, MemoryContext 
 }
 
 /* The layout has a memory context of its own, below the current one. */
-static TmLayout *
-build(Relation rel)
+TmLayout *
+tm_layout_under(Relation rel, TmIdentity *identity)
 {
 	TupleDesc	desc = RelationGetDescr(rel);
-	TmIdentity *identity;
 	MemoryContext memory;
 	MemoryContext caller;
 	TmLayout   *layout;
-
-	if (rel->rd_rel->relkind != RELKIND_RELATION || !tm_has_registry() ||
-		(identity = tm_identity_of_rows(rel)) == NULL)
-		return NULL;
 
 	memory = AllocSetContextCreate(CurrentMemoryContext, "tidemark layout", ALLOCSET_SMALL_SIZES);
 	caller = MemoryContextSwitchTo(memory);
@@ -238,6 +233,14 @@ build(Relation rel)
 		Assert(layout->columns[i].id > (i > 0 ? layout->columns[i - 1].id : 0) && layout->columns[i].id <= identity->last_column_id);
 	MemoryContextSwitchTo(caller);
 	return layout;
+}
+
+static TmLayout *
+build(Relation rel)
+{
+	TmIdentity *identity = rel->rd_rel->relkind == RELKIND_RELATION && tm_has_registry() ? tm_identity_of_rows(rel) : NULL;
+
+	return identity != NULL ? tm_layout_under(rel, identity) : NULL;
 }
 
 TmLayout *

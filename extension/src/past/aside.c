@@ -85,30 +85,6 @@ create_holder(Relation rel, int64 id)
 	return holder.objectId;
 }
 
-#define SWAP(type, field) do { type saved = a->field; a->field = b->field; b->field = saved; } while (0)
-
-static void
-swap_storage(Oid first, Oid second)
-{
-	Relation	classes = table_open(RelationRelationId, RowExclusiveLock);
-	HeapTuple	rows[] = {SearchSysCacheCopy1(RELOID, ObjectIdGetDatum(first)), SearchSysCacheCopy1(RELOID, ObjectIdGetDatum(second))};
-	Form_pg_class a = (Form_pg_class) GETSTRUCT(rows[0]);
-	Form_pg_class b = (Form_pg_class) GETSTRUCT(rows[1]);
-
-	Assert(a->reltablespace == b->reltablespace && a->relam == b->relam && a->relpersistence == b->relpersistence);
-	SWAP(Oid, relfilenode);
-	SWAP(Oid, reltoastrelid);
-	SWAP(TransactionId, relfrozenxid);
-	SWAP(TransactionId, relminmxid);
-	SWAP(int32, relpages);
-	SWAP(int32, relallvisible);
-	SWAP(float4, reltuples);
-	for (int i = 0; i < lengthof(rows); i++)
-		CatalogTupleUpdate(classes, &rows[i]->t_self, rows[i]);
-	table_close(classes, RowExclusiveLock);
-	CommandCounterIncrement();
-}
-
 /*
  * Nobody else sees a relation before its transaction commits.  If we kept these
  * locks, a statement that found room in the primary's table of locks might not here.
@@ -193,7 +169,7 @@ tm_set_aside(Relation rel, int64 u)
 
 	Assert(CheckRelationLockedByMe(rel, AccessExclusiveLock, false));
 	holder = create_holder(rel, layout->id);
-	swap_storage(RelationGetRelid(rel), holder);
+	tm_swap_storage(RelationGetRelid(rel), holder);
 	if (OidIsValid(toast))
 		hand_over_toast(toast, rel, holder);
 	tm_query("SELECT tidemark.note_discarded($1, $2, $3)", false, 3,

@@ -38,10 +38,11 @@ static ExecutorRun_hook_type next_executor_run;
 /* Has the primary run the statement that is being replayed? */
 static bool is_trusted;
 
+/* A table that is about to get a shadow's rows is empty for the moment. */
 bool
 tm_is_worth_trusting(Oid relid)
 {
-	return get_rel_relkind(relid) == RELKIND_RELATION && tm_table_id(relid) != 0 && !tm_is_small_table(relid);
+	return get_rel_relkind(relid) == RELKIND_RELATION && tm_table_id(relid) != 0 && (!tm_is_small_table(relid) || tm_has_shadow(tm_table_id(relid)));
 }
 
 static List *

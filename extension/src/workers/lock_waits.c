@@ -121,7 +121,8 @@ list_own_relations(void)
 		 * The schema's functions and types are among them, and after a wraparound a table elsewhere may have the OID of one.
 		 * Files that are set aside are an application's, whose DROP TYPE must lock them, and there is no bound on their number.
 		 */
-		if (name == NULL || get_rel_namespace(lfirst_oid(cell)) != get_rel_namespace(node) || is_name_of_holder(name))
+		if (name == NULL || get_rel_namespace(lfirst_oid(cell)) != get_rel_namespace(node) || is_name_of_holder(name) ||
+			strncmp(name, TM_SHADOW_PREFIX, strlen(TM_SHADOW_PREFIX)) == 0)
 		{
 			relations = foreach_delete_current(relations, cell);
 			continue;

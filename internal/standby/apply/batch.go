@@ -200,6 +200,10 @@ func (b *batch) changeSchema(ctx context.Context, committed fleet.Timestamp, tex
 	if err := b.join(); err != nil {
 		return err
 	}
+	shadows, err := b.awaitShadows(ctx, s)
+	if err != nil {
+		return err
+	}
 	if !b.inTransaction {
 		// Few of them are in a statement's way, so a failure to drop them must not stop the batch.
 		_, _ = b.conn.Exec(ctx, `SELECT tidemark.drop_orphaned_temporary_objects()`)
@@ -216,7 +220,11 @@ func (b *batch) changeSchema(ctx context.Context, committed fleet.Timestamp, tex
 	if err := b.turnSums(ctx, s); err != nil {
 		return err
 	}
-	if err := b.replay(ctx, committed, s, text); err != nil {
+	done, err := b.replayOntoShadows(ctx, shadows, committed, text)
+	if err == nil && !done {
+		err = b.replay(ctx, committed, s, text)
+	}
+	if err != nil {
 		return err
 	}
 	b.state.Redefine(s)

@@ -74,12 +74,6 @@ func (f *FailedStatement) reason() string {
 
 // replay runs a logged schema change in the batch's transaction, or what an operator has put in its place.
 func (b *batch) replay(ctx context.Context, committed fleet.Timestamp, s change.SchemaChange, text []byte) (err error) {
-	// A failure ends the Applier, so the next one sees any replacement that is given for it.
-	if b.replacements == nil {
-		if b.replacements, err = history.Replacements(ctx, b.conn); err != nil {
-			return err
-		}
-	}
 	id := history.ChangeID(committed, text)
 	err = b.sealAndRun(ctx, id, text)
 	if e := database.ServerError(err); e.SeverityUnlocalized != "ERROR" || e.Code == database.StaleTerm {
@@ -103,6 +97,12 @@ func (b *batch) replay(ctx context.Context, committed fleet.Timestamp, s change.
 
 // sealAndRun hands the extension a change together with its sealed secrets, which are all that history keeps of those.
 func (b *batch) sealAndRun(ctx context.Context, id string, text []byte) (err error) {
+	// A failure ends the Applier, so the next one sees any replacement that is given for it.
+	if b.replacements == nil {
+		if b.replacements, err = history.Replacements(ctx, b.conn); err != nil {
+			return err
+		}
+	}
 	if b.replacements[id] != nil {
 		if err := b.conn.QueryRow(ctx, `SELECT tidemark.replacement_of($1, $2)`, text, id).Scan(&text); err != nil {
 			return err

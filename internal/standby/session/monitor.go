@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/standby/apply"
+	"github.com/tidemark-db/tidemark/internal/standby/spares"
 	"github.com/tidemark-db/tidemark/internal/standby/spool"
 )
 
@@ -94,6 +95,7 @@ type Monitor struct {
 	progress  Progress
 	receiver  *Receiver                     // set once, before the Monitor is shared
 	applier   atomic.Pointer[apply.Applier] // nil unless a session may apply early
+	builder   atomic.Pointer[spares.Builder]
 	streaming bool
 	streamErr error
 	rate      float64 // of applying a backlog, in bytes of records a second; 0 until there has been one

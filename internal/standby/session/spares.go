@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/standby/spares"
 	"github.com/tidemark-db/tidemark/internal/standby/spool"
@@ -20,7 +21,10 @@ const askEvery = 100 * time.Millisecond
 // BuildSpares builds a spare for each of the twin's index builds, and reports the node's backlog to it, until ctx ends. It runs on
 // from one session to the next.
 func BuildSpares(ctx context.Context, env Env, role fleet.Role) error {
-	builder := spares.NewBuilder(env.Server, env.Log, env.Monitor.appliedInSession)
+	_, hashers := env.Config.Agent.ApplyRange()
+	builder := spares.NewBuilder(env.Server, env.Log, env.Monitor.appliedInSession, hashers)
+	env.Monitor.builder.Store(builder)
+	defer env.Monitor.builder.CompareAndSwap(builder, nil)
 	var group errgroup.Group
 	group.Go(func() error { return builder.Run(ctx) })
 	group.Go(func() error {
@@ -69,6 +73,14 @@ func followBuilds(ctx context.Context, env Env, role fleet.Role, builder *spares
 		due = role.Grid.Floor(fleet.Timestamp(list.Clock))
 		return nil
 	})
+}
+
+// shadow implements apply.Applier.Shadow.
+func (m *Monitor) shadow(builds []int64, table change.TableID) *spares.Shadow {
+	if builder := m.builder.Load(); builder != nil {
+		return builder.Shadow(builds, table)
+	}
+	return nil
 }
 
 // appliedInSession gives the newest seal, or 0 unless a session is applying.
