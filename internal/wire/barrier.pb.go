@@ -336,7 +336,9 @@ type Seal struct {
 	// The last link of the chain of the node's commits. From format 4 on it is hashed with the tables' ids.
 	Link []byte `protobuf:"bytes,4,opt,name=link,proto3" json:"link,omitempty"`
 	// It is the first after a repair or a copy.
-	Departs       bool `protobuf:"varint,5,opt,name=departs,proto3" json:"departs,omitempty"`
+	Departs bool `protobuf:"varint,5,opt,name=departs,proto3" json:"departs,omitempty"`
+	// How many changes to rows the batch had.
+	Rows          uint32 `protobuf:"varint,6,opt,name=rows,proto3" json:"rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,6 +408,13 @@ func (x *Seal) GetDeparts() bool {
 	return false
 }
 
+func (x *Seal) GetRows() uint32 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
 type Directive struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every node has its copy: stop advancing alone.
@@ -414,7 +423,9 @@ type Directive struct {
 	Targets   []int64   `protobuf:"varint,2,rep,packed,name=targets,proto3" json:"targets,omitempty"`
 	Published []*Marker `protobuf:"bytes,3,rep,name=published,proto3" json:"published,omitempty"`
 	// A marker that goes to the ledger once the node has stored it.
-	Proposal      *Marker `protobuf:"bytes,40,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	Proposal *Marker `protobuf:"bytes,40,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	// With targets: how far apart the twin's marks may be.
+	SpacingUs     int64 `protobuf:"varint,4,opt,name=spacing_us,json=spacingUs,proto3" json:"spacing_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -475,6 +486,13 @@ func (x *Directive) GetProposal() *Marker {
 		return x.Proposal
 	}
 	return nil
+}
+
+func (x *Directive) GetSpacingUs() int64 {
+	if x != nil {
+		return x.SpacingUs
+	}
+	return 0
 }
 
 // Marker is fleet.Marker.
@@ -649,18 +667,21 @@ const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\tlacks_ids\x18< \x01(\bR\blacksIds\x12\x14\n" +
 	"\x05noted\x18) \x01(\fR\x05noted\x12\x1d\n" +
 	"\n" +
-	"lacks_head\x18* \x01(\bR\tlacksHead\"\x81\x01\n" +
+	"lacks_head\x18* \x01(\bR\tlacksHead\"\x95\x01\n" +
 	"\x04Seal\x12\f\n" +
 	"\x01u\x18\x01 \x01(\x03R\x01u\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12%\n" +
 	"\x04word\x18\x03 \x01(\v2\x11.tidemark.v1.WordR\x04word\x12\x12\n" +
 	"\x04link\x18\x04 \x01(\fR\x04link\x12\x18\n" +
-	"\adeparts\x18\x05 \x01(\bR\adeparts\"\xa1\x01\n" +
+	"\adeparts\x18\x05 \x01(\bR\adeparts\x12\x12\n" +
+	"\x04rows\x18\x06 \x01(\rR\x04rows\"\xc0\x01\n" +
 	"\tDirective\x12\x16\n" +
 	"\x06gather\x18\x01 \x01(\bR\x06gather\x12\x18\n" +
 	"\atargets\x18\x02 \x03(\x03R\atargets\x121\n" +
 	"\tpublished\x18\x03 \x03(\v2\x13.tidemark.v1.MarkerR\tpublished\x12/\n" +
-	"\bproposal\x18( \x01(\v2\x13.tidemark.v1.MarkerR\bproposal\"\xbf\x02\n" +
+	"\bproposal\x18( \x01(\v2\x13.tidemark.v1.MarkerR\bproposal\x12\x1d\n" +
+	"\n" +
+	"spacing_us\x18\x04 \x01(\x03R\tspacingUs\"\xbf\x02\n" +
 	"\x06Marker\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\f\n" +

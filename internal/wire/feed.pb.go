@@ -72,6 +72,7 @@ type ShipRequest struct {
 	//
 	//	*ShipRequest_Open
 	//	*ShipRequest_Confirm
+	//	*ShipRequest_SpacingUs
 	Request       isShipRequest_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -132,6 +133,15 @@ func (x *ShipRequest) GetConfirm() uint64 {
 	return 0
 }
 
+func (x *ShipRequest) GetSpacingUs() int64 {
+	if x != nil {
+		if x, ok := x.Request.(*ShipRequest_SpacingUs); ok {
+			return x.SpacingUs
+		}
+	}
+	return 0
+}
+
 type isShipRequest_Request interface {
 	isShipRequest_Request()
 }
@@ -145,9 +155,16 @@ type ShipRequest_Confirm struct {
 	Confirm uint64 `protobuf:"varint,2,opt,name=confirm,proto3,oneof"`
 }
 
+type ShipRequest_SpacingUs struct {
+	// From now on the marks may be this far apart.
+	SpacingUs int64 `protobuf:"varint,3,opt,name=spacing_us,json=spacingUs,proto3,oneof"`
+}
+
 func (*ShipRequest_Open) isShipRequest_Request() {}
 
 func (*ShipRequest_Confirm) isShipRequest_Request() {}
+
+func (*ShipRequest_SpacingUs) isShipRequest_Request() {}
 
 // Twin says whom the caller means to reach. A server that is anyone else refuses.
 type Twin struct {
@@ -1203,10 +1220,12 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"\x18internal/wire/feed.proto\x12\vtidemark.v1\" \n" +
 	"\n" +
 	"SoundLines\x12\x12\n" +
-	"\x04runs\x18\x01 \x01(\fR\x04runs\"a\n" +
+	"\x04runs\x18\x01 \x01(\fR\x04runs\"\x82\x01\n" +
 	"\vShipRequest\x12+\n" +
 	"\x04open\x18\x01 \x01(\v2\x15.tidemark.v1.ShipOpenH\x00R\x04open\x12\x1a\n" +
-	"\aconfirm\x18\x02 \x01(\x04H\x00R\aconfirmB\t\n" +
+	"\aconfirm\x18\x02 \x01(\x04H\x00R\aconfirm\x12\x1f\n" +
+	"\n" +
+	"spacing_us\x18\x03 \x01(\x03H\x00R\tspacingUsB\t\n" +
 	"\arequest\"j\n" +
 	"\x04Twin\x12\x1e\n" +
 	"\n" +
@@ -1369,6 +1388,7 @@ func file_internal_wire_feed_proto_init() {
 	file_internal_wire_feed_proto_msgTypes[1].OneofWrappers = []any{
 		(*ShipRequest_Open)(nil),
 		(*ShipRequest_Confirm)(nil),
+		(*ShipRequest_SpacingUs)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -43,6 +43,7 @@ type Receiver struct {
 	monitor   *Monitor
 	spool     *spool.Spool
 	keeper    *second.Keeper
+	spacing   spacing
 
 	mu        sync.Mutex
 	reign     fleet.Epoch      // the newest that has been heard of; sessions of earlier ones are ignored
