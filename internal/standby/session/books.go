@@ -198,10 +198,10 @@ func (b *books) storeProposals(ctx context.Context) error {
 // skipRest is the inverse of the share of its time that tidy may spend on the slot, while a transaction is applied early.
 const skipRest = 10
 
-// Each advance of the slot empties all of its backend's caches, so that every statement is planned anew. A slot that is no
-// more than littleLog behind is therefore advanced only once in skipAtLeastEvery.
+// Each advance of the slot reads the last second or two of the log again, and empties all of its backend's caches, so that every statement
+// is planned anew. A slot that is no more than littleLog behind is therefore advanced only once in skipAtLeastEvery.
 const (
-	littleLog        = 1 << 20
+	littleLog        = 16 << 20
 	skipAtLeastEvery = 5 * time.Second
 )
 
