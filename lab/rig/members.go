@@ -68,7 +68,7 @@ func (l *Lab) listMembers() error {
 			return err
 		}
 	}
-	return nil
+	return l.writeOwnConfigs()
 }
 
 // AddNode starts the next node of the reserve in both clusters, with no shards, and returns once a sync point covers it.

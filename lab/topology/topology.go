@@ -76,7 +76,7 @@ func (p Process) Place() string {
 func (p Process) Address(port int) string { return net.JoinHostPort(p.Host, strconv.Itoa(port)) }
 
 // AddressFrom is where a process at the given site reaches this one. With no site, the address is the direct one.
-// So is a server's from its own site, since an agent shares its server's machine, and its configuration with the whole site.
+// So is a server's from its own site, since an agent shares its server's machine. The lab writes a configuration for each process if that matters.
 func (p Process) AddressFrom(site string) string {
 	if port, ok := p.LinkPorts[site]; ok {
 		return p.Address(port)
