@@ -145,7 +145,7 @@ tm_pace_while(bool (*condition) (void), int64 limit, const char *follower)
 
 	while (slept < limit && condition() && may_sleep())
 	{
-		(void) WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, POLL_MS, tm_pace_wait_event());
+		(void) WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, POLL_MS, tm_wait_events[TM_WAIT_PACE]);
 		ResetLatch(MyLatch);
 		CHECK_FOR_INTERRUPTS();
 		slept = tm_monotonic() - began;

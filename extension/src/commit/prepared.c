@@ -347,7 +347,7 @@ claim(const char *gid, int64 ts)
 
 	while ((result = try_to_claim(gid)) == BEING_FINISHED && may_be_late)
 	{
-		(void) WaitLatch(NULL, WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, 1, PG_WAIT_EXTENSION);
+		(void) WaitLatch(NULL, WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, 1, tm_wait_events[TM_WAIT_PART]);
 		CHECK_FOR_INTERRUPTS();
 	}
 	if (result == NO_SUCH_PART && may_be_late && tm_agent_has_committed(gid, ts))
