@@ -25,6 +25,8 @@
  */
 #include "postgres.h"
 
+#include <unistd.h>
+
 #include "access/twophase.h"
 #include "fmgr.h"
 #include "mb/pg_wchar.h"
@@ -48,7 +50,11 @@ static char last_ticket[TM_TICKET_SIZE];
 static const char *
 sha256_of(const char *text)
 {
-	return VARDATA_ANY(DatumGetByteaPP(DirectFunctionCall1(sha256_bytea, CStringGetTextDatum(text))));
+	uint8	   *hash = palloc(TM_MAC_SIZE);
+
+	if (!tm_sha256(text, strlen(text), hash))
+		elog(ERROR, "could not compute a hash");
+	return (const char *) hash;
 }
 
 /* Writes what follows the node's name in this deployment's tickets.  That is nothing if the server is not enrolled. */
@@ -94,8 +100,8 @@ tm_ticket_issue(const char *gid, int64 floor)
 
 	if (tm_max_loss_asked() != TM_ANY_LOSS)
 		snprintf(max_loss, sizeof(max_loss), "%d:", tm_max_loss_asked());
-	if (!pg_strong_random(code, sizeof(code)))
-		elog(ERROR, "could not generate a random number");
+	if (getentropy(code, sizeof(code)) != 0)
+		elog(ERROR, "could not generate a random number: %m");
 	hex[hex_encode(code, sizeof(code), hex)] = '\0';
 	own_deployment(deployment);
 	LWLockAcquire(tm_shared->lock, LW_SHARED);
