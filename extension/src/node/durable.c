@@ -67,18 +67,21 @@ tm_why_not_durable(void)
 	return NULL;
 }
 
-/* How far PostgreSQL's own wait is over.  If it waits for nobody, there is no limit. */
+/*
+ * How far PostgreSQL's own wait is over.  If it waits for nobody, there is no limit.
+ *
+ * This does without SyncRepLock.  A WAL sender holds that until it has woken the last of a
+ * group of commits, so the first would only go to sleep again.  It stores the position
+ * before it wakes any, and that only rises.
+ */
 static XLogRecPtr
 released_lsn(void)
 {
-	XLogRecPtr	lsn;
-
+	StaticAssertStmt(SIZEOF_VOID_P == sizeof(XLogRecPtr), "a position must be read in one piece");
 	if (!tm_has_replica())
 		return PG_UINT64_MAX;
-	LWLockAcquire(SyncRepLock, LW_SHARED);
-	lsn = WalSndCtl->lsn[SYNC_REP_WAIT_FLUSH];
-	LWLockRelease(SyncRepLock);
-	return lsn;
+	pg_memory_barrier();
+	return ((volatile WalSndCtlData *) WalSndCtl)->lsn[SYNC_REP_WAIT_FLUSH];
 }
 
 /* Only a sender that decodes the log is connected to a database. */
