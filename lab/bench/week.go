@@ -116,9 +116,9 @@ func Week(ctx context.Context, o Options, w WeekOptions) (report WeekReport, err
 
 // compressWeek makes each job that runs hourly or daily come round within the window. None is made lighter.
 func (o *Options) compressWeek(w WeekOptions) {
-	period := max(o.For/3, time.Second)
+	period := jobsEvery(o.For)
 	o.Documents = documentsPerShard
-	o.Settings = append([]string{fmt.Sprintf("checkpoint_timeout = %ds", int(max(period, 30*time.Second).Seconds()))}, o.Settings...)
+	o.Settings = append([]string{timedCheckpoints(o.For)}, o.Settings...)
 	tune := o.Tune
 	o.Tune = func(c *config.Config) {
 		if tune != nil {
@@ -136,6 +136,12 @@ func (o *Options) compressWeek(w WeekOptions) {
 			return trial.Exec(ctx, server.Conninfo, withRows(largeTable(), w.Rows)...)
 		})
 	}
+}
+
+func jobsEvery(window time.Duration) time.Duration { return max(window/3, time.Second) }
+
+func timedCheckpoints(window time.Duration) string {
+	return fmt.Sprintf("checkpoint_timeout = %ds", int(max(jobsEvery(window), 30*time.Second).Seconds()))
 }
 
 func withLargeTable(leaders []rig.Server) (some []rig.Server) {

@@ -102,8 +102,14 @@ type Topology struct {
 	// Interval is the grid of sync points, or 0 for Tidemark's default.
 	Interval time.Duration `json:"interval_ns,omitempty"`
 	// LocalRTT is the round trip that a lab on one machine adds inside each region.
-	LocalRTT  time.Duration `json:"local_rtt_ns,omitempty"`
-	Processes []Process     `json:"processes"`
+	LocalRTT time.Duration `json:"local_rtt_ns,omitempty"`
+	// JobsEvery, if not 0, is the time between background verifications, and between base snapshots.
+	JobsEvery time.Duration `json:"jobs_every_ns,omitempty"`
+	// AutomaticFailover and Settings are as in rig.Options, for every host.
+	AutomaticFailover bool     `json:"automatic_failover,omitempty"`
+	Settings          []string `json:"settings,omitempty"`
+
+	Processes []Process `json:"processes"`
 }
 
 // Load reads a topology file.
