@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/operate/metrics"
 	"github.com/tidemark-db/tidemark/internal/operate/probe"
+	"github.com/tidemark-db/tidemark/internal/operate/stalls"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/standby/second"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
@@ -45,7 +46,11 @@ func (d *deployment) showCoordinator(ctx context.Context, group *errgroup.Group,
 	pages := http.NewServeMux()
 	observe := metrics.MountCoordinator(pages, d.sources(), self, service)
 	c.OnPropose = service.NoteProposal
+	recorder := stalls.NewRecorder(d.sources(), c.Now, log)
+	c.OnTurn = recorder.Begin
+	group.Go(func() error { return recorder.Run(ctx) })
 	c.OnPublish = func(previous, m fleet.Marker) {
+		recorder.Published(m)
 		newest.Store(wire.NewMarker(m))
 		observe(previous, m)
 	}

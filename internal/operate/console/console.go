@@ -75,7 +75,7 @@ func (c *Console) Run(ctx context.Context) error {
 	var before *status.Survey
 	return supervise.Every(ctx, lookEvery, func(ctx context.Context) error {
 		survey := status.Take(ctx, c.from.Reloaded(), status.Patience)
-		redactSurvey(survey)
+		survey.Redact()
 		next := c.state() // the ledger and the handoffs stay on the page while etcd is away
 		next.Report = status.Diagnose(survey)
 		redactReport(next.Report)

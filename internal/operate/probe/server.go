@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/redact"
 	"github.com/tidemark-db/tidemark/internal/timekeeper"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -152,7 +153,7 @@ SELECT json_build_object(
     'unconfirmed_wal_bytes', greatest(0, flushed - slot.confirmed_flush_lsn),
     'oldest_writer', (
         SELECT json_build_object('pid', pid, 'age_ms', (extract(epoch FROM now() - xact_start) * 1000)::bigint,
-                                 'name', concat_ws(', ', usename, datname, nullif(application_name, ''), state))
+                                 'name', concat_ws(', ', usename, datname, nullif(application_name, ''), state), 'statement', query)
         FROM pg_stat_activity WHERE backend_xid IS NOT NULL AND xact_start < now() - interval '1 s' ORDER BY age(backend_xid) DESC LIMIT 1),
     'applier', (
         SELECT json_build_object('pid', pid, 'name', wait_event_type || '/' || wait_event, 'age_ms', (extract(epoch FROM now() - query_start) * 1000)::bigint)
@@ -178,7 +179,8 @@ SELECT json_build_object(
     'blocker', (
         SELECT json_build_object('pid', blocker, 'shards', array_remove(ARRAY[n.nspname], NULL), 'table', c.relname,
                                  'age_ms', (extract(epoch FROM now() - w.query_start) * 1000)::bigint,
-                                 'name', (SELECT concat_ws(', ', usename, nullif(application_name, '')) FROM pg_stat_activity WHERE pid = blocker))
+                                 'name', (SELECT concat_ws(', ', usename, nullif(application_name, '')) FROM pg_stat_activity WHERE pid = blocker),
+                                 'statement', (SELECT query FROM pg_stat_activity WHERE pid = blocker))
         FROM (SELECT pid, query_start, (pg_blocking_pids(pid))[1] AS blocker,
                      (SELECT relation FROM pg_locks l WHERE l.pid = a.pid AND relation IS NOT NULL AND (NOT granted OR locktype = 'tuple') LIMIT 1)
                 FROM pg_stat_activity a
@@ -215,7 +217,13 @@ func (s *Server) query(ctx context.Context, l *look) (result *wire.Database, dat
 		return nil, dataDir, err
 	}
 	result = &wire.Database{}
-	if err = protojson.Unmarshal(text, result); err != nil || result.Replica || result.MaxLoss == nil { // only a primary has that
+	err = protojson.Unmarshal(text, result)
+	for _, hold := range []*wire.Hold{result.OldestWriter, result.Blocker} {
+		if hold != nil {
+			hold.Statement = redact.Statement(hold.Statement)
+		}
+	}
+	if err != nil || result.Replica || result.MaxLoss == nil { // only a primary has that
 		return result, dataDir, err
 	}
 	updated, err := database.Updated(ctx, s.conn)

@@ -36,7 +36,9 @@ type diagnosis struct {
 }
 
 // Diagnose judges a survey.
-func Diagnose(s *Survey) *Report {
+func Diagnose(s *Survey) *Report { return diagnose(s).report }
+
+func diagnose(s *Survey) *diagnosis {
 	r := &Report{
 		Deployment: s.Config.Deployment, Primary: s.Role.Primary, Standby: s.Role.Standby, Epoch: s.Role.Epoch, Phase: s.Role.Phase,
 		AgeMillis: Age(s.Head, s.At).Milliseconds(), Point: s.Head.Number, Marker: s.Head, Hearsay: s.EtcdErr != nil,
@@ -61,6 +63,9 @@ func Diagnose(s *Survey) *Report {
 		}
 	}
 	d.findHoldups()
+	for i := range r.HoldingBack {
+		d.nameWork(&r.HoldingBack[i], r.Age())
+	}
 	for _, p := range d.pairs {
 		node := p.describe(r)
 		if s.Pulse != nil && !s.showsFreshLease() {
@@ -82,7 +87,7 @@ func Diagnose(s *Survey) *Report {
 		r.AgeMillis += s.stoodStill.Milliseconds()
 		r.SecuredAgeMillis += s.stoodStill.Milliseconds()
 	}
-	return r
+	return d
 }
 
 func (d *diagnosis) pairUp(node config.Node) pair {
@@ -284,7 +289,7 @@ func (d *diagnosis) leastPrompt() Holdup {
 			"If it lasts more than a few seconds, read the coordinator's log.")
 	case 4*busiest.batchTime() < d.At.Sub(d.Head.Time):
 		return Holdup{
-			Server: d.report.Coordinator, Shards: []string{}, Stage: StagePublish, Code: "publish_slow",
+			Server: d.report.Coordinator, Shards: []string{}, Stage: StagePublish, Code: codePublishSlow,
 			Cause: unexplained("no node reports a fault or a backlog, but no sync point has been published", d.lastToFail()...),
 			Hint:  "Read the coordinator's log.",
 		}

@@ -142,6 +142,9 @@ func (r *Report) printHoldups(w io.Writer, limit int) {
 			where += fmt.Sprintf(", and %d more nodes likewise", len(group)-1)
 		}
 		fmt.Fprintf(w, "held at %s: %s [%s]\n  cause: %s\n  hint:  %s\n", h.Stage, where, h.Code, cause, h.Hint)
+		if h.Statement != "" {
+			fmt.Fprintf(w, "  work:  %s\n", h.Work())
+		}
 	}
 }
 

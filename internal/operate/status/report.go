@@ -120,6 +120,9 @@ type Holdup struct {
 	Code       string   `json:"code"`
 	Cause      string   `json:"cause"`
 	Hint       string   `json:"hint"`
+	// Table and Statement are what keeps the node busy, where that is known. The statement is cut before its first constant.
+	Table     string `json:"table,omitempty"`
+	Statement string `json:"statement,omitempty"`
 }
 
 // Warning is something that needs attention, but holds no sync point back.

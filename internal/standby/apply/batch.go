@@ -159,6 +159,7 @@ func (b *batch) addMessage(ctx context.Context, f *wire.Frame) error {
 
 // take gives the chunk, as the next step, and begins another.
 func (b *batch) take(ctx context.Context) (chunk, error) {
+	b.turnToChunk()
 	whole, err := b.takeWholeTables()
 	if err == nil {
 		err = b.replace(ctx, whole)
@@ -211,6 +212,8 @@ func (b *batch) changeSchema(ctx context.Context, committed fleet.Timestamp, tex
 		return err
 	}
 	b.step++
+	schema, table := b.tableOf(s)
+	b.time.turnTo(Subject{schema, table, s.SQL})
 	if err := b.turnSums(ctx, s); err != nil {
 		return err
 	}

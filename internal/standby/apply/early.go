@@ -80,6 +80,7 @@ type guess struct {
 	// reliesOn is the schema under which it first wrote to one of codedTables, or nil.
 	reliesOn *earlySchema
 	progress atomic.Pointer[earlyProgress] // nil until it has dealt a piece
+	subject  atomic.Pointer[Subject]       // of its newest rows
 
 	adopter   *batch        // set before reached is closed; it then stands still until ended is
 	reached   chan struct{} // closed once all that precedes the commit has been applied
@@ -197,6 +198,9 @@ func (b *batch) adopt(ctx context.Context, outcome *wire.Outcome) error {
 		}
 		if err := b.join(); err != nil {
 			return err
+		}
+		if subject := g.subject.Load(); subject != nil {
+			b.time.turnTo(*subject)
 		}
 		g.adopter = b
 		close(g.reached)

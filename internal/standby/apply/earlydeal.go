@@ -172,6 +172,7 @@ func (d *dealer) dealMessage(ctx context.Context, message []byte) error {
 				return errors.New("it writes a table that is new, or whose rows depend on those of another")
 			}
 			d.noteTable(r.Table)
+			d.subject.Store(new(subjectOfRows(table, r.Row)))
 		}
 		d.log.add(r.Raw)
 		switch p := r.Row; {

@@ -126,14 +126,8 @@ func (b *batch) describeFailure(id string, s change.SchemaChange, cause error) *
 	if _, sql, found := strings.Cut(e.Where, "replaying the primary's statement: "); found {
 		f.SQL, _, _ = strings.Cut(sql, "\nSQL statement \"SELECT tidemark.apply_schema_change(")
 	}
-	concerned := s.Defined
-	for _, dropped := range s.Dropped {
-		concerned = append(concerned, b.state.Definitions[dropped])
-	}
-	for _, d := range concerned {
-		if f.Table == "" && d.IsTable() {
-			f.Shard, f.Table = d.Schema, d.Name
-		}
+	if schema, table := b.tableOf(s); f.Table == "" && table != "" {
+		f.Shard, f.Table = schema, table
 	}
 	return f
 }

@@ -49,6 +49,7 @@ type Progress struct {
 	// LastBatch has the changes to each schema in the last batch.
 	LastBatch     map[string]int64
 	LastBatchTook time.Duration
+	Work          apply.Work
 	// Err ended the last stream, until the next frame comes, or the last session, until the next seal.
 	Err error
 	// CopyErr ended the last attempt at a copy, until one succeeds.
@@ -120,9 +121,14 @@ func (m *Monitor) Progress() Progress {
 		sound = m.receiver.spool.Sound(held.Final)
 		secured, alone = m.receiver.secured(held), m.receiver.securedAlone(held, claimed)
 	}
+	var work apply.Work
+	if applier := m.applier.Load(); applier != nil {
+		work = applier.LongWork()
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	p := m.progress
+	p.Work = work
 	p.Changes = maps.Clone(p.Changes)
 	p.Received, p.Spooled, p.Secured, p.SpoolBytes, p.SpoolFull = held.Received, held.Durable, secured, held.Bytes, held.Full
 	p.SecuredAlone, p.Sound = alone, sound
