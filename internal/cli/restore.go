@@ -77,17 +77,9 @@ func (o *options) archiveChoice() (c restore.Choice, done func(), err error) {
 	return c, d.close, nil
 }
 
-// parseTime takes RFC 3339, what psql prints, or a U. A time must name its zone, since a guess could be wrong by hours.
 func parseTime(text string) (time.Time, error) {
-	for _, separator := range []string{"T", " "} {
-		for _, zone := range []string{"Z07:00", "Z0700", "Z07", " UTC"} {
-			if t, err := time.Parse("2006-01-02"+separator+"15:04:05"+zone, text); err == nil {
-				return t, nil
-			}
-		}
-	}
-	if u := fleet.Timestamp(0); u.UnmarshalText([]byte(text)) == nil && u > 1e15 {
-		return u.Time(), nil
+	if t, ok := fleet.ParseTime(text); ok {
+		return t, nil
 	}
 	return time.Time{}, problem.New(problem.BadConfig, "cannot tell which sync point is meant by %q", text).
 		WithHint("Give --point with a number from 1 up, or --at with a time and its zone, such as 2027-01-31T23:59:59Z.")

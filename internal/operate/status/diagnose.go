@@ -255,6 +255,12 @@ func (d *diagnosis) commonHoldup() (Holdup, bool) {
 			return publish("etcd", "no_quorum", "etcd has no quorum, and writes that it has confirmed are missing on "+strings.Join(behind, " and "),
 				`Bring back the members that do not answer, since one of them has those writes. If their disks are gone for good, run "tidemark rebuild".`)
 		}
+		if here, alone := d.onlySite(); alone {
+			return Holdup{Region: here, Shards: []string{}, Stage: StagePublish, Code: "no_quorum",
+				Cause: fmt.Sprintf("no other site answers from here, so etcd has no quorum: %s is cut off, or both other sites are down", here),
+				Hint:  "Ask again from another site: the others may have a quorum. Mend the links. Writes stop when the leases run out. If both other sites are gone for good, see docs/runbooks/lost-etcd.md.",
+			}, true
+		}
 		return publish("etcd", "no_quorum", "etcd has no quorum that can be reached from here",
 			"Ask again from another site: the others may have a quorum. If not, bring a majority of etcd's members back in touch. Writes stop when the leases run out. If a majority is gone for good, see docs/runbooks/lost-etcd.md.")
 	case d.Role.Epoch == 0 || !d.isLate():
@@ -270,6 +276,11 @@ func (d *diagnosis) commonHoldup() (Holdup, bool) {
 		return publish("", "awaiting_rejoin", fmt.Sprintf("%s has not rejoined since the failover", d.Role.Standby), `When it is back, run "tidemark rejoin".`)
 	case d.justSwitched():
 		return publish("", "handoff", fmt.Sprintf("%s is starting to follow %s", d.Role.Standby, d.Role.Primary), "Wait a few seconds.")
+	case d.report.Coordinator == "" && d.isCutOff(d.Role.Standby):
+		return Holdup{Region: d.Role.Standby, Shards: []string{}, Stage: StagePublish, Code: "no_coordinator",
+			Cause: fmt.Sprintf("a coordinator of %s runs, but neither it nor that site's member of etcd is in touch with the other sites", d.Role.Standby),
+			Hint:  fmt.Sprintf("Mend the links of %s. %s", d.Role.Standby, d.doNotFailOver()),
+		}, true
 	case d.report.Coordinator == "":
 		return publish(d.Config.Cluster(d.Role.Standby).Coordinators[0].Name, "no_coordinator", fmt.Sprintf("no coordinator of %s is publishing", d.Role.Standby),
 			"Start one, and check that it can reach a quorum of etcd. An election takes about 2s.")
