@@ -46,7 +46,12 @@ func (d *deployment) showCoordinator(ctx context.Context, group *errgroup.Group,
 	pages := http.NewServeMux()
 	observe := metrics.MountCoordinator(pages, d.sources(), self, service)
 	c.OnPropose = service.NoteProposal
-	recorder := stalls.NewRecorder(d.sources(), c.Now, log)
+	recorder := stalls.NewRecorder(d.sources(), c.Now, func() (head fleet.Marker) {
+		if service.Role().Standby == self.Cluster {
+			head = service.Overheard()
+		}
+		return head
+	}, log)
 	c.OnTurn = recorder.Begin
 	group.Go(func() error { return recorder.Run(ctx) })
 	c.OnPublish = func(previous, m fleet.Marker) {

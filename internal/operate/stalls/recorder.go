@@ -17,8 +17,12 @@ import (
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
-// mostUnstored bounds what is remembered while etcd takes nothing.
-const mostUnstored = 100
+const (
+	// mostUnstored bounds what is remembered while etcd takes nothing.
+	mostUnstored = 100
+	// electionWithin is how long another coordinator takes to be elected. After that each looks by itself, since any may be the next.
+	electionWithin = 2 * time.Second
+)
 
 // book is the part of a store.Store that has the record.
 type book interface {
@@ -31,7 +35,9 @@ type Recorder struct {
 	store book
 	log   *slog.Logger
 	now   func() time.Time
-	blame func(ctx context.Context, since time.Time) (store.Blame, bool)
+	// overheard gives the newest sync point that this process has heard of, or zero unless its cluster is the standby.
+	overheard func() fleet.Marker
+	blame     func(ctx context.Context, since time.Time) (store.Blame, bool)
 
 	mu        sync.Mutex
 	publishes bool
@@ -43,8 +49,8 @@ type Recorder struct {
 }
 
 // NewRecorder records nothing until Begin. now is the clock by which markers are timed.
-func NewRecorder(from status.Sources, now func() time.Time, log *slog.Logger) *Recorder {
-	return &Recorder{store: from.Store, log: log, now: now, blame: func(ctx context.Context, since time.Time) (store.Blame, bool) {
+func NewRecorder(from status.Sources, now func() time.Time, overheard func() fleet.Marker, log *slog.Logger) *Recorder {
+	return &Recorder{store: from.Store, log: log, now: now, overheard: overheard, blame: func(ctx context.Context, since time.Time) (store.Blame, bool) {
 		return status.Blame(status.Take(ctx, from.Reloaded(), status.Patience), since)
 	}}
 }
@@ -54,22 +60,24 @@ func (r *Recorder) Begin(role fleet.Role, head fleet.Marker) (end func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := r.now()
-	if head.Number != r.head.Number {
-		r.spells = slices.DeleteFunc(r.spells, func(s *spell) bool { return s.Ongoing }) // whoever has published since has dealt with it
-	}
-	r.publishes, r.head = true, head
-	if r.ongoing() == nil {
-		r.tookOver = now
-		if s := r.notice(now); s != nil {
-			s.found(vacancy(role, head), now)
-		}
+	r.follow(head)
+	r.publishes, r.tookOver = true, now
+	if s := r.notice(now); s != nil && s.Code == "" {
+		s.found(vacancy(role, head), now)
 	}
 	return func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.notice(r.now())
 		r.publishes = false
 	}
+}
+
+// follow takes a head that this coordinator may not have published. Whoever did has dealt with the stall before it.
+func (r *Recorder) follow(head fleet.Marker) {
+	if head.Number != r.head.Number {
+		r.spells = slices.DeleteFunc(r.spells, func(s *spell) bool { return s.Ongoing })
+	}
+	r.head = head
 }
 
 // vacancy is the cause of the time before a coordinator's turn.
@@ -100,9 +108,6 @@ func (r *Recorder) ongoing() *spell {
 
 // notice gives the present spell, if the head is too old.
 func (r *Recorder) notice(now time.Time) *spell {
-	if !r.publishes {
-		return nil
-	}
 	s := r.ongoing()
 	if s == nil && status.Age(r.head, now) > Over {
 		s = spellAfter(r.head, now)
@@ -128,12 +133,11 @@ func (r *Recorder) step(ctx context.Context) error {
 	}
 	r.mu.Lock()
 	now := r.now()
-	r.notice(now)
-	if len(r.spells) == 0 || r.spells[0].Ongoing && !(r.publishes && r.spells[0].wantsLook(now)) {
+	s, publishes := r.due(now), r.publishes
+	if s == nil {
 		r.mu.Unlock()
 		return nil
 	}
-	s := r.spells[0]
 	looks, began := s.wantsLook(now), s.Began
 	r.mu.Unlock()
 
@@ -146,8 +150,12 @@ func (r *Recorder) step(ctx context.Context) error {
 	if known {
 		s.found(blame, now)
 	}
+	s.asked = now
 	stall := s.record()
 	r.mu.Unlock()
+	if stall.Ongoing && !publishes {
+		return nil
+	}
 	if err := r.store.PutStall(ctx, stall); err != nil || stall.Ongoing {
 		return err
 	}
@@ -156,6 +164,24 @@ func (r *Recorder) step(ctx context.Context) error {
 	defer r.mu.Unlock()
 	r.spells = slices.DeleteFunc(r.spells, func(listed *spell) bool { return listed == s })
 	return nil
+}
+
+// due gives the oldest spell, if it has ended or wants a look.
+func (r *Recorder) due(now time.Time) *spell {
+	if !r.publishes {
+		if heard := r.overheard(); heard.Number == 0 || heard.Number > r.head.Number {
+			r.follow(heard)
+		}
+	}
+	r.notice(now)
+	if len(r.spells) == 0 {
+		return nil
+	}
+	s := r.spells[0]
+	if s.Ongoing && (!s.wantsLook(now) || !r.publishes && now.Sub(s.Began) < electionWithin) {
+		return nil
+	}
+	return s
 }
 
 // takeOver goes on with the stall that etcd has as ongoing, or ends it if sync points have been fresh since.

@@ -41,12 +41,18 @@ func newWorld() *world {
 	return w
 }
 
-func (w *world) elect() (*Recorder, func()) {
-	r := &Recorder{store: w, log: slog.New(slog.DiscardHandler), now: func() time.Time { return w.now }, blame: func(context.Context, time.Time) (store.Blame, bool) {
+func (w *world) start() *Recorder {
+	return &Recorder{overheard: func() fleet.Marker { return w.head }, store: w, log: slog.New(slog.DiscardHandler), now: func() time.Time { return w.now }, blame: func(context.Context, time.Time) (store.Blame, bool) {
 		w.looks++
 		return store.Blame{Code: w.cause}, w.cause != ""
 	}}
-	return r, r.Begin(fleet.Role{Epoch: 1, Phase: fleet.Open}, w.head)
+}
+
+var open = fleet.Role{Epoch: 1, Phase: fleet.Open}
+
+func (w *world) elect() (*Recorder, func()) {
+	r := w.start()
+	return r, r.Begin(open, w.head)
 }
 
 func (w *world) publish(r *Recorder, age time.Duration) {
@@ -135,4 +141,15 @@ func TestTheNextCoordinatorGoesOnWithAStallOrEndsIt(t *testing.T) {
 	if w.pass(fourth, time.Second, 0); len(w.stored) != 3 || w.stored[2].Code != "no_coordinator" || w.stored[2].Seconds != 2.25 {
 		t.Errorf("the record has %+v", w.stored)
 	}
+}
+
+func TestACoordinatorThatIsElectedAfterAnOutageHasSeenItsCause(t *testing.T) {
+	w := newWorld()
+	r := w.start()
+	w.cause = "no_quorum"
+	w.pass(r, 10*time.Second, stands)
+	w.expect(t)
+	r.Begin(open, w.head)
+	w.pass(r, time.Second, 0)
+	w.expect(t, stall(time.Second, 9.25, 10250, "no_quorum"))
 }

@@ -17,9 +17,9 @@ const longestPause = 30 * time.Second
 // spell is a stall while it is being recorded.
 type spell struct {
 	store.Stall
-	// looked is when the last look began, and shares has the time before each look, by what that look found.
-	looked time.Time
-	shares map[culprit]time.Duration
+	// asked is when the last look began, and looked the last that found a cause. shares has the time before each of those, by its cause.
+	asked, looked time.Time
+	shares        map[culprit]time.Duration
 }
 
 // culprit is a blame without the words, in which figures change from look to look.
@@ -76,7 +76,7 @@ func (s *spell) wantsLook(now time.Time) bool {
 	if !s.Ongoing {
 		return s.Code == ""
 	}
-	return now.Sub(s.looked) >= min(max(s.looked.Sub(s.Began)/2, Over/4), longestPause)
+	return s.asked.IsZero() || now.Sub(s.asked) >= min(max(s.asked.Sub(s.Began)/2, Over/4), longestPause)
 }
 
 func (s *spell) record() store.Stall {

@@ -212,8 +212,7 @@ func (b *batch) changeSchema(ctx context.Context, committed fleet.Timestamp, tex
 		return err
 	}
 	b.step++
-	schema, table := b.tableOf(s)
-	b.time.turnTo(Subject{schema, table, s.SQL})
+	b.turnToSchemaChange(s)
 	if err := b.turnSums(ctx, s); err != nil {
 		return err
 	}

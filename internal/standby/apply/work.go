@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -30,7 +31,9 @@ type timesheet struct {
 	present Subject
 	since   time.Time
 	spent   map[Subject]time.Duration
-	last    Work // of the last batch that had any long work
+	// rewrites are the schema changes that have sent all rows of their tables. The time for those rows counts towards them.
+	rewrites []Subject
+	last     Work // of the last batch that had any long work
 }
 
 // turnTo counts the time from now on towards a subject, or towards none.
@@ -39,6 +42,12 @@ func (t *timesheet) turnTo(subject Subject) {
 	defer t.mu.Unlock()
 	t.book()
 	t.present = subject
+}
+
+func (t *timesheet) noteRewrite(subject Subject) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.rewrites = append(t.rewrites, subject)
 }
 
 func (t *timesheet) book() {
@@ -59,6 +68,9 @@ func (t *timesheet) longest() (work Work, long bool) {
 			work = Work{Subject: subject, Took: took}
 		}
 	}
+	if i := slices.IndexFunc(t.rewrites, func(s Subject) bool { return s.Schema == work.Schema && s.Table == work.Table }); i >= 0 {
+		work.Subject = t.rewrites[i]
+	}
 	return work, work.Took >= longWork
 }
 
@@ -68,7 +80,7 @@ func (t *timesheet) endBatch() {
 	if work, long := t.longest(); long {
 		t.last, t.last.Ended = work, t.since
 	}
-	t.present, t.spent = Subject{}, nil
+	t.present, t.spent, t.rewrites = Subject{}, nil, nil
 }
 
 // LongWork gives that of the present batch, else what is being applied early, else that of the last long batch. Any goroutine may call it.
@@ -103,7 +115,7 @@ func subjectOfRows(table change.Definition, sample change.Pair) Subject {
 	return Subject{table.Schema, table.Name, kind}
 }
 
-// turnToChunk names the table that has most of the chunk's changes, if one has. The rows of a rewrite go on counting for its statement.
+// turnToChunk names the table that has most of the chunk's changes, if one has.
 func (b *batch) turnToChunk() {
 	var all int64
 	for _, r := range b.chunk.tables {
@@ -111,14 +123,22 @@ func (b *batch) turnToChunk() {
 	}
 	for id, r := range b.chunk.tables {
 		if r.changes >= bulkChanges && 2*r.changes > all && len(r.unfolded) > 0 {
-			if !b.rewritten[id] {
-				b.time.turnTo(subjectOfRows(b.state.Definitions[id], r.unfolded[len(r.unfolded)/2]))
-			}
+			b.time.turnTo(subjectOfRows(b.state.Definitions[id], r.unfolded[len(r.unfolded)/2]))
 			return
 		}
 	}
 	if all >= bulkChanges {
 		b.time.turnTo(Subject{})
+	}
+}
+
+func (b *batch) turnToSchemaChange(s change.SchemaChange) {
+	subject := Subject{Statement: s.SQL}
+	subject.Schema, subject.Table = b.tableOf(s)
+	b.time.turnTo(subject)
+	for _, id := range s.Emptied {
+		d := b.state.Definitions[id]
+		b.time.noteRewrite(Subject{d.Schema, d.Name, s.SQL})
 	}
 }
 
