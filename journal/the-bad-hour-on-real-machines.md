@@ -36,6 +36,10 @@ Chores are not all of the tail. In two stretches with no chore and no event, 105
 - The backfill took 145 s, and had 72 s in the timetable. Orders do not wait, so the next three turns overlapped.
 - The machines stood idle for over 20 minutes in all. The two clusters cost about 227 core-hours, where 200 were allowed.
 
-## The driver
+## The second question
 
-6fa7633f took the driver for several machines out. 79189098 brings it back, and is in the history only: take it with `git cherry-pick`. Its two tests passed once, before the timekeeper was merged.
+2027-01-10, before any machine was borrowed. Pacing, the timekeeper, the early successor and a quicker barrier have been built since, and each was judged on one machine.
+That machine cannot play the hour: it is overloaded by 16 servers, its tunnels lose no packet, and its replicas are never slow. **Does the same hour now spend at most 36 s over 1 s, and if not, where?**
+
+The seed, the timetable, the load and the machines' sizes are those of the first run, so that the rows can be compared. That is 77 machines with 206 cores, for about 35 minutes. The scripts were rehearsed on one machine, with 13 addresses and a real MinIO.
+`tidemark stalls` should this time name each cause.
