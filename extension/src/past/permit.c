@@ -68,7 +68,7 @@ lasts_by_partners_clock(void)
 	if (permit.line.address.salen == 0 || tm_commit_awaits_renewal)
 		return false;
 	tm_line_ask_clock(&permit.line, permit.partners_end);
-	if (tm_line_is_answered(is_up ? PARTNER_PATIENCE_US : 0))
+	if (tm_line_is_answered(is_up ? PARTNER_PATIENCE_US : 0, TM_WAIT_PARTNER))
 		return true;
 	if (is_up)
 		questions->failed_question = tm_get(&line->clock_answered) + 1;
