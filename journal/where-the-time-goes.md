@@ -125,3 +125,8 @@ Of its 120 connections, 45 waited in Tidemark's library, 20 for the WAL's flush,
 2. **One starved primary sets the median.** It was the last for 81% of the lines in e, and had lost 3.1 of its 6 cores. Half of the nodes have a line after 114 ms, and the last after 361. No barrier can publish without that node. But of its 226 ms before the mark,
    134 are the wait for prepared parts, which shipping them when they are prepared would remove.
 3. **A commit still waits about 11 ms in the library** at full load, and 6 ms at half of it. With no replica the partner's round trip and flush cannot overlap with anything. Nodes still changed their partner 414 times in three minutes.
+
+## The third question
+
+Lines were not found sound, and we only infer why. The lab's relay has none of a real machine's delays, so one machine cannot tell. **What do the exchanges with the timekeepers look like on 60 busy machines, and which rule gives up the lines?**
+Every exchange and verdict is recorded, so that other rules can be tried on the same delays. The smallest cluster for that has 60 primaries of 2 cores, at a rate that fills them, and three standbys to a machine.
