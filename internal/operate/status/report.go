@@ -39,6 +39,7 @@ type Stage string
 // The stages, in the order in which a change passes them.
 const (
 	StageMark    Stage = "mark"    // the primary's server promises that nothing older will commit
+	StageClock   Stage = "clock"   // it checks its clock against the timekeepers
 	StageShip    Stage = "ship"    // its agent decodes and sends
 	StageLink    Stage = "link"    // the changes cross to the twin
 	StageCopy    Stage = "copy"    // the twin makes its copy first

@@ -17,6 +17,7 @@ func (r *round) trace(event barrier.Event, orders barrier.Orders) {
 	case barrier.Published:
 		r.traces.Published(now, r.head.U)
 	}
+	r.traces.Doubts(now, r.barrier.Doubter())
 	for _, u := range orders.Targets {
 		r.traces.Aimed(now, u)
 	}

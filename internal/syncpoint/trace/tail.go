@@ -34,6 +34,7 @@ type passage struct {
 type batch struct {
 	passage
 	began time.Time
+	doubt wait // for a sound line, before it could be named
 }
 
 type wait struct {
@@ -44,7 +45,7 @@ type wait struct {
 type point struct {
 	after fleet.Timestamp
 	at    time.Time
-	waits [wire.SlowPoint_PUBLISH + 1]wait
+	waits [wire.SlowPoint_VERDICT + 1]wait
 }
 
 func (p point) age() time.Duration { return p.at.Sub(p.after.Time()) }
@@ -55,6 +56,10 @@ type Tail struct {
 	arrivals []passage // rising, all above the head
 	batches  []batch   // likewise
 	head     passage
+	// doubts say for how long the next target has waited for each node's verdict. It has waited for doubter's since doubted.
+	doubts  map[fleet.NodeName]time.Duration
+	doubter fleet.NodeName
+	doubted time.Time
 
 	mu     sync.Mutex
 	points []point
@@ -62,7 +67,7 @@ type Tail struct {
 
 // NewTail starts from the ledger's head.
 func NewTail(nodes []fleet.NodeName, head fleet.Timestamp) *Tail {
-	t := &Tail{received: map[fleet.NodeName]fleet.Timestamp{}, head: passage{through: head}}
+	t := &Tail{received: map[fleet.NodeName]fleet.Timestamp{}, head: passage{through: head}, doubts: map[fleet.NodeName]time.Duration{}}
 	for _, node := range nodes {
 		t.received[node] = head
 	}
@@ -93,9 +98,24 @@ func (t *Tail) Received(now time.Time, node fleet.NodeName, through fleet.Timest
 	}
 }
 
+// Doubts notes whose verdict the barrier lacks now, if anybody's.
+func (t *Tail) Doubts(now time.Time, node fleet.NodeName) {
+	if t.doubter != "" {
+		t.doubts[t.doubter] += now.Sub(t.doubted)
+	}
+	t.doubter, t.doubted = node, now
+}
+
 // Aimed notes a new target.
 func (t *Tail) Aimed(now time.Time, u fleet.Timestamp) {
-	t.batches = append(slices.DeleteFunc(t.batches, func(b batch) bool { return b.through >= u }), batch{passage{through: u}, now})
+	var doubt wait
+	for node, span := range t.doubts {
+		if doubt.span += span; span >= t.doubts[doubt.node] {
+			doubt.node = node
+		}
+	}
+	clear(t.doubts)
+	t.batches = append(slices.DeleteFunc(t.batches, func(b batch) bool { return b.through >= u }), batch{passage{through: u}, now, doubt})
 }
 
 // Sealed notes a node's seal.
@@ -105,8 +125,12 @@ func (t *Tail) Sealed(now time.Time, node fleet.NodeName, u fleet.Timestamp) {
 	}
 }
 
+func (t *Tail) indexOf(u fleet.Timestamp) int {
+	return slices.IndexFunc(t.batches, func(b batch) bool { return b.through == u })
+}
+
 func (t *Tail) batchAt(u fleet.Timestamp) *batch {
-	if i := slices.IndexFunc(t.batches, func(b batch) bool { return b.through == u }); i >= 0 {
+	if i := t.indexOf(u); i >= 0 {
 		return &t.batches[i]
 	}
 	return nil
@@ -131,7 +155,10 @@ func (t *Tail) Published(now time.Time, u fleet.Timestamp) {
 	p := point{after: before.through, at: now}
 	p.waits[wire.SlowPoint_ARRIVE] = wait{arrival.at.Sub(before.through.Time()), arrival.node}
 	p.waits[wire.SlowPoint_APPLY] = wait{queued + applying, sealed.node}
-	p.waits[wire.SlowPoint_PUBLISH] = wait{span: now.Sub(arrival.at) - queued - applying}
+	doubt := slices.MaxFunc(t.batches[:t.indexOf(u)+1], func(a, b batch) int { return cmp.Compare(a.doubt.span, b.doubt.span) }).doubt
+	rest := now.Sub(arrival.at) - queued - applying
+	doubt.span = max(min(doubt.span, rest), 0)
+	p.waits[wire.SlowPoint_VERDICT], p.waits[wire.SlowPoint_PUBLISH] = doubt, wait{span: rest - doubt.span}
 
 	t.head = sealed
 	t.arrivals = slices.DeleteFunc(t.arrivals, func(a passage) bool { return a.through <= u })
