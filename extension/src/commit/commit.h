@@ -150,6 +150,7 @@ extern void tm_prepared_after_transaction(bool prepared);
 extern PlannedStmt *tm_prepared_begin_finish(PlannedStmt *statement);
 extern void tm_prepared_end_finish(void);
 extern int64 tm_prepared_floor(int64 limit);
+extern int64 tm_prepared_fix_floor(int64 number);
 extern bool tm_prepared_before(int64 monotonic);
 extern int64 tm_prepared_report_slow(int64 patience, ArrayBuildState *gids);
 extern void tm_prepared_raise_floor(const char *gid, int64 floor);
@@ -212,7 +213,7 @@ extern void tm_check_reign(void);
 extern void tm_withhold_report(const char *setting);
 
 /* ticket.c */
-extern int64 tm_ticket_issue(const char *gid, int64 floor);
+extern int64 tm_ticket_issue(const char *gid, int64 floor, int64 grid, int64 *furthest);
 extern const char *tm_ticket_last(void);
 extern void tm_ticket_forget(void);
 extern TmTicket *tm_ticket_read(const char *gid, const char *text);
