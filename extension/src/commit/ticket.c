@@ -77,7 +77,11 @@ static struct
 static const char *
 sha256_of(const char *text)
 {
-	return VARDATA_ANY(DatumGetByteaPP(DirectFunctionCall1(sha256_bytea, CStringGetTextDatum(text))));
+	uint8	   *hash = palloc(TM_MAC_SIZE);
+
+	if (!tm_sha256(text, strlen(text), hash))
+		elog(ERROR, "could not compute a hash");
+	return (const char *) hash;
 }
 
 /* Writes what follows the node's name in this deployment's tickets.  That is nothing if the server is not enrolled. */
