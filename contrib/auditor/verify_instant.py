@@ -233,6 +233,8 @@ def records_of(segment: Segment) -> Iterator[Record]:
     while kind := stream.read(1):
         if kind == b"B":
             commit, timestamp = commit + 1, int.from_bytes(exactly(stream, 8), "big")
+        elif kind == b"H":
+            exactly(stream, read_uvarint(stream))
         elif kind == b"R":
             hashed, images = kind + exactly(stream, 8), []
             for _ in "old", "new":

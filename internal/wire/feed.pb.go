@@ -746,7 +746,9 @@ type Outcome struct {
 	Xid       uint32 `protobuf:"varint,4,opt,name=xid,proto3" json:"xid,omitempty"`
 	Pieces    uint64 `protobuf:"varint,5,opt,name=pieces,proto3" json:"pieces,omitempty"`
 	// What savepoints took back: pairs of a first and a last LSN, in rising order.
-	RolledBack    []uint64 `protobuf:"varint,6,rep,packed,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
+	RolledBack []uint64 `protobuf:"varint,6,rep,packed,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
+	// A change.Home, from format 4 on.
+	Home          []byte `protobuf:"bytes,7,opt,name=home,proto3,oneof" json:"home,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -819,6 +821,13 @@ func (x *Outcome) GetPieces() uint64 {
 func (x *Outcome) GetRolledBack() []uint64 {
 	if x != nil {
 		return x.RolledBack
+	}
+	return nil
+}
+
+func (x *Outcome) GetHome() []byte {
+	if x != nil {
+		return x.Home
 	}
 	return nil
 }
@@ -1254,7 +1263,7 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"\x04word\x18\x0f \x01(\v2\x11.tidemark.v1.WordR\x04word\"A\n" +
 	"\x05Piece\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x06R\vtransaction\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"\xa6\x01\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xc8\x01\n" +
 	"\aOutcome\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x06R\vtransaction\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12\x10\n" +
@@ -1262,7 +1271,9 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"\x03xid\x18\x04 \x01(\rR\x03xid\x12\x16\n" +
 	"\x06pieces\x18\x05 \x01(\x04R\x06pieces\x12\x1f\n" +
 	"\vrolled_back\x18\x06 \x03(\x04R\n" +
-	"rolledBack\"_\n" +
+	"rolledBack\x12\x17\n" +
+	"\x04home\x18\a \x01(\fH\x00R\x04home\x88\x01\x01B\a\n" +
+	"\x05_home\"_\n" +
 	"\fSignedSample\x12(\n" +
 	"\x06sample\x18\x01 \x01(\v2\x10.tidemark.v1.CutR\x06sample\x12%\n" +
 	"\x04word\x18\x02 \x01(\v2\x11.tidemark.v1.WordR\x04word\"\xeb\x02\n" +
@@ -1370,6 +1381,7 @@ func file_internal_wire_feed_proto_init() {
 		(*ShipRequest_Open)(nil),
 		(*ShipRequest_Confirm)(nil),
 	}
+	file_internal_wire_feed_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

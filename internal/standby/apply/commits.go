@@ -85,7 +85,7 @@ func (l *commitLog) begin(commit change.Commit) {
 	l.unlinked++
 	l.Begin(commit.Timestamp)
 	if l.keeps {
-		l.filling = change.Kept{Kind: change.KindBegin, At: commit.Timestamp}.AppendTo(append(l.filling, l.samples...))
+		l.filling = change.Kept{Kind: change.KindBegin, At: commit.Timestamp, Home: commit.Home}.AppendTo(append(l.filling, l.samples...))
 		l.samples = l.samples[:0]
 	}
 }
