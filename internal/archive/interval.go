@@ -144,7 +144,7 @@ func (a *Archive) interval(ctx context.Context, c *Catalog, m, next fleet.Marker
 		case u == m.U:
 			in.FirstLink, in.FirstInDoubt = fleet.DigestFrom(b.Link), b.LinkInDoubt
 		case u > m.U && !b.HasCommits:
-			return nil, Inexact(m, next, "Node %q has not kept its commits of that time: it was repaired, or there was no archive yet.", c.Node)
+			return nil, Inexact(m, next, "Node %q has not kept its commits of that time: it was repaired, or an earlier release had no archive.", c.Node)
 		case u == next.U:
 			in.LastLink, in.LastInDoubt = fleet.DigestFrom(b.Link), b.LinkInDoubt
 			in.Contents, err = a.addUp(s.label(), batches[:i+1])

@@ -94,7 +94,7 @@ func (a *Applier) ApplyEarly(ctx context.Context, source OpenTransaction) error 
 	guessing, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	g := &guess{Applier: a, source: source, giveUp: giveUp, reached: make(chan struct{}), ended: make(chan struct{})}
-	g.log.keeps = a.limits.KeepsCommits
+	g.log.keeps = true
 	defer close(g.ended)
 	for range a.limits.Lanes {
 		lane := newEarlyLane(chunksOfSums * a.limits.ChunkBytes / a.limits.Lanes)
