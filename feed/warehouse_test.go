@@ -48,7 +48,10 @@ func TestTheExampleKeepsAWarehouseExactlyOnce(t *testing.T) {
 	if out, err := exec.CommandContext(ctx, "go", "build", "-o", program, "../examples/warehouse").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	server := pgtest.Start(t, "shared_preload_libraries = ''")
+	server := pgtest.New(t)
+	must(t, server.Server.Init())
+	must(t, server.Configure("shared_buffers = 16MB"))
+	server.Boot()
 	warehouse := server.Connect(pgserver.Superuser)
 	server.Exec(warehouseTables)
 	first := f.point()
