@@ -104,7 +104,7 @@ func (a *Applier) guess(ctx context.Context, source OpenTransaction, r *rewrite)
 	guessing, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	g := &guess{Applier: a, source: source, rewrite: r, giveUp: giveUp, reached: make(chan struct{}), ended: make(chan struct{})}
-	g.log.keeps = a.limits.KeepsCommits
+	g.log.keeps = true
 	defer close(g.ended)
 	defer a.early.enter(g)()
 	watcher, lanes, err := a.connectWatcher(guessing)
