@@ -2,7 +2,6 @@ package restore
 
 import (
 	"context"
-	"runtime"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -11,6 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/checksum"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
 // Instant is a time between two sync points. Its commits are those that the two markers vouch for.
@@ -102,7 +102,7 @@ func (in *Instant) link() error {
 // Prove hashes the archive's rows, with no database. It fills in the digests of every node's Contents.
 func (in *Instant) Prove(ctx context.Context, a *archive.Archive) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0))
+	group.SetLimit(supervise.Threads)
 	for _, n := range in.Nodes {
 		group.Go(func() error { return n.hashArchived(ctx, a, func(change.TableID) bool { return true }) })
 	}

@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/barrier"
 )
 
 // A sync point costs every pair of nodes some milliseconds of CPU and several flushes, whether it carries one row or a thousand. So a
-// fleet that is large and has little to do asks its primaries for fewer marks, and so does any fleet that is idle. The request goes with
+// fleet that has little to do asks its primaries for fewer marks, if it is large, starved or idle. The request goes with
 // the targets to each node, and from there to its twin: see extension/src/workers/stride.c. Nothing but speed depends on it.
 //
 // No node could decide this alone. Every sync point waits for the slowest mark, so one quiet node would hold back a busy fleet.
@@ -20,6 +21,9 @@ const (
 	// Otherwise they lie up to pairSpacing apart, times the root of the number of nodes. That is where the cost, which falls as
 	// the spacing grows, balances the age. On the default grid it gives 40 ms from 8 nodes on, 80 ms from 32, and 160 ms from 128.
 	pairSpacing = 14200 * time.Microsecond
+	// They may also lie as far apart as a round takes, from its target to its last seal, which adds at most half of that to the mean age.
+	// No round counts for more than longestRound, so that one stall changes little.
+	longestRound = 2 * idleSpacing
 	// With worthRows on the mean node, a sync point's fixed cost is too small a share to be worth any age.
 	worthRows = 120
 	// weighEvery is the span over which the rows are counted.
@@ -31,23 +35,41 @@ type spacer struct {
 	changedAt time.Time
 	since     time.Time
 	rows      int64         // that the nodes have sealed since then
+	rounds    int           // how many have ended since then
+	roundTime time.Duration // and what they took together
 	byLoad    time.Duration // for the span before
+	targets   []namedTarget // that have no sync point yet, and have not long been given up
+}
+
+type namedTarget struct {
+	u  fleet.Timestamp
+	at time.Time
+}
+
+// noteTarget takes a new target.
+func (s *spacer) noteTarget(now time.Time, u fleet.Timestamp) {
+	s.targets = append(s.targets[max(len(s.targets)-barrier.MaxTargets, 0):], namedTarget{u, now})
 }
 
 // count takes the rows of one node's batch.
 func (s *spacer) count(rows int64) { s.rows += rows }
 
 // notePoint takes a new sync point, and whether its checksum differs from the last.
-func (s *spacer) notePoint(now time.Time, nodes int, changed bool) {
+func (s *spacer) notePoint(now time.Time, u fleet.Timestamp, nodes int, changed bool) {
+	for ; len(s.targets) > 0 && s.targets[0].u <= u; s.targets = s.targets[1:] {
+		s.rounds++
+		s.roundTime += min(now.Sub(s.targets[0].at), longestRound)
+	}
 	if changed || s.changedAt.IsZero() {
 		s.changedAt = now
 	}
 	if span := now.Sub(s.since); span >= weighEvery {
 		if !s.since.IsZero() {
 			untilWorth := float64(span) * worthRows * float64(nodes) / float64(max(s.rows, 1))
-			s.byLoad = time.Duration(min(untilWorth, float64(pairSpacing)*math.Sqrt(float64(nodes))))
+			widest := max(float64(pairSpacing)*math.Sqrt(float64(nodes)), float64(s.roundTime)/float64(max(s.rounds, 1)))
+			s.byLoad = time.Duration(min(untilWorth, widest))
 		}
-		s.since, s.rows = now, 0
+		s.since, s.rows, s.rounds, s.roundTime = now, 0, 0, 0
 	}
 }
 
