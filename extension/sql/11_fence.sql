@@ -52,7 +52,7 @@ CREATE FUNCTION tidemark.require_durable(under_lease boolean) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_require_durable';
 
 CREATE TRIGGER publish
-    BEFORE INSERT OR DELETE OR TRUNCATE OR UPDATE OF name, side, reign, armed, epoch, sealed_epoch ON tidemark.node
+    BEFORE INSERT OR DELETE OR TRUNCATE OR UPDATE OF name, side, reign, armed, epoch, sealed_epoch, joining ON tidemark.node
     FOR EACH STATEMENT EXECUTE FUNCTION tidemark.publish_node();
 ALTER TABLE tidemark.node ENABLE ALWAYS TRIGGER publish;
 
@@ -139,7 +139,8 @@ BEGIN
     END IF;
     -- A primary saves no dropped values, and may have dropped their types. The undo of its lost writes must not look for them.
     UPDATE tidemark.dropped_columns SET state = 'l' WHERE n.side = 'primary' AND take_side.side = 'standby';
-    UPDATE tidemark.node SET side = take_side.side, reign = take_side.reign, armed = armed OR changes;
+    UPDATE tidemark.node SET side = take_side.side, reign = take_side.reign, armed = armed OR changes,
+                             joining = joining AND take_side.side = n.side;
     PERFORM tidemark.void_lease(changes);
 
     IF changes AND n.side = 'primary' THEN

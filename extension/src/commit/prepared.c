@@ -277,6 +277,7 @@ tm_prepared_before_prepare(int64 floor, bool holds_marks)
 				 errhint("Name it \"tidemark:<home node>:<anything unique, without @>\", and commit the home with tidemark.decide().")));
 	}
 
+	tm_require_joined();
 	require_portable(preparing_gid);
 
 	Assert(mine == NULL && floor > tm_get(&tm_shared->resolved));

@@ -155,6 +155,21 @@ tm_is_armed_primary(void)
 }
 
 /*
+ * Sync points go on without a node that is being added.  They would hold half
+ * of any transaction across nodes in which it had a part, and so would the
+ * instants up to its first one.
+ */
+void
+tm_require_joined(void)
+{
+	if (unlikely(tm_shared->joining))
+		ereport(ERROR,
+				(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
+				 errmsg("cannot take part in a transaction across nodes: this node is still being added"),
+				 errhint("Roll it back on every node, and run it again once \"tidemark init --wait\" has returned.")));
+}
+
+/*
  * For a change from another database that the standby must hear of.  Just after a
  * start nobody knows yet whether the server is enrolled, but its slot shows it.
  */
@@ -267,6 +282,8 @@ read_node(TmNode *node)
 	node->epoch = DatumGetInt64(field(row, columns, "epoch"));
 	node->sealed_epoch = DatumGetInt64(field(row, columns, "sealed_epoch"));
 	node->drained_epoch = DatumGetInt64(field(row, columns, "drained_epoch"));
+	/* The former release's catalog lacks this column. */
+	node->joining = SPI_fnumber(columns, "joining") > 0 && DatumGetBool(field(row, columns, "joining"));
 	strlcpy(node->name, TextDatumGetCString(field(row, columns, "name")), TM_NAME_SIZE);
 	strlcpy(node->deployment, TextDatumGetCString(field(row, columns, "deployment")), TM_NAME_SIZE);
 }
@@ -309,6 +326,7 @@ publish(const TmNode *node, bool with_lease)
 	tm_raise(&s->drained_epoch, node->drained_epoch);
 	tm_raise(&s->sealed_epoch, node->sealed_epoch);
 	pg_atomic_write_u64(&s->epoch, node->epoch);
+	s->joining = node->joining;
 	tm_lease_after_commit(with_lease && node->mode == TM_ARMED);
 	pg_write_barrier();
 	pg_atomic_write_u32(&s->mode, node->mode);

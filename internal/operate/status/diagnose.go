@@ -58,6 +58,8 @@ func Diagnose(s *Survey) *Report {
 	for _, node := range s.Config.Cluster(s.Role.Primary).Nodes {
 		if slices.Contains(s.Role.Nodes, node.Name) {
 			d.pairs = append(d.pairs, d.pairUp(node))
+		} else if s.Role.Awaits(node.Name) {
+			r.Joining = append(r.Joining, d.pairUp(node).joining())
 		}
 	}
 	d.findHoldups()

@@ -104,6 +104,7 @@ type Report struct {
 	EtcdMembers   int       `json:"etcd_members"`
 	EtcdAnswering int       `json:"etcd_answering"`
 	Nodes         []Node    `json:"nodes"`
+	Joining       []Joining `json:"joining,omitempty"`
 	At            time.Time `json:"at"`
 }
 

@@ -1,0 +1,139 @@
+package handoff_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+// copyAhead starts n1 with a table, and leaves it following its twin as no member. Its standby's agent is down while init runs.
+func (o operator) copyAhead() {
+	t, ctx := o.t, o.t.Context()
+	_, err := o.StartNode(ctx)
+	pgtest.Must(t, err)
+	pgtest.Must(t, o.Kill(ctx, "agent:west-n1"))
+	o.run("east", 1, "CREATE TABLE public.notes (id int PRIMARY KEY)", "INSERT INTO public.notes SELECT generate_series(1, 1000)")
+	waiting, interrupt := context.WithCancel(ctx)
+	defer interrupt()
+	init := o.Tidemark(waiting, "init")
+	pgtest.Must(t, init.Start())
+	pgtest.Eventually(t, "the primary's new server is enrolled", func() bool {
+		joining, _ := trial.Ask[bool](ctx, o.Leaders("east")[1].AdminConninfo, "SELECT joining FROM tidemark.node")
+		return joining
+	})
+	o.awaitPoint("east")
+	if interrupt(); init.Wait() == nil || slices.Contains(o.role().Nodes, "n1") {
+		t.Fatal("the node has joined without a copy")
+	}
+	pgtest.Must(t, o.Start(ctx, "agent:west-n1"))
+	o.awaitStatus("Node n1 is not a member yet (it has caught up)")
+}
+
+func (o operator) awaitStatus(words string) {
+	pgtest.Eventually(o.t, "status says "+words, func() bool {
+		screen, _ := o.Tidemark(o.t.Context(), "status").Output() // it fails unless all is healthy
+		return strings.Contains(string(screen), words)
+	})
+}
+
+// awaitAhead waits until the twin of n1 has applied all that n1 has committed.
+func (o operator) awaitAhead() {
+	clock := o.ask("east", 1, "SELECT tidemark.clock()")
+	pgtest.Eventually(o.t, "the new node's twin has caught up", func() bool {
+		u, _ := trial.Ask[int64](o.t.Context(), o.Leaders("west")[1].AdminConninfo, "SELECT max(u) FROM tidemark.batches")
+		return u > clock
+	})
+}
+
+func (o operator) expectNotes(cluster string, count int64) {
+	o.t.Helper()
+	if got := o.ask(cluster, 1, "SELECT count(*) FROM public.notes"); got != count {
+		o.t.Fatalf("the new node has %d rows in %s, and not %d", got, cluster, count)
+	}
+}
+
+func TestANodeIsCopiedWhileSyncPointsGoOnAndJoinsWithoutAnotherCopy(t *testing.T) {
+	o, ctx := start(t, rig.Options{Nodes: 1, Shards: 1, Reserve: 1, Tune: shortLease}), t.Context()
+	o.copyAhead()
+	const copied = "SELECT max(clock) FROM tidemark.copy_snapshots"
+	snapshot := o.ask("west", 1, copied)
+	acrossNodes := []string{
+		"BEGIN; INSERT INTO public.notes VALUES (-1); PREPARE TRANSACTION 'tidemark:n0:part'",
+		"BEGIN; SELECT tidemark.decide('tidemark:n1:home', 'ticket')",
+	}
+	for _, statement := range acrossNodes {
+		if err := trial.Exec(ctx, o.Leaders("east")[1].Conninfo, statement); !strings.Contains(database.ServerError(err).Message, "still being added") {
+			t.Fatalf("%s gave %v", statement, err)
+		}
+	}
+
+	o.run("east", 1, "ALTER TABLE public.notes ADD note text", "INSERT INTO public.notes VALUES (1001)")
+	written := o.ask("east", 1, "SELECT (pg_current_wal_lsn() - '0/0')::bigint")
+	pgtest.Eventually(t, "the new node's slot moves", func() bool {
+		return o.ask("east", 1, "SELECT (confirmed_flush_lsn - '0/0')::bigint FROM pg_replication_slots WHERE slot_name = 'tidemark'") > written
+	})
+	pgtest.Must(t, o.Restart(ctx, "east-n1", "west-n1"))
+	o.awaitWrite("east", 1, "INSERT INTO public.notes VALUES (1002)")
+	o.awaitAhead()
+	without := o.head()
+
+	o.must("init --wait")
+	o.run("east", 1, acrossNodes[0], "ROLLBACK PREPARED 'tidemark:n0:part'")
+	if o.ask("west", 1, copied) != snapshot {
+		t.Error("the node was copied again")
+	}
+	if o.ask("west", 1, "SELECT ready_at FROM tidemark.copy") <= int64(without.U) {
+		t.Error("its batches can pass for sync points that did not cover it")
+	}
+	o.must("verify --deep")
+	o.awaitArchived(o.head().Number)
+	o.must("archive check")
+	o.switchOver("west")
+	o.expectNotes("west", 1002)
+}
+
+func TestANodeThatIsCopiedAheadNoticesAnOldDiskOfItsPrimary(t *testing.T) {
+	o, ctx := start(t, rig.Options{Nodes: 1, Shards: 1, Reserve: 1}), t.Context()
+	o.copyAhead()
+	pgtest.Must(t, o.SnapshotDisk(ctx, "server:east-n1"))
+	o.awaitWrite("east", 1, "INSERT INTO public.notes VALUES (1001)")
+	o.awaitAhead()
+	pgtest.Must(t, o.RollBackDisk(ctx, "server:east-n1"))
+	o.awaitStatus("not the one that the standby followed")
+	o.awaitPoint("east")
+}
+
+func TestAStandbyWithADiskFromBeforeItJoinedIsFilledAnew(t *testing.T) {
+	o, ctx := start(t, rig.Options{Nodes: 1, Shards: 1, Reserve: 1, Tune: shortLease}), t.Context()
+	o.copyAhead()
+	pgtest.Must(t, o.SnapshotDisk(ctx, "server:west-n1"))
+	o.must("init --wait")
+	o.run("east", 1, "INSERT INTO public.notes VALUES (1001)")
+	o.awaitPoint("east")
+	covering := o.head().Number
+	pgtest.Must(t, o.RollBackDisk(ctx, "server:west-n1"))
+	o.awaitPoint("east")
+	o.awaitArchived(covering)
+	o.must("verify --deep")
+	o.switchOver("west")
+	o.expectNotes("west", 1001)
+}
+
+func TestANodeThatTwoSwitchoversOvertookTakesWritesAndIsCopiedAgain(t *testing.T) {
+	o := start(t, rig.Options{Nodes: 1, Shards: 1, Reserve: 1, Tune: shortLease})
+	o.copyAhead()
+	o.switchOver("west")
+	o.expectError("Switch back", "init")
+	o.run("east", 1, "INSERT INTO public.notes VALUES (1001)")
+	o.switchOver("east")
+	o.must("init --wait")
+	o.must("verify --deep")
+	o.switchOver("west")
+	o.expectNotes("west", 1001)
+}
