@@ -20,14 +20,13 @@ import (
 const enrolmentEvery = 250 * time.Millisecond
 
 // prepareToJoin is the duty of a node that is being added: its copy, and then its stream. The primary's server has no lease and no
-// fence yet. If it comes back with an old disk, the stream misses the mark on which the twin's position rests, and stops.
+// fence yet. If it comes back with an old disk that nobody else notices, the stream misses the mark on which the twin's position rests, and stops.
 func (a *Agent) prepareToJoin(ctx context.Context, role fleet.Role) error {
 	conn, err := database.Connect(ctx, a.server, "agent")
 	if err != nil {
 		return err
 	}
 	defer database.Close(conn)
-	a.standing.set(nil)
 	if err := a.awaitEnrolment(ctx, conn, role); err != nil {
 		return err
 	}
@@ -42,6 +41,7 @@ func (a *Agent) prepareToJoin(ctx context.Context, role fleet.Role) error {
 	a.admitted = leader
 	a.feed.NoteLife(leader.Incarnation)
 
+	a.standing.set(nil)
 	a.log.Info("preparing to join", "side", role.SideOf(a.server.Cluster))
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return d.whileLeading(ctx, leader) })
@@ -74,6 +74,7 @@ func (a *Agent) awaitEnrolment(ctx context.Context, conn *pgx.Conn, role fleet.R
 		if err != nil && !problem.Has(err, database.NotEnrolled) {
 			return err
 		}
+		a.standing.set(nil)
 		if err := supervise.Pause(ctx, enrolmentEvery); err != nil {
 			return err
 		}

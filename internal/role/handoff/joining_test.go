@@ -78,8 +78,10 @@ func TestANodeIsCopiedWhileSyncPointsGoOnAndJoinsWithoutAnotherCopy(t *testing.T
 	pgtest.Eventually(t, "the new node's slot moves", func() bool {
 		return o.ask("east", 1, "SELECT (confirmed_flush_lsn - '0/0')::bigint FROM pg_replication_slots WHERE slot_name = 'tidemark'") > written
 	})
-	pgtest.Must(t, o.Restart(ctx, "east-n1", "west-n1"))
-	o.awaitWrite("east", 1, "INSERT INTO public.notes VALUES (1002)")
+	pgtest.Must(t, o.Kill(ctx, "west-n1"))
+	o.run("east", 1, "INSERT INTO public.notes VALUES (1002)")
+	pgtest.Must(t, o.Restart(ctx, "east-n1"))
+	pgtest.Must(t, o.Start(ctx, "west-n1"))
 	o.awaitAhead()
 	without := o.head()
 
@@ -105,7 +107,7 @@ func TestANodeThatIsCopiedAheadNoticesAnOldDiskOfItsPrimary(t *testing.T) {
 	o.awaitWrite("east", 1, "INSERT INTO public.notes VALUES (1001)")
 	o.awaitAhead()
 	pgtest.Must(t, o.RollBackDisk(ctx, "server:east-n1"))
-	o.awaitStatus("not the one that the standby followed")
+	o.awaitStatus("may lack commits that its node acknowledged")
 	o.awaitPoint("east")
 }
 

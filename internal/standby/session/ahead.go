@@ -3,6 +3,7 @@ package session
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -163,12 +164,14 @@ func (s *session) readCopy(ctx context.Context) (err error) {
 		return err
 	}
 	if now.Head.Number != 0 && !slices.Contains(s.role.Uncovered(now.Head.Marker, now.Head.Under), s.Server.Node) {
-		// It has joined before, and may be the only one to have applied some sync points. A salvage is tried before the copy.
+		// It has joined before. No sync point is in these tables, so the next session may take them for an empty disk.
 		if err := database.EndJoining(ctx, s.conn); err != nil {
 			return err
 		}
-		return problem.New(problem.StreamGap, "cannot go on from the disk of server %q: it is from before the node joined", s.Server.Name).
-			WithHint("The node is filled anew by itself.")
+		if err := initcopy.Reset(ctx, s.conn, s.term); err != nil {
+			return err
+		}
+		return fmt.Errorf("the disk of server %q is from before the node joined, so it is filled anew", s.Server.Name)
 	}
 	if err := initcopy.Join(ctx, s.conn, s.term, s.head.U); err != nil {
 		return err
