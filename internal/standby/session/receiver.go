@@ -99,6 +99,11 @@ func (r *Receiver) Serve(ctx context.Context, role fleet.Role) error {
 	if !slices.Contains(role.Nodes, r.server.Node) {
 		return r.serveAhead(ctx, role)
 	}
+	var following sync.WaitGroup
+	defer following.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	following.Go(func() { r.spool.FollowEnded(ctx, r.store.WatchEnded(ctx, role, r.server.Node)) })
 	return supervise.Follow(ctx, r.leaderChanges(ctx), func(ctx context.Context, leader fleet.ServerName) error {
 		return supervise.Follow(ctx, r.serverChanges(ctx), func(ctx context.Context, cfg *config.Config) error {
 			return r.serveUnder(ctx, cfg, role, leader)
