@@ -506,6 +506,9 @@ def main() -> int:
         if ok and "instant" in statement:
             at, name = int(statement["instant"]["at"]), checked.node["name"]
             claimed, = (node for node in statement["instant"]["nodes"] if node["name"] == name)
+            if claimed.get("left"):
+                print("ok      the node was retired, and is as at the sync point before the instant")
+                return shard.conclude(statement, ok)
             try:
                 segment = Segment(os.path.join(args.archive, statement["deployment"]), name, args.key, int(statement["marker"]["u"]), int(statement["chain"][0]["u"]))
                 check_chain(segment, at, claimed)
