@@ -7,7 +7,7 @@ There is no code for the rest. This is what reading the code showed about it.
 
 | Planned | State |
 |---|---|
-| A new node joins only once it has caught up, so that adding 2 GB costs under 1 s of age | Not built. Adding a node still stops the sync points for as long as its copy lasts (N50). |
+| A new node joins only once it has caught up, so that adding 2 GB costs under 1 s of age | [Built since](a-node-joins-once-it-has-caught-up.md), and not as the section below expected. |
 | A copy goes on from where it was after any process restarts | As before: after a restart of the primary's agent or server, the unfinished tables start again. |
 | The secured watermark goes on through a copy, and `status` says how long a failover would take | Not built. |
 | A restore reads the archive once, and can run on each node's machine | Not built. |

@@ -1,0 +1,45 @@
+# A node joins once it has caught up (N50, T4714)
+
+2027-01-10
+
+## The problem
+
+`init` made a new node a member first, and every sync point then waited for its copy: hours, for a node of 670 GB. The goal was an age of at most 1 s while a node with 2 GB is added.
+
+## The options
+
+| | Verdict |
+|---|---|
+| 1. A third state in the role record: a member that no sync point covers | [The earlier guess](what-copies-still-lack.md). About 150 places read the list of members, and each would have had to learn whether it means this one. The record would change twice. |
+| 2. Such a node has a lease, but is on a list of its own | Fewer places, but a switchover would fence it and leave it behind. |
+| 3. The coordinator leaves a member out for as long as its marks say that it has had no part in the fleet | Every sync point would still wait for that node's primary. |
+| **4. Copy it, and let it follow, before it is in the record at all** | Chosen. A handoff, a pause, an upgrade and a rebuild know nothing of it, and need not. |
+
+We had taken 4 for impossible, since a node without a lease has no guard against an old disk. That was wrong twice over. Its agent is admitted as any other, which compares the disk with what the machine remembers.
+And a stream starts only at the very mark on which the twin's position rests.
+
+## How it works
+
+- `init` enrols both servers with `joining` set, and waits. Their agents copy the node and apply its stream, with no coordinator. Each batch is final at once, and the slot follows.
+- **Its batches must not pass for parts of the sync points that have the same U.** Everybody already leaves out the batches below a copy's `ready_at`. So that is the end of time until the node's first session as a member,
+  which sets it just above the ledger's head and its own last batch. From there on it is a copy that has just ended, and nothing else had to change.
+- The stream is filtered by the copy's snapshots up to `ready_at`, and those have 32 bits. So they are blanked once the node has passed them.
+- Once the twin is within a second, `init` arms the primary and changes the record, as before.
+- **Until a sync point covers it, the node takes no part in transactions across nodes.** The sync points that go on meanwhile would otherwise hold halves. That also closes [T4714](bugs/T4714-an-instant-while-a-node-is-added.md).
+
+`--join-now` is the former way. The fault tests of a member that no sync point covers now pass it, and are otherwise unchanged. That state still lasts for a moment in every join.
+
+## What went wrong on the way
+
+- A standby that came back with a disk from before it had joined was first treated as having a gap. It then waited for ever to apply a spool that did not fit its tables. It is now taken for an empty disk, and salvaged.
+- Our test expected the primary to take writes after a restart. It does not, and must not: an image of its disk from that time would take writes after any later handoff.
+
+## What was measured
+
+`scripts/join-age 100000`, once, on four cores of a busy machine: 1,840 ms at the join, and at most 397 ms during the copy.
+
+## What is left
+
+- The change of the record still restarts every stream and session.
+- A handoff amid the copy leaves the node behind, and its copy starts again after the way back.
+- `max_loss` must still be suspended for `init`, although only the join itself stops the secured watermark.
