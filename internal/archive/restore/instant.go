@@ -66,7 +66,9 @@ func (choice Choice) intervals(ctx context.Context, itineraries []*archive.Itine
 // link finds where the nodes' chains start, and follows them to the later marker.
 func (in *Instant) link() error {
 	start := archive.Restarted
-	strays := func(n *Advance) bool { return !n.Interval.Left && n.chain.At(in.After.U)[start].Link != n.Interval.LastLink }
+	strays := func(n *Advance) bool {
+		return !n.Interval.Left && n.chain.At(in.After.U)[start].Link != n.Interval.LastLink
+	}
 	if slices.ContainsFunc(in.Nodes, strays) {
 		start = archive.Continued
 	}
