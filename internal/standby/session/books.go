@@ -21,7 +21,7 @@ import (
 const (
 	tidyEvery = time.Second
 	// A checkpoint bounds the history that the next session hashes again. It takes 2 KiB or more for each table that has changed, so
-	// it waits for checkpointRows, or else for checkpointAfter.
+	// it waits for checkpointRows, or else for checkpointAfter. No history is pruned beyond it, so a short retention shortens that.
 	checkpointRows  = 10_000
 	checkpointAfter = 5 * time.Second
 	markersPage     = 1000
@@ -53,7 +53,7 @@ func (b *books) note(sealed apply.Sealed, applier *apply.Applier) {
 	defer b.mu.Unlock()
 	b.sealed = append(b.sealed, sealed.Position)
 	b.rowsSince += int64(rowsOf(sealed))
-	if b.checkpoint == nil && (b.rowsSince >= checkpointRows || time.Since(b.takenAt) >= checkpointAfter) {
+	if b.checkpoint == nil && (b.rowsSince >= checkpointRows || time.Since(b.takenAt) >= min(checkpointAfter, b.Config.Retention.History/8)) {
 		checkpoint := applier.Checkpoint()
 		b.checkpoint, b.takenAt, b.rowsSince = &checkpoint, time.Now(), 0
 	}
