@@ -115,16 +115,13 @@ type span struct {
 
 func findSpan(ctx context.Context, r *commits.Reader, o Options) (s span, err error) {
 	s = span{after: o.AfterPoint, last: cmp.Or(o.ToPoint, math.MaxUint64), until: math.MaxInt64}
-	if o.Since.IsZero() {
+	head, err := r.Head(ctx)
+	if err == nil && o.AfterPoint > head.Number {
 		_, err = r.Marker(ctx, s.after)
-	} else {
+	} else if err == nil && !o.Since.IsZero() {
 		s.since = fleet.TimestampAt(o.Since.Add(time.Microsecond - 1))
 		s.after, err = pointBefore(ctx, r, s.since)
 	}
-	if err != nil {
-		return s, err
-	}
-	head, err := r.Head(ctx)
 	switch {
 	case err != nil:
 	case !o.Until.IsZero():

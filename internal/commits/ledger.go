@@ -38,16 +38,20 @@ func (r *Reader) Head(ctx context.Context) (head fleet.Marker, err error) {
 		}
 		return err
 	})
+	if err == nil {
+		r.head = head
+	}
 	return head, err
 }
 
 // Marker gives a sync point, or the next one if the ledger skips that number.
 func (r *Reader) Marker(ctx context.Context, number uint64) (fleet.Marker, error) {
-	head, err := r.Head(ctx)
-	if err != nil {
-		return head, err
+	if number > r.head.Number {
+		if head, err := r.Head(ctx); err != nil {
+			return head, err
+		}
 	}
-	return r.markerUpTo(ctx, ledger.NewOlder(r.Config), head, number)
+	return r.markerUpTo(ctx, ledger.NewOlder(r.Config), r.head, number)
 }
 
 func (r *Reader) markerUpTo(ctx context.Context, older ledger.Source, head fleet.Marker, number uint64) (found fleet.Marker, err error) {

@@ -60,7 +60,8 @@ type Reader struct {
 	Follow bool
 	Log    *slog.Logger
 
-	role    fleet.Role // zero if etcd has never answered
+	role    fleet.Role   // zero if etcd has never answered
+	head    fleet.Marker // as last read
 	sources map[sourceKey]source
 }
 
