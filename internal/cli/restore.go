@@ -97,7 +97,7 @@ type targetFlags struct {
 func (t *targetFlags) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&t.into, "into", "", "the `FILE` that describes the target")
 	cmd.Flags().IntVarP(&t.jobs, "jobs", "j", 4, "connections to each node")
-	cmd.Flags().Int64Var(&t.memoryMiB, "memory", 2048, "`MiB` for rows that changed since the base snapshot; with less, the archive is read more often")
+	cmd.Flags().Int64Var(&t.memoryMiB, "memory", 2048, "`MiB` for rows that changed since the base snapshot; the rest goes into TMPDIR")
 	cmd.Flags().BoolVar(&t.withoutSecrets, "without-secrets", false, "leave the secrets out, even if tls.dir has the keys")
 	cmd.Flags().BoolVar(&t.acceptDifferences, "accept-schema-differences", false, "go on although the dump does not rebuild some object as it was")
 	_ = cmd.MarkFlagRequired("into")
@@ -132,7 +132,7 @@ func (t *targetFlags) options(o *options) (r restore.Options, cfg *config.Config
 func restoreCommand(o *options) *cobra.Command {
 	var point pointFlags
 	var target targetFlags
-	var shard string
+	var shard, node string
 	var format0 formatFlag
 	cmd := &cobra.Command{
 		Use:   "restore",
@@ -157,7 +157,7 @@ ca.key, or in the file of one of its agents.`,
 			if err != nil {
 				return err
 			}
-			r.Shard = shard
+			r.Shard, r.Node = shard, fleet.NodeName(node)
 			var done func()
 			if r.Choice, done, err = point.choice(o); err != nil {
 				return err
@@ -175,6 +175,8 @@ ca.key, or in the file of one of its agents.`,
 	target.addFlags(cmd)
 	format0.add(cmd)
 	cmd.Flags().StringVar(&shard, "shard", "", "only this shard, with its node's schemas that are no shards")
+	cmd.Flags().StringVar(&node, "node", "", "only this node, so that each can be restored from its own machine")
+	cmd.MarkFlagsMutuallyExclusive("shard", "node")
 	cmd.MarkFlagsOneRequired("point", "at")
 	return cmd
 }
@@ -237,6 +239,8 @@ func printRestored(w io.Writer, r restore.Result) {
 	}
 	if r.Shard != "" {
 		what = r.Shard + " at " + what
+	} else if r.Node != "" {
+		what = fmt.Sprintf("node %s at %s", r.Node, what)
 	}
 	if r.NodesDoneBefore == r.Nodes {
 		fmt.Fprintf(w, "The target already had a finished restore of %s. Nothing was changed or checked.\n", what)
