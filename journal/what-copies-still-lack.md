@@ -10,7 +10,7 @@ There is no code for the rest. This is what reading the code showed about it.
 | A new node joins only once it has caught up, so that adding 2 GB costs under 1 s of age | [Built since](a-node-joins-once-it-has-caught-up.md), and not as the section below expected. |
 | A copy goes on from where it was after any process restarts | As before: after a restart of the primary's agent or server, the unfinished tables start again. |
 | The secured watermark goes on through a copy, and `status` says how long a failover would take | Not built. |
-| A restore reads the archive once, and can run on each node's machine | Not built. |
+| A restore reads the archive once, and can run on each node's machine | [Built since](a-restore-reads-the-archive-once.md). |
 | The ways to recover move out of the standby's session | Not begun. |
 
 ## Why a new node cannot simply be copied first
