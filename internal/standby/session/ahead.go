@@ -146,7 +146,7 @@ func (s *session) sealAlone(ctx context.Context, applier *apply.Applier, frames 
 	if err != nil {
 		return 0, 0, err
 	}
-	books.note(sealed.Position, applier)
+	books.note(sealed, applier)
 	s.Receiver.noteAlone(u)
 	return u, received, nil
 }
