@@ -136,6 +136,7 @@ BEGIN
     END IF;
     IF changes AND side = 'primary' THEN
         PERFORM tidemark.retire_spares();
+        DELETE FROM tidemark.twin_publications;
     END IF;
     -- A primary saves no dropped values, and may have dropped their types. The undo of its lost writes must not look for them.
     UPDATE tidemark.dropped_columns SET state = 'l' WHERE n.side = 'primary' AND take_side.side = 'standby';

@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/standby/spares"
 	"github.com/tidemark-db/tidemark/internal/standby/spool"
+	"github.com/tidemark-db/tidemark/internal/subscribers"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -27,9 +28,14 @@ func BuildSpares(ctx context.Context, env Env, role fleet.Role) error {
 	defer env.Monitor.builder.CompareAndSwap(builder, nil)
 	var group errgroup.Group
 	group.Go(func() error { return builder.Run(ctx) })
+	publications := make(chan []byte, 1)
+	group.Go(func() error {
+		subscribers.Remember(ctx, env.Server, env.Log, publications)
+		return nil
+	})
 	group.Go(func() error {
 		return supervise.Retry(ctx, env.Log, "following the twin's index builds", func(ctx context.Context) error {
-			err := followBuilds(ctx, env, role, builder)
+			err := followBuilds(ctx, env, role, builder, publications)
 			if supervise.Pause(ctx, askEvery) != nil || env.Monitor.Progress().Stage != Streaming {
 				return nil // the stream reports what is wrong with the twin
 			}
@@ -39,7 +45,7 @@ func BuildSpares(ctx context.Context, env Env, role fleet.Role) error {
 	return group.Wait()
 }
 
-func followBuilds(ctx context.Context, env Env, role fleet.Role, builder *spares.Builder) error {
+func followBuilds(ctx context.Context, env Env, role fleet.Role, builder *spares.Builder, publications chan []byte) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	silence := time.AfterFunc(silenceTimeout, func() { fail(errors.New("the twin is silent")) })
@@ -70,6 +76,13 @@ func followBuilds(ctx context.Context, env Env, role fleet.Role, builder *spares
 		}
 		silence.Reset(silenceTimeout)
 		builder.Hear(list)
+		if list.Publications != nil {
+			select {
+			case <-publications: // it is out of date
+			default:
+			}
+			publications <- list.Publications
+		}
 		due = role.Grid.Floor(fleet.Timestamp(list.Clock))
 		return nil
 	})
