@@ -208,7 +208,7 @@ func mayReplace(ctx context.Context, env Env, q database.Querier, role fleet.Rol
 
 func oldDisk(server fleet.ServerName) *problem.Error {
 	return problem.New(OldDisk, "cannot admit server %q: it may lack commits that its node acknowledged", server).
-		WithHint(`Bring back the node's own disk, or promote its synchronous replica. If both are lost, run "tidemark failover".`)
+		WithHint(`Bring back the node's own disk, or promote its synchronous replica and make this server anew from a base backup. If both are lost, run "tidemark failover".`)
 }
 
 // judge holds the rules that need only etcd's records. standing is false if the incumbent's server is known to lead no more.
