@@ -18,6 +18,11 @@ func HashRows(ctx context.Context, q database.Querier, table change.TableID, has
 	return hashImages(ctx, q, hashers, sums, `tidemark.images($1)`, int64(table))
 }
 
+// HashPages is HashRows for so many of the table's pages.
+func HashPages(ctx context.Context, q database.Querier, table change.TableID, first, pages int64, hashers int, sum *checksum.Table) error {
+	return hashImages(ctx, q, hashers, []*checksum.Table{sum}, `tidemark.page_images($1, $2, $3)`, int64(table), first, pages)
+}
+
 // HashShadow is HashRows for a table's shadow.
 func HashShadow(ctx context.Context, q database.Querier, table change.TableID, shadow uint32, hashers int, sum *checksum.Table) error {
 	return hashImages(ctx, q, hashers, []*checksum.Table{sum}, `tidemark.shadow_images($1, $2)`, int64(table), shadow)
