@@ -125,9 +125,9 @@ func (g *guess) proveShadows(ctx context.Context) error {
 // requireNoSubscribers fails if anybody else decodes this server's log. They would see the table emptied, and no new row. A slot
 // that is made after the batch's transaction has an id begins after that has ended.
 func (b *batch) requireNoSubscribers(ctx context.Context) error {
-	var any bool
-	err := b.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_replication_slots WHERE database = current_database() AND plugin <> 'tidemark')`).Scan(&any)
-	if any {
+	var found bool
+	err := b.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_replication_slots WHERE database = current_database() AND plugin <> 'tidemark')`).Scan(&found)
+	if found {
 		return errors.New("it rewrites a table, and another slot needs the rows")
 	}
 	return err
