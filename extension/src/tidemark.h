@@ -11,6 +11,9 @@
 #include "access/xlogdefs.h"
 #include "datatype/timestamp.h"
 
+#include "access/xact.h"
+#include "executor/executor.h"
+
 #include "compat.h"
 
 #define ERRCODE_TM_STALE_TERM		MAKE_SQLSTATE('T','M','0','0','1')

@@ -287,8 +287,9 @@ extern Datum tm_return_deltas(FunctionCallInfo fcinfo,
 							  void (*open) (FunctionCallInfo, TmImageStream *));
 
 /* unlogged.c */
-extern void tm_unlogged_init(void);
 extern void tm_narrow_identity(Relation rel, TupleTableSlot *old, TupleTableSlot *new);
 extern void tm_restore_identity(void);
+extern void tm_unlogged_run_query(ExecutorRun_hook_type run, TM_EXECUTOR_RUN_PARAMETERS);
+extern void tm_unlogged_finish_query(ExecutorFinish_hook_type run, QueryDesc *query);
 
 #endif							/* TIDEMARK_IMAGE_H */

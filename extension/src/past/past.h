@@ -161,13 +161,14 @@ extern void tm_note_rights_before(Node *tree, int64 u);
 extern void tm_note_rights_after(Node *tree, int64 u);
 
 /* sequences.c */
-extern void tm_sequences_init(void);
 extern void tm_redirect_sequence_call(FuncExpr *call);
+extern void tm_sequences_after_start(QueryDesc *query);
 
 /* whole.c */
 
 /* For whoever reads a relation without the executor.  It may move the snapshot on. */
 extern void tm_before_reading(Oid relid, Snapshot snapshot);
+extern void tm_whole_start_query(ExecutorStart_hook_type run, QueryDesc *query, int flags);
 
 /* Are the snapshot's rows those of a standby's newest batch, and not a primary's own? */
 extern bool tm_shows_applied_rows(Snapshot snapshot);

@@ -79,7 +79,6 @@
 #define SETTLED				1
 #define CURRENT				2
 
-static ExecutorStart_hook_type next_executor_start;
 static ProcessUtility_hook_type next_process_utility;
 static object_access_hook_type next_object_access;
 
@@ -869,14 +868,14 @@ tm_before_reading(Oid relid, Snapshot snapshot)
 		make_whole(snapshot, list_make1_oid(relid));
 }
 
-static void
-on_executor_start(QueryDesc *query, int flags)
+void
+tm_whole_start_query(ExecutorStart_hook_type run, QueryDesc *query, int flags)
 {
 	bool		reads_past = false;
 
 	if (!(flags & EXEC_FLAG_EXPLAIN_ONLY) && query->snapshot != NULL && IsMVCCSnapshot(query->snapshot) && is_reader())
 		reads_past = before_query(query);
-	(next_executor_start ? next_executor_start : standard_ExecutorStart) (query, flags);
+	run(query, flags);
 	if (reads_past)
 		pin_snapshot(query);
 }
@@ -941,8 +940,6 @@ tm_whole_init(void)
 {
 	next_object_access = object_access_hook;
 	object_access_hook = on_object_access;
-	next_executor_start = ExecutorStart_hook;
-	ExecutorStart_hook = on_executor_start;
 	next_process_utility = ProcessUtility_hook;
 	ProcessUtility_hook = on_process_utility;
 }

@@ -62,7 +62,7 @@ extern List *tm_replay_past_temporary_objects(TmReplayer run, JsonbContainer *re
 extern bool tm_is_worth_trusting(Oid relid);
 extern List *tm_begin_trust(Node *tree, bool ran_on_primary);
 extern void tm_end_trust(List *checks);
-extern void tm_trusted_init(void);
+extern bool tm_query_is_needless(QueryDesc *query);
 
 /* vacated.c */
 extern void tm_vacated_init(void);

@@ -46,6 +46,7 @@ extern bool tm_refresh_binding(TmIdentity *identity, Relation rel, bool is_new);
 /* former_positions.c */
 extern void tm_former_positions_init(void);
 extern void tm_keep_position(int64 id, int64 value, bool called);
+extern void tm_former_positions_on_transaction(XactEvent event);
 
 /* historic.c */
 extern HeapTuple tm_historic_row(Relation tables, AttrNumber column, Oid relid);
@@ -136,9 +137,9 @@ extern bool tm_is_small_table(Oid relid);
 extern bool tm_nothing_is_small(void);
 
 /* touched.c */
-extern void tm_touched_init(void);
 extern int64 tm_begin_round(void);
 extern bool tm_is_touched_since(Oid relid, int64 round);
+extern void tm_touched_on_transaction(XactEvent event);
 
 /* unchanged.c */
 typedef struct TmPageMarks

@@ -428,8 +428,8 @@ explain_release(ErrorData *error)
 }
 
 /* The error has been reported by now.  If the wait ended by itself first, a later cancellation is the user's. */
-static void
-forget_release(XactEvent event, void *arg)
+void
+tm_lock_waits_on_transaction(XactEvent event)
 {
 	if ((event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT) && MyProcPort != NULL)
 		tm_flights[MyProcNumber].released_pid = 0;
@@ -438,7 +438,6 @@ forget_release(XactEvent event, void *arg)
 void
 tm_lock_waits_init(void)
 {
-	RegisterXactCallback(forget_release, NULL);
 	next_process_utility = ProcessUtility_hook;
 	ProcessUtility_hook = on_process_utility;
 	next_emit_log = emit_log_hook;
