@@ -154,6 +154,7 @@ extern void tm_prepared_after_transaction(bool prepared);
 extern PlannedStmt *tm_prepared_begin_finish(PlannedStmt *statement);
 extern void tm_prepared_end_finish(void);
 extern int64 tm_prepared_floor(int64 limit);
+extern int64 tm_prepared_fix_floor(int64 number);
 extern bool tm_prepared_before(int64 monotonic);
 extern int64 tm_prepared_report_slow(int64 patience, ArrayBuildState *gids);
 extern void tm_prepared_raise_floor(const char *gid, int64 floor);
@@ -195,7 +196,7 @@ extern void tm_hold_marks_until_visible(void);
 extern void tm_stamp_commit(void);
 extern void tm_stamp_prepare(void);
 extern void tm_stamp_confirm(XactEvent end);
-extern void tm_stamp_land(bool succeeded);
+extern void tm_stamp_land(int64 *ts, int64 *floor);
 extern void tm_forget_last_commit(void);
 extern void tm_finish_begin(bool commit, int64 ts);
 extern void tm_finish_end(void);
@@ -222,7 +223,7 @@ extern void tm_check_reign(void);
 extern void tm_withhold_report(const char *setting);
 
 /* ticket.c */
-extern int64 tm_ticket_issue(const char *gid, int64 floor);
+extern int64 tm_ticket_issue(const char *gid, int64 floor, int64 grid, int64 *furthest);
 extern const char *tm_ticket_last(void);
 extern void tm_ticket_forget(void);
 extern TmTicket *tm_ticket_read(const char *gid, const char *text);

@@ -5,7 +5,7 @@
  *	1. Stamp		the timestamp and the fence (stamp.c), and a home's decision (decision.c)
  *					PostgreSQL flushes the record, and waits for the replica.
  *	2. Confirm		the replica has it, and the lease still holds
- *	3. Land			the receipt (receipt.c); marks may pass
+ *	3. Land			marks may pass, and the receipt is made (receipt.c)
  *					PostgreSQL frees the locks.
  *	4. Be heard		by the partner, or by etcd (reply.c)
  *	5. Be ordered	the timekeepers have passed the grid line below (order.c)
@@ -34,9 +34,16 @@ tm_commit_advance(XactEvent event)
 		tm_stamp_prepare();
 	else if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_PREPARE || event == XACT_EVENT_ABORT)
 	{
+		int64		ts;
+		int64		floor;
+
 		tm_stamp_confirm(event);
 		tm_prepared_after_transaction(event == XACT_EVENT_PREPARE);
-		tm_stamp_land(event != XACT_EVENT_ABORT);
+		tm_stamp_land(&ts, &floor);
+		/* A part keeps its locks anyway.  The later its ticket is made, the more marks can pass it. */
+		if (event == XACT_EVENT_PREPARE)
+			tm_reply_await();
+		tm_receipt_give(event != XACT_EVENT_ABORT, ts, floor);
 		tm_decision_forget();
 		tm_forget_writes(event == XACT_EVENT_ABORT);
 		tm_effects_after_transaction();
