@@ -130,3 +130,11 @@ Of its 120 connections, 45 waited in Tidemark's library, 20 for the WAL's flush,
 
 Lines were not found sound, and we only infer why. The lab's relay has none of a real machine's delays, so one machine cannot tell. **What do the exchanges with the timekeepers look like on 60 busy machines, and which rule gives up the lines?**
 Every exchange and verdict is recorded, so that other rules can be tried on the same delays. The smallest cluster for that has 60 primaries of 2 cores, at a rate that fills them, and three standbys to a machine.
+
+[That answer](lines-that-are-not-sound.md) led to new rules for the timekeepers, and to [a floor that moves](why-marks-wait-for-parts.md#a-floor-that-moves-until-the-ticket-is-out).
+
+## The fourth question
+
+**Do 60 nodes a region now carry 300,000 a second for ten minutes, with the archive on, at a p99 age of 400 ms? And do they go through a standby's death and a switchover under that load?** One machine carries a thirtieth of it.
+The primaries need 8 cores, since PostgreSQL alone did not hold on 6. The standbys get 6, so that they can take the load over. No disk holds the archive, so it has four machines.
+A short load comes first. It also tries [targets that the last nodes have not received](running-ahead.md#targets-that-the-last-node-has-not-received), which only a simulation has judged.
