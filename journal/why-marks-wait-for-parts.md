@@ -49,7 +49,7 @@ What had stood in the way was that the part's number, a hash of the ticket, goes
 |---|---|
 | Leave the later floor out of the hash | No. A client could lower it, and a home whose clock is behind would then decide below a mark. That part could never be committed, and any role could stop sync points. |
 | The agent rolls back a part whose decision lies below a mark | No. After a restart it cannot tell, and a bug elsewhere would then split a transaction silently. |
-| **A series of tickets with one number** | Chosen. Each code is a hash of the code and the floor before. The home takes the remaining steps, and hashes the last ticket. A client can only step forward, which is harmless. |
+| **A series of tickets with one number** | Chosen. Each code is a hash of the code and the floor before. The home takes the remaining steps, and hashes the last ticket. A client can only step forward. That holds no mark wrongly, though on a grid of a second it could let that client use its own ticket twice. |
 
 It costs twelve HMACs on either side, and begins at `tidemark upgrade`, since older homes cannot read the steps. A part that changes the schema keeps its first floor. `model/floors.pml` has the rule, and fails if the floor is not fixed or a ticket can be lowered.
 
