@@ -21,7 +21,7 @@ And a stream starts only at the very mark on which the twin's position rests.
 ## How it works
 
 - `init` enrols both servers with `joining` set, and waits. Their agents copy the node and apply its stream, with no coordinator. Each batch is final at once, and the slot follows.
-- **Its batches must not pass for parts of the sync points that have the same U.** Everybody already leaves out the batches below a copy's `ready_at`. So that is the end of time until the node's first session as a member,
+- **Its batches must not pass for parts of the sync points that have the same U.** Readers already leave out the batches below a copy's `ready_at`. So that is the end of time until the node's first session as a member,
   which sets it just above the ledger's head and its own last batch. From there on it is a copy that has just ended, and nothing else had to change.
 - The stream is filtered by the copy's snapshots up to `ready_at`, and those have 32 bits. So they are blanked once the node has passed them.
 - Once the twin is within a second, `init` arms the primary and changes the record, as before.
@@ -32,6 +32,9 @@ And a stream starts only at the very mark on which the twin's position rests.
 ## What went wrong on the way
 
 - A standby that came back with a disk from before it had joined was first treated as having a gap. It then waited for ever to apply a spool that did not fit its tables. It is now taken for an empty disk, and salvaged.
+- **Not everybody left out the batches below `ready_at`.** The archiver took the new node's first base snapshot at a sync point that had not covered it, which would have made those points look forged. An ordinary copy never
+  has a batch at such a U, so nothing had needed the check. Our tests passed, and we saw it in a log. The digests that other nodes ask for had the same flaw.
+- Pruning took the batch that opens the books, by which a failover knows that there is no base snapshot yet. The join now marks the oldest one.
 - Our test expected the primary to take writes after a restart. It does not, and must not: an image of its disk from that time would take writes after any later handoff.
 
 ## What was measured

@@ -12,7 +12,7 @@ import (
 )
 
 // A node that is being added is copied, and follows its twin, while sync points go on without it. Its batches may have the U of such a
-// sync point, and must not pass for a part of it. Everybody already leaves out the batches below a copy's ready_at. So that lies at the end of
+// sync point, and must not pass for a part of it. Everybody leaves out the batches below a copy's ready_at. So that lies at the end of
 // time until the node is a member, and is then set just above all that has happened so far.
 
 // Ahead is the ready_at of such a copy.
@@ -46,6 +46,10 @@ func Join(ctx context.Context, conn *pgx.Conn, term history.Term, head fleet.Tim
 		if _, err := tx.Exec(ctx, `
 			UPDATE tidemark.copy SET ready_at = 1 + greatest($1, (SELECT max(u) FROM tidemark.batches), (SELECT max(clock) FROM tidemark.copy_snapshots))`,
 			int64(head)); err != nil {
+			return err
+		}
+		// The batch that opened the books has been pruned. Its place tells that the archive has no base snapshot yet.
+		if _, err := tx.Exec(ctx, `UPDATE tidemark.batches SET opens = true, based = false WHERE u = (SELECT min(u) FROM tidemark.batches)`); err != nil {
 			return err
 		}
 		return database.EndJoining(ctx, tx)

@@ -2,6 +2,8 @@ package handoff_test
 
 import (
 	"context"
+	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -85,6 +87,10 @@ func TestANodeIsCopiedWhileSyncPointsGoOnAndJoinsWithoutAnotherCopy(t *testing.T
 	o.awaitAhead()
 	without := o.head()
 
+	// A busy node has a batch at most sync points.
+	writing, stop := context.WithCancel(ctx)
+	defer stop()
+	go trial.Exec(writing, o.Leaders("east")[1].Conninfo, "DO $$ BEGIN FOR i IN 1..400 LOOP UPDATE public.notes SET note = i WHERE id = 1; COMMIT; PERFORM pg_sleep(0.02); END LOOP; END $$")
 	o.must("init --wait")
 	o.run("east", 1, acrossNodes[0], "ROLLBACK PREPARED 'tidemark:n0:part'")
 	if o.ask("west", 1, copied) != snapshot {
@@ -96,6 +102,14 @@ func TestANodeIsCopiedWhileSyncPointsGoOnAndJoinsWithoutAnotherCopy(t *testing.T
 	o.must("verify --deep")
 	o.awaitArchived(o.head().Number)
 	o.must("archive check")
+	first := o.ask("west", 1, "SELECT min(number) FROM tidemark.markers WHERE nodes = 2")
+	bases, err := filepath.Glob(filepath.Join(o.Dir, "archive", "*", "nodes", "n1", "bases", "*"))
+	if pgtest.Must(t, err); len(bases) == 0 || filepath.Base(bases[0]) < fmt.Sprintf("%020d", first) {
+		t.Errorf("its base snapshots are %v, and its first sync point is %d", bases, first)
+	}
+	if o.ask("west", 1, "SELECT count(*) FROM tidemark.batches WHERE opens") != 1 {
+		t.Error("its history has no beginning, so a failover could not tell that it lacks a base snapshot")
+	}
 	o.switchOver("west")
 	o.expectNotes("west", 1002)
 }
