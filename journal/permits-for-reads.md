@@ -61,7 +61,20 @@ Only the chosen ones were built.
 
 ## The figures
 
-They are yet to be taken on a quiet machine.
+`pgbench -S -M prepared`, in reads a second. One node with two replicas on each side, 80 ms between the regions. Each lab and its clients had 8 of a machine's 32 cores, and the builds took turns, three runs each of 1 or 2 s.
+Before is 8dd9cbbc. **The machine's host was busy:** the same cell varies threefold, and most while all four labs ran, which was only "after". So read only large differences.
+
+| Lowest to highest | Before | After, asking for the time | After, `clock_freezes = never` |
+|---|---|---|---|
+| Primary's leader, 16 clients | 6,700 to 19,400 | 6,200 to 18,900 | 26,500 to 41,400 |
+| with 1 ms in the region | 3,700 to 6,800 | 2,200 to 6,500 | 26,600 to 39,200 |
+| Its replica, 16 clients | 5,500 to 6,900 | 8,800 to 17,000 | 27,300 to 41,900 |
+| beside 1,000 writes a second | 500 to 2,800 | 1,300 to 13,200 | 8,600 to 33,100 |
+| Standby's leader, 1 client | 13 to 15 | 800 to 2,400 | 1,500 to 5,300 |
+| 16 clients | 160 to 190 | 2,300 to 22,600 | 19,100 to 46,500 |
+| Its replica, 16 clients | 110 to 150 | 1,800 to 22,400 | 16,800 to 48,000 |
+
+Stock PostgreSQL, with no other process on its cores, gave 2,500 to 6,500 for one client, and 36,000 to 78,000 for 16.
 
 ## What is left
 
