@@ -26,14 +26,14 @@ func rowsDecodeAll(s *rowsServer, piecesAfter string) (counted []string, early i
 		return change.EachRecord(message, func(r *change.Record) error {
 			switch xid := r.Commit.XID; {
 			case r.Kind == change.KindRow && r.Commit.Timestamp != 0:
-				counted = append(counted, fmt.Sprint(r.Commit, r.Raw))
+				counted = append(counted, fmt.Sprint(r.Commit, string(r.Raw)))
 			case r.Kind == change.KindRow:
 				open[xid] = append(open[xid], row{r.Commit, slices.Clone(r.Raw)})
 			case r.Kind == change.KindAbort:
 				open[xid] = slices.DeleteFunc(open[xid], func(sent row) bool { return sent.at.LSN >= r.Commit.LSN })
 			case r.Kind == change.KindCommit && r.Commit.Timestamp != 0:
 				for _, sent := range open[xid] {
-					counted, early = append(counted, fmt.Sprint(r.Commit, sent.raw)), early+1
+					counted, early = append(counted, fmt.Sprint(r.Commit, string(sent.raw))), early+1
 				}
 			}
 			return nil
