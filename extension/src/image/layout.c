@@ -21,6 +21,7 @@
 #include "utils/rel.h"
 #include "utils/typcache.h"
 
+#include "gate/gate.h"
 #include "image/image.h"
 #include "tables/tables.h"
 
@@ -311,8 +312,11 @@ static Relation
 open_if_identical(Oid relid, int64 id, LOCKMODE lockmode)
 {
 	Relation	rel = OidIsValid(relid) ? try_relation_open(relid, lockmode) : NULL;
-	TmLayout   *layout = rel ? tm_layout(rel) : NULL;
+	TmLayout   *layout;
 
+	if (rel != NULL && lockmode == AccessShareLock && RelationGetNamespace(rel) == tm_own_schema())
+		(void) tm_lock_holders(ShareLock, true);
+	layout = rel ? tm_layout(rel) : NULL;
 	if (layout != NULL && layout->id == id)
 		return rel;
 	if (rel != NULL)

@@ -10,7 +10,8 @@
  *
  * A holder depends on no type, so that it is in the way of no later statement.
  * Just before a type that it needs is dropped, or has a label renamed, its rows
- * go into history as if they had been logged, and it is dropped.
+ * go into history as if they had been logged, and it loses its id.  It is dropped
+ * later, because each drop keeps several locks until the transaction ends.
  */
 #include "postgres.h"
 
@@ -41,6 +42,7 @@
 #include "tcop/utility.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
+#include "utils/inval.h"
 #include "utils/lsyscache.h"
 #include "utils/rel.h"
 #include "utils/snapmgr.h"
@@ -199,6 +201,8 @@ tidemark_drop_holder(PG_FUNCTION_ARGS)
 {
 	ObjectAddress holder = {RelationRelationId, PG_GETARG_OID(0)};
 
+	if (!tm_lock_holders(ShareLock, PG_GETARG_BOOL(1)))
+		PG_RETURN_BOOL(false);
 	if (PG_GETARG_BOOL(1))
 		LockRelationOid(holder.objectId, AccessExclusiveLock);
 	else if (!ConditionalLockRelationOid(holder.objectId, AccessExclusiveLock))
@@ -229,7 +233,7 @@ tidemark_removals(PG_FUNCTION_ARGS)
 
 	InitMaterializedSRF(fcinfo, MAT_SRF_USE_EXPECTED_DESC);
 	tm_scan_deltas(rel, GetActiveSnapshot(), NULL, true, return_delta, fcinfo->resultinfo);
-	table_close(rel, NoLock);
+	table_close(rel, AccessShareLock);
 	return (Datum) 0;
 }
 
@@ -252,8 +256,11 @@ release_type(Oid object)
 	is_needed = systable_getnext(scan) != NULL;
 	systable_endscan(scan);
 	table_close(needs, AccessShareLock);
-	if (is_needed)
-		tm_query("SELECT tidemark.turn_into_images($1)", false, 1, &(TmArgument) {OIDOID, ObjectIdGetDatum(object)});
+	if (!is_needed)
+		return;
+	(void) tm_lock_holders(ExclusiveLock, true);
+	tm_query("SELECT tidemark.turn_into_images($1)", false, 1, &(TmArgument) {OIDOID, ObjectIdGetDatum(object)});
+	CacheInvalidateRelcacheAll();	/* with the layouts by which readers would still find those files */
 }
 
 static void

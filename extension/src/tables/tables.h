@@ -88,6 +88,7 @@ extern void tm_renumber(int64 id, int64 next);
 
 /* The table that holds the files of a discarded id, or InvalidOid.  See past/aside.c. */
 extern Oid	tm_holder_of(int64 id);
+extern bool tm_lock_holders(LOCKMODE mode, bool wait);
 
 /* As tm_identity_of, but for such a table it gives the discarded identity. */
 extern TmIdentity *tm_identity_of_rows(Relation rel);
