@@ -164,6 +164,13 @@ func TestTheFeedTellsWhatWasCommitted(t *testing.T) {
 		t.Errorf("the envelopes have %s", got)
 	}
 
+	t.Log("A table that joins the wanted ones with rows that were left out is an error.")
+	f.on(0, `CREATE TABLE public.p (id int) PARTITION BY LIST (id); CREATE TABLE public.p1 PARTITION OF public.p FOR VALUES IN (1)`)
+	parted := f.point()
+	f.on(0, `INSERT INTO public.p VALUES (1)`, `CREATE TABLE public.p2 AS SELECT 2 AS id`, `ALTER TABLE public.p ATTACH PARTITION public.p2 FOR VALUES IN (2)`)
+	last = f.point()
+	f.expect(f.fails(2, "not wanted as public.p2", "feed", "--after-point", parted.String(), "--table", "p"), "n0 insert public.p1 {id:1}")
+
 	t.Log("It needs no etcd for a span that is archived.")
 	f.awaitArchived(last)
 	must(t, f.Kill(t.Context(), "etcd:all"))

@@ -199,7 +199,7 @@ func (f *filter) judge(node fleet.NodeName, d *change.Definition) (verdict, erro
 	v.wanted = f.wants(node, d)
 	for _, follower := range f.followers {
 		if !follower.wants(node, d) {
-			follower.skipped[nameOf(d)] = true
+			follower.skipped[nodeName{node, nameOf(d)}] = true
 		}
 	}
 	for i := 0; v.wanted && i < len(f.key); i++ {

@@ -22,8 +22,16 @@ type follower struct {
 	unknown map[name]bool
 	// ids are tables that will have a wanted name at the end of the feed.
 	ids map[nodeTable]bool
-	// held has every name that a wanted table has had. skipped has the other tables whose rows have changed.
-	held, skipped map[name]bool
+	// lastOn has the node on which a wanted table last had each name. here has those names that one has now.
+	lastOn map[name]fleet.NodeName
+	here   map[nodeName]bool
+	// skipped has the other tables whose rows have changed.
+	skipped map[nodeName]bool
+}
+
+type nodeName struct {
+	node fleet.NodeName
+	name
 }
 
 type nodeTable struct {
@@ -32,7 +40,7 @@ type nodeTable struct {
 }
 
 func newFollower(flag string, patterns []name) *follower {
-	f := &follower{flag, map[name]bool{}, map[name]bool{}, map[nodeTable]bool{}, map[name]bool{}, map[name]bool{}}
+	f := &follower{flag, map[name]bool{}, map[name]bool{}, map[nodeTable]bool{}, map[name]fleet.NodeName{}, map[nodeName]bool{}, map[nodeName]bool{}}
 	for _, p := range patterns {
 		f.patterns[p], f.unknown[p] = true, true
 	}
@@ -55,8 +63,8 @@ func (f *follower) meet(node fleet.NodeName, d *change.Definition) {
 	if !f.wants(node, d) {
 		return
 	}
+	f.lastOn[nameOf(d)], f.here[nodeName{node, nameOf(d)}] = node, true
 	for _, n := range namesOf(d) {
-		f.held[n] = true
 		for _, p := range patternsFor(n) {
 			delete(f.unknown, p)
 		}
@@ -98,16 +106,31 @@ func (f *follower) follow(steps []redefined) error {
 			} else {
 				f.keep(s)
 			}
-		case !f.skipped[nameOf(s.Was)]:
+		case !f.skipped[nodeName{s.node, nameOf(s.Was)}]:
 		case !f.wants(s.node, s.Is):
-			f.skipped[nameOf(s.Is)] = true
-		case !slices.ContainsFunc(namesOf(s.Is), func(n name) bool { return f.held[n] }):
-			return problem.New(problem.BadConfig, "cannot follow %v: it was called %v before, and changes to it have been left out", s.Is, s.Was).
+			f.skipped[nodeName{s.node, nameOf(s.Is)}] = true
+		case !f.movesIn(s):
+			return problem.New(problem.BadConfig, "cannot follow %v: changes to it have been left out, since it was not wanted as %v", s.Is, s.Was).
 				WithHint("Read the feed again, and give that name to %s too.", f.flag)
 		}
 		f.meet(s.node, s.Is)
 	}
+	for _, s := range steps {
+		if s.Was != nil {
+			delete(f.here, nodeName{s.node, nameOf(s.Was)})
+		}
+		if f.wants(s.node, s.Is) {
+			f.here[nodeName{s.node, nameOf(s.Is)}] = true
+		}
+	}
 	return nil
+}
+
+// movesIn reports whether a table takes a name from another node. Its rows are then those that were given from there. That cannot be
+// assumed of one that is swapped in on the same node, or attached as a partition.
+func (f *follower) movesIn(s redefined) bool {
+	from, known := f.lastOn[nameOf(s.Is)]
+	return known && from != s.node && !f.here[nodeName{s.node, nameOf(s.Is)}]
 }
 
 // keep makes sure that a wanted table is still wanted after a step, and with it those that it has been renamed with.

@@ -31,7 +31,6 @@ func TestASubscriberFindsItsPublicationAndASlotOnTheNewPrimary(t *testing.T) {
 	f.on(0, table, `CREATE PUBLICATION "o'dd" FOR TABLE public.t (id, "a b") WHERE ("a b" <> 'it''s') WITH (publish = 'insert')`)
 	must(t, trial.Exec(ctx, admin("east"), `CREATE PUBLICATION reports FOR TABLE public.t, TABLES IN SCHEMA shard_0001`,
 		`CREATE PUBLICATION everything FOR ALL TABLES WITH (publish_via_partition_root)`, `CREATE PUBLICATION empty`, `CREATE PUBLICATION dropped`))
-	want := ""
 	awaitHeard := func(standby, count string) {
 		pgtest.Eventually(t, "the twin has heard of the publications", func() bool {
 			return ask(admin(standby), `SELECT count(*)::text FROM tidemark.twin_publications`) == count
@@ -40,7 +39,7 @@ func TestASubscriberFindsItsPublicationAndASlotOnTheNewPrimary(t *testing.T) {
 	awaitHeard("west", "5")
 	must(t, trial.Exec(ctx, admin("east"), `DROP PUBLICATION dropped`))
 	awaitHeard("west", "4")
-	want = ask(admin("east"), publicationsSQL)
+	want := ask(admin("east"), publicationsSQL)
 
 	// The subscriber lists the standby first.
 	var ports []string
@@ -83,5 +82,16 @@ func TestASubscriberFindsItsPublicationAndASlotOnTheNewPrimary(t *testing.T) {
 		awaitRows("123"[:i+2])
 		f.point()
 		awaitHeard(former, "4")
+	}
+
+	t.Log("A definition that the twin could not confirm for long is left out.")
+	must(t, trial.Exec(ctx, admin("west"), `SET tidemark.internal = on`, `SET application_name = 'tidemark test'`, `
+		ALTER TABLE tidemark.twin_publications ADD CHECK (heard_at = 1) NOT VALID; UPDATE tidemark.twin_publications SET heard_at = 1`))
+	f.tidemark("switchover", "--yes", "--to", "west")
+	if got := ask(admin("west"), publicationsSQL); got != "" {
+		t.Errorf("west has the publications\n%s", got)
+	}
+	if got := ask(admin("west"), `SELECT string_agg(slot_name, ' ') FROM pg_replication_slots WHERE plugin = 'pgoutput'`); strings.Count(got, "reports_") != 1 {
+		t.Errorf("west has the slots %s", got)
 	}
 }

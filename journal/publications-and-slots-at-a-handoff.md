@@ -15,7 +15,8 @@ A replication connection that listed both regions settled on the fenced one, sin
 | Keep their definitions in etcd | One more read in the gap in writes, and a forced failover would have none. |
 | **The twin hears the definitions on the stream that tells it of index builds, and keeps them in a table** | Chosen. It needs no new connection to the primary, and works when that is lost. |
 
-The definitions are not tied to a sync point. One that names a table which the base lacks fails whole, so its subscriber fails too. A change to a publication in the last second before a failover can be missing.
+The definitions are not tied to a sync point. One that names a table which the base lacks fails whole, so its subscriber fails too. At first the twin heard only of changes, and a model's review found that nothing bounded the age of its list.
+The primary now repeats it every second, and a definition that was not confirmed within 10 s of the base is left out. A change in that time can still be missing. Closing that for a switchover needs the list to travel with the seal.
 
 ## Slots
 

@@ -136,17 +136,20 @@ func (o opening) stop() stop {
 	return stop{ends: [2]checksum.ChainEnd{archive.Continued: {Link: o.link}}, definitions: o.Definitions, ids: checksum.TableIDs(o.Definitions)}
 }
 
-// join takes the node for one that has just been added. It is up to vouch to see that it was no member before.
+// join takes the node for one that has just been added. It is up to vouch to see that it was no member before. Such a node has had no
+// part in a transaction across nodes, so if it has no rows, nothing is missing.
 func (h *haul) join(ctx context.Context, places []place, first fleet.Marker) {
 	o, err := open(ctx, places, first)
 	switch {
-	case err == nil && o.u == first.U && len(o.Tables) == 0 && o.link == (fleet.Digest{}):
-		h.stops, h.joins = []stop{{}, o.stop()}, true
+	case err == nil && o.u == first.U && len(o.Tables) == 0:
+		first := o.stop()
+		first.ends[archive.Restarted] = first.ends[archive.Continued]
+		h.stops, h.joins = []stop{{}, first}, true
 	case !isLack(h.err): // it may be an old member that is only late
 	case err != nil:
 		h.err = err
 	default:
-		h.err = lack(fmt.Sprintf("%v Its rows come from a copy.", h.err))
+		h.err = lack(fmt.Sprintf("%v It has rows that come from a copy.", h.err))
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
 )
 
 // listSQL gives a JSON array. A row filter's text needs a lock on its table, and the caller must not wait behind a migration.
@@ -33,13 +34,18 @@ const listSQL = `
 // restFactor keeps a Watch to about 2% of a connection's time, however many tables are published.
 const restFactor = 50
 
+// repeatEvery is how often the twin is told that a list still holds. An empty one is not repeated.
+const repeatEvery = time.Second
+
+const none = "[]"
+
 // Watch follows the primary's publications for one stream to its twin.
 type Watch struct {
-	told string
-	next time.Time
+	told         string
+	toldAt, next time.Time
 }
 
-// News gives the list if it differs from the last that was given, and else nil. A failure is only tried again.
+// News gives the list if it has changed or is due, and else nil. After a failure the twin's list only grows old.
 func (w *Watch) News(ctx context.Context, conn *pgx.Conn) []byte {
 	began := time.Now()
 	if began.Before(w.next) {
@@ -50,46 +56,65 @@ func (w *Watch) News(ctx context.Context, conn *pgx.Conn) []byte {
 	statements.Queue(`SELECT set_config('lock_timeout', '5ms', true), set_config('search_path', 'pg_catalog', true)`)
 	statements.Queue(listSQL).QueryRow(func(row pgx.Row) error { return row.Scan(&list) })
 	err := conn.SendBatch(ctx, statements).Close()
-	if w.next = began.Add(min(restFactor*time.Since(began), time.Second)); err != nil || list == w.told {
+	w.next = began.Add(min(restFactor*time.Since(began), repeatEvery))
+	if err != nil || list == w.told && (list == none || began.Sub(w.toldAt) < repeatEvery) {
 		return nil
 	}
-	w.told = list
+	w.told, w.toldAt = list, began
 	return []byte(list)
 }
 
-// Remember stores each list that a Watch has given in the standby's server, until ctx ends. A later list replaces one that is still waiting.
-func Remember(ctx context.Context, server config.Server, log *slog.Logger, lists <-chan []byte) {
-	var list []byte
-	var retry <-chan time.Time
-	for {
+// Heard is what a Watch has given, with the primary's clock from just before.
+type Heard struct {
+	List []byte
+	At   fleet.Timestamp
+}
+
+// Remember stores the lists in the standby's server, until ctx ends. A later one replaces one that is still waiting.
+func Remember(ctx context.Context, server config.Server, log *slog.Logger, lists <-chan Heard) {
+	var conn *pgx.Conn
+	hangUp := func() {
+		if conn != nil {
+			database.Close(conn)
+			conn = nil
+		}
+	}
+	defer hangUp()
+	var heard Heard
+	for retry := (<-chan time.Time)(nil); ; {
 		select {
 		case <-ctx.Done():
 			return
-		case list = <-lists:
+		case heard = <-lists:
 		case <-retry:
 		}
-		if stored, err := store(ctx, server, list); stored {
-			retry = nil
-		} else {
+		var err error
+		if retry = nil; conn == nil {
+			conn, err = database.Connect(ctx, server, "publications")
+		}
+		if err == nil {
+			err = store(ctx, conn, heard)
+		}
+		if err != nil {
 			log.Debug("could not note the twin's publications yet", "error", err)
-			retry = time.After(time.Second)
+			retry = time.After(repeatEvery)
+		}
+		if err != nil || string(heard.List) == none {
+			hangUp()
 		}
 	}
 }
 
-func store(ctx context.Context, server config.Server, list []byte) (stored bool, err error) {
-	conn, err := database.Connect(ctx, server, "publications")
-	if err != nil {
-		return false, err
-	}
-	defer database.Close(conn)
+func store(ctx context.Context, conn *pgx.Conn, heard Heard) error {
 	if updated, err := database.Updated(ctx, conn); !updated {
-		return err == nil && string(list) == "[]", err
+		return err
 	}
-	_, err = conn.Exec(ctx, `
+	// A long definition that has not changed is not written again.
+	_, err := conn.Exec(ctx, `
 		WITH told AS (SELECT told.* FROM jsonb_to_recordset($1::text::jsonb) told (name text, owner text, definition text), tidemark.node WHERE side = 'standby'),
 		gone AS (DELETE FROM tidemark.twin_publications WHERE name NOT IN (SELECT name FROM told))
-		INSERT INTO tidemark.twin_publications AS kept SELECT * FROM told ON CONFLICT (name) DO UPDATE SET owner = excluded.owner, definition = excluded.definition
-		WHERE (kept.owner, kept.definition) <> (excluded.owner, excluded.definition)`, string(list))
-	return err == nil, err
+		INSERT INTO tidemark.twin_publications AS kept SELECT *, $2::bigint FROM told
+		ON CONFLICT (name) DO UPDATE SET owner = excluded.owner, heard_at = excluded.heard_at,
+			definition = CASE WHEN kept.definition = excluded.definition THEN kept.definition ELSE excluded.definition END`, string(heard.List), int64(heard.At))
+	return err
 }

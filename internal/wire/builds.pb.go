@@ -152,7 +152,7 @@ type BuildList struct {
 	Builds []*Build               `protobuf:"bytes,1,rep,name=builds,proto3" json:"builds,omitempty"`
 	// The node's clock afterwards. A build that was in an earlier list and is not in this one has committed by then, or never will.
 	Clock int64 `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
-	// The node's publications, if they have changed: see package subscribers.
+	// The node's publications, now and then: see package subscribers.
 	Publications  []byte `protobuf:"bytes,9,opt,name=publications,proto3" json:"publications,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -162,7 +162,7 @@ func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, a
 	if err := moveSequences(ctx, env, conn, term, role, contents); err != nil {
 		return err
 	}
-	if err := subscribers.Open(ctx, conn, env.Log, env.Config.Slots, role.Reign); err != nil {
+	if err := subscribers.Open(ctx, conn, env.Log, env.Config.Slots, role); err != nil {
 		return err
 	}
 

@@ -28,7 +28,7 @@ func BuildSpares(ctx context.Context, env Env, role fleet.Role) error {
 	defer env.Monitor.builder.CompareAndSwap(builder, nil)
 	var group errgroup.Group
 	group.Go(func() error { return builder.Run(ctx) })
-	publications := make(chan []byte, 1)
+	publications := make(chan subscribers.Heard, 1)
 	group.Go(func() error {
 		subscribers.Remember(ctx, env.Server, env.Log, publications)
 		return nil
@@ -45,7 +45,7 @@ func BuildSpares(ctx context.Context, env Env, role fleet.Role) error {
 	return group.Wait()
 }
 
-func followBuilds(ctx context.Context, env Env, role fleet.Role, builder *spares.Builder, publications chan []byte) error {
+func followBuilds(ctx context.Context, env Env, role fleet.Role, builder *spares.Builder, publications chan subscribers.Heard) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	silence := time.AfterFunc(silenceTimeout, func() { fail(errors.New("the twin is silent")) })
@@ -81,7 +81,7 @@ func followBuilds(ctx context.Context, env Env, role fleet.Role, builder *spares
 			case <-publications: // it is out of date
 			default:
 			}
-			publications <- list.Publications
+			publications <- subscribers.Heard{List: list.Publications, At: fleet.Timestamp(list.Clock)}
 		}
 		due = role.Grid.Floor(fleet.Timestamp(list.Clock))
 		return nil
