@@ -88,7 +88,8 @@ func TestASubscriberFindsItsPublicationAndASlotOnTheNewPrimary(t *testing.T) {
 	must(t, trial.Exec(ctx, admin("west"), `SET tidemark.internal = on`, `SET application_name = 'tidemark test'`, `
 		ALTER TABLE tidemark.twin_publications ADD CHECK (heard_at = 1) NOT VALID; UPDATE tidemark.twin_publications SET heard_at = 1`))
 	f.tidemark("switchover", "--yes", "--to", "west")
-	if got := ask(admin("west"), publicationsSQL); got != "" {
+	// One with no table has never been retired.
+	if got := ask(admin("west"), publicationsSQL); strings.Contains(got, "\n") || !strings.Contains(got, `"empty"`) {
 		t.Errorf("west has the publications\n%s", got)
 	}
 	if got := ask(admin("west"), `SELECT string_agg(slot_name, ' ') FROM pg_replication_slots WHERE plugin = 'pgoutput'`); strings.Count(got, "reports_") != 1 {
