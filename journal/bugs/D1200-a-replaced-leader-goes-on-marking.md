@@ -28,6 +28,10 @@ A twin that had received marks which the successor lacks used to stop as `forked
 
 - A rebuild of etcd forgets the record. To matter, the twin must have heard nothing from the takeover until the rebuild, and the rival's frames must be in its spool. That is why a successor still opens early only once the twin has turned to it.
 - Until `tidemark upgrade` has raised the format, nothing is recorded.
-- A frame goes whole. If it has cuts on both sides of the end, the earlier ones are fetched again from the successor, and a failover cannot reach them if that is lost at once too.
+- A successor whose checks take longer than the pause is not admitted until the head stands still by itself.
+- A frame's life is not signed, and frames of release 0.3.0 have none.
+
+**A mistake in the first mend (L2000).** After a long backlog one entry of a spool's index stands for a run of frames. The whole run was dropped, with frames from before the end, which may be secured.
+A model's review found that by reading. The run is now read and shortened. One frame never has cuts on both sides of an end, because a mark ends the plugin's message.
 
 **The tests.** In `TestNothingIsSecuredOnTheWordOfAReplacedLeader` the two agents reach etcd through relays that hold its answers. Each of the three parts also has a test of its own: in `internal/store`, the coordinator and the spool.

@@ -11,7 +11,7 @@ If the old disk's log ends before that, it says that no rewind is required, and 
 |---|---|
 | Let the guard pass once the leader is on a later timeline | The first guess. The replica's pages would hold changes of the other log. |
 | Keep an old disk from writing until it is admitted | PostgreSQL writes before any agent can judge the disk, and admission needs a write. |
-| **Make the server anew** | Chosen. The hint of `old_disk` and the runbook now say so, as the guard's did. The lab does it when a rewound server refuses its leader, or cannot find its checkpoint. |
+| **Make the server anew** | Chosen. The hint of `old_disk` and the runbook now say so, as the guard's did. The lab does it when a server whose disk it has rolled back refuses its leader, or cannot find its checkpoint. At first it did so for any server, which a review rightly called weaker. |
 
 **What is left.** A failover tool that only rewinds leaves the node without a replica until an operator acts. Patroni was not tried with an old disk.
 

@@ -49,7 +49,7 @@ func (l *Lab) follow(ctx context.Context, replica topology.Process) error {
 	if err := l.awaitStreaming(ctx, replica); err != nil {
 		return err
 	}
-	return l.awaitLevel(ctx, replica)
+	return errors.Join(l.awaitLevel(ctx, replica), os.RemoveAll(l.oldDiskNote(replica)))
 }
 
 // awaitLevel waits until a replica has all that its leader has flushed by now. One that reaches a new timeline fetches that timeline's
@@ -70,8 +70,11 @@ func (l *Lab) awaitLevel(ctx context.Context, replica topology.Process) error {
 
 var errOtherLog = errors.New("its WAL is not its leader's")
 
-// hasOtherLog reports whether a server has said so since it was last started.
+// hasOtherLog reports whether a server with an old disk has said so since it was last started. Any other must follow.
 func (l *Lab) hasOtherLog(server topology.Process) bool {
+	if _, err := os.Stat(l.oldDiskNote(server)); err != nil {
+		return false
+	}
 	log := l.LogTail(server.ID(), 64<<10)
 	log = log[max(0, strings.LastIndex(log, "starting PostgreSQL")):]
 	return strings.Contains(log, "refusing to follow a server whose WAL differs") || strings.Contains(log, "could not locate required checkpoint record")

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidemark-db/tidemark/internal/fleet"
 )
 
@@ -33,6 +35,9 @@ func (s *Spool) Exclude(ended fleet.Ended) {
 			newest = e
 		}
 		if ended.Excludes(e.life, e.cut.U) {
+			if s.shortenRun(&s.index[i], ended) {
+				i++
+			}
 			s.cutBack(i)
 			break
 		}
@@ -44,6 +49,25 @@ func (s *Spool) Exclude(ended fleet.Ended) {
 			s.sound[i].Through = min(s.sound[i].Through, end)
 		}
 	}
+}
+
+// shortenRun makes an entry end with the last of its frames whose cut is not excluded, and reports whether it has one. Those may be secured.
+// A single frame needs no such care, since all its cuts are of one mark.
+func (s *Spool) shortenRun(e *entry, ended fleet.Ended) (has bool) {
+	frames, _ := e.read() // what is damaged or missing is fetched again in any case
+	var size uint32
+	kept := *e
+	for _, frame := range frames {
+		if ended.Excludes(frame.Life, frame.LastCut()) {
+			break
+		}
+		if size += uint32(recordPrefix + proto.Size(frame)); len(frame.Cuts) > 0 {
+			kept.size, kept.cut, has = size, entryOf(e.location, frame).cut, true
+		}
+	}
+	s.bytes -= int64(e.size - kept.size)
+	*e = kept
+	return has
 }
 
 // Ended is the revision of the record that Exclude was last given. A report names it, and must read it before anything else of the spool.

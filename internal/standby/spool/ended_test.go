@@ -34,3 +34,30 @@ func TestWhatAReplacedLeaderShippedBeyondItsEndIsDropped(t *testing.T) {
 	s.Exclude(ended)
 	expect(t, s, 20, 1, 5)
 }
+
+func TestARunOfFramesIsDroppedOnlyFromTheEndOn(t *testing.T) {
+	s := create(t, 1<<30)
+	s.maxEntries = 8
+	for i := range int64(40) {
+		f := frame(uint64(i+1), 10*i+5, 10*i+5, 10*i+10)
+		f.Life = 7
+		if err := s.Append(t.Context(), f); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if first := s.index[0].cut.U; first <= 30 {
+		t.Fatalf("the first run ends at %d, so this shows nothing", first)
+	}
+	s.Exclude(fleet.Ended{At: map[int64]fleet.Timestamp{7: 30}})
+	if held := s.Holding(); held.Received != 30 {
+		t.Fatalf("it holds %+v", held)
+	}
+	s.Reader = s.Follow(lineage, fleet.Position{}, grid, func() {})
+	if err := s.Begin().Append(t.Context(), frame(41, 35, 35, 40)); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, s, 40, 1, 2, 3, 41)
+	if s.Size() != 0 {
+		t.Fatalf("%d bytes were never freed", s.Size())
+	}
+}
