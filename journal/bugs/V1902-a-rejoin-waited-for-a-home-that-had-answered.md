@@ -15,4 +15,4 @@ that looks like a disk which nobody has checked yet. So that one waited 20 s for
 
 Such a home counts as lacking, unless it has vouched. The rule in `verdict.go` is unchanged, and the only new outcome is a question in place of a wait.
 
-**The test** is `TestAPartDoesNotWaitForAHomeWhoseAgentAsksTheOperator`.
+**The tests** are `TestAPartDoesNotWaitForAHomeWhoseAgentAsksTheOperator` and `TestARejoinDoesNotWaitOutItsDeadlineForAHomeThatHasAsked`.
