@@ -270,6 +270,7 @@ read_node(TmNode *node)
 {
 	TupleDesc	columns;
 	HeapTuple	row = tm_read_singleton("node", &columns);
+	int			joining;
 
 	memset(node, 0, sizeof(*node));
 	if (row == NULL)
@@ -282,8 +283,9 @@ read_node(TmNode *node)
 	node->epoch = DatumGetInt64(field(row, columns, "epoch"));
 	node->sealed_epoch = DatumGetInt64(field(row, columns, "sealed_epoch"));
 	node->drained_epoch = DatumGetInt64(field(row, columns, "drained_epoch"));
-	/* The former release's catalog lacks this column. */
-	node->joining = SPI_fnumber(columns, "joining") > 0 && DatumGetBool(field(row, columns, "joining"));
+	/* The former release's catalog lacks this column.  A row from before the upgrade does not store it, and reads as null here. */
+	joining = SPI_fnumber(columns, "joining");
+	node->joining = joining > 0 && !heap_attisnull(row, joining, columns) && DatumGetBool(field(row, columns, "joining"));
 	strlcpy(node->name, TextDatumGetCString(field(row, columns, "name")), TM_NAME_SIZE);
 	strlcpy(node->deployment, TextDatumGetCString(field(row, columns, "deployment")), TM_NAME_SIZE);
 }
