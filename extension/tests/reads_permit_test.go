@@ -55,3 +55,53 @@ func TestTheStandbysNewLeaderOutlastsThePermitsOfTheLast(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaOfTheStandbyHasNoPermitWhileABatchIsPrepared(t *testing.T) {
+	t.Parallel()
+	s, finish := wholeStart(t)
+	finish()
+	replica := commitReplica(t, s.Server, s.Connect("postgres"))
+	give := `SELECT tidemark.give_permit(` + commitAsk(t, replica.Connect("postgres"), `SELECT tidemark.incarnation()`) + `, true) IS NOT NULL`
+	leader := s.internal()
+	leader.run(`SELECT tidemark.await_replica(0)`)
+	var asked time.Time
+	pgtest.Eventually(t, "it gets a permit", func() bool { asked = time.Now(); return rowsValue[bool](leader, give) })
+	leader.run(`BEGIN; SELECT pg_current_xact_id(); PREPARE TRANSACTION 'batch'`)
+	leader.run(`SELECT tidemark.await_replica(0)`)
+	if took := time.Since(asked); took < standbysPermit {
+		t.Errorf("the batch may be published %v after a permit was given", took)
+	}
+	leader.expect("false", give)
+
+	s.Crash()
+	s.Boot()
+	leader = s.internal()
+	pgtest.Eventually(t, "the replica is back", func() bool {
+		return rowsValue[bool](leader, `SELECT EXISTS (SELECT FROM pg_stat_replication WHERE state = 'streaming' AND flush_lsn = pg_current_wal_flush_lsn())`)
+	})
+	leader.expect("false", give)
+	leader.run(`COMMIT PREPARED 'batch'`)
+	pgtest.Eventually(t, "it gets a permit again", func() bool { return rowsValue[bool](leader, give) })
+}
+
+// The replica has no agent, so its reader would wait for 10 s.
+func TestAReaderThatWaitsDoesNotHoldUpReplay(t *testing.T) {
+	s, admin, app := commitPrimary(t, "hot_standby_feedback = off", "max_standby_streaming_delay = -1")
+	s.Exec(`CREATE TABLE other (); GRANT SELECT ON other TO app`)
+	s.Exec(`SET tidemark.internal = on; UPDATE tidemark.pins SET follows_ledger = true`)
+	replica := commitReplica(t, s, admin)
+	operator := replica.Connect("postgres")
+	for _, c := range []struct{ before, onLeader string }{
+		{`SELECT 1`, `VACUUM t`},
+		{`BEGIN; LOCK other IN ACCESS SHARE MODE`, `TRUNCATE other`},
+	} {
+		commitExpect(t, app, `INSERT INTO t VALUES (1)`, "")
+		reader := replica.Connect("app")
+		commitAsk(t, reader, `SET statement_timeout = '9s'; `+c.before)
+		answer := frozenSend(t, reader, `TABLE t`)
+		frozenAwaitWait(t, operator, reader, "Extension", answer)
+		commitExpect(t, app, `DELETE FROM t`, "")
+		commitExpect(t, admin, c.onLeader, "")
+		hearingExpect(t, answer, "40001")
+	}
+}

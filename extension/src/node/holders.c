@@ -186,7 +186,10 @@ add_holder(const TmHolder *holder, int64 now)
 	return place != NULL;
 }
 
-/* Has this server wait for a replica from now on, if that keeps up.  The caller must find out afterwards that this server still leads. */
+/*
+ * Has this server wait for a replica from now on, if that keeps up.  The caller must find out
+ * afterwards that this server still leads, and on the standby that it has no prepared batch.
+ */
 bool
 tm_grant_permit(int64 replica, bool on_standby)
 {
@@ -204,7 +207,7 @@ tm_grant_permit(int64 replica, bool on_standby)
 		return false;
 	now = tm_monotonic();
 	holder.until = now + permit;
-	return add_holder(&holder, now) && !has_prepared_batch();
+	return add_holder(&holder, now);
 }
 
 /* For a drain.  The other side opens after it, and waits for none of this side's replicas. */

@@ -177,6 +177,15 @@ extern int64 tm_permit_is_due_at(int64 now);
 extern void tm_permit_set_out(void);
 extern void tm_set_permit(const TmPermit *permit);
 
+/* way.c */
+typedef struct TmWayWatch
+{
+	int64		began;
+	bool		saw_no_conflict;
+} TmWayWatch;
+
+extern bool tm_is_in_the_way(TmWayWatch *watch, List *tables);
+
 /* whole.c */
 
 /* For whoever reads a relation without the executor.  It may move the snapshot on. */

@@ -19,6 +19,7 @@
 #include "utils/builtins.h"
 
 #include "commit/commit.h"
+#include "ddl/ddl.h"
 #include "node/node.h"
 #include "past/past.h"
 
@@ -153,6 +154,13 @@ leads_throughout_permit(void)
 	return tm_reply_is_heard_anew(InvalidXLogRecPtr) && tm_get(answered) > last && tm_fence_verdict(TM_NEED_OPEN, 0) == TM_ALLOWED;
 }
 
+/* This server may have been restarted or promoted with a batch that was prepared, and sealed, before. */
+static bool
+has_prepared_transaction(void)
+{
+	return tm_query("SELECT CASE WHEN EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database()) THEN 'yes' END", true, 0, NULL) != 0;
+}
+
 /* On the standby it is for the caller to find out from etcd, afterwards, that this server leads. */
 PG_FUNCTION_INFO_V1(tm_give_permit);
 Datum
@@ -165,7 +173,7 @@ tm_give_permit(PG_FUNCTION_ARGS)
 		PG_RETURN_NULL();
 	if (!on_standby && (!tm_hearing_is_required() || tm_commit_awaits_renewal || tm_fence_verdict(TM_NEED_OPEN, 0) != TM_ALLOWED))
 		PG_RETURN_NULL();
-	if (!tm_grant_permit(PG_GETARG_INT64(0), on_standby) || (!on_standby && !leads_throughout_permit()))
+	if (!tm_grant_permit(PG_GETARG_INT64(0), on_standby) || (on_standby ? has_prepared_transaction() : !leads_throughout_permit()))
 		PG_RETURN_NULL();
 	PG_RETURN_INT64(GetFlushRecPtr(NULL));
 }

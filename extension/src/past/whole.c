@@ -465,25 +465,6 @@ move_on(Snapshot snapshot, Snapshot later)
 	snapshot->takenDuringRecovery = later->takenDuringRecovery;
 }
 
-/*
- * The rest of the batch may be a schema change of a table that we have locked,
- * and then it waits for us.  The others' waits are read without a lock: a wrong
- * answer costs one more poll, or an error that asks for another try.
- */
-static bool
-is_in_the_way(List *tables)
-{
-	for (int i = 0; i < ProcGlobal->allProcCount; i++)
-	{
-		LOCK	   *awaited = ((volatile PGPROC *) &ProcGlobal->allProcs[i])->waitLock;
-
-		if (awaited != NULL && awaited->tag.locktag_type == LOCKTAG_RELATION &&
-			awaited->tag.locktag_field1 == MyDatabaseId && list_member_oid(tables, awaited->tag.locktag_field2))
-			return true;
-	}
-	return false;
-}
-
 /* Tells whether these tables have other partitions or children than before. */
 static int64
 children_digest(List *tables)
@@ -526,6 +507,7 @@ await_sound(Snapshot snapshot, List *tables, Flaw has_flaw, int patience_ms)
 	int64		began = tm_monotonic();
 	int64		deadline = began + patience_ms * INT64CONST(1000);
 	int64		children = children_digest(tables);
+	TmWayWatch	way = {0};
 
 	while (!IsInParallelMode() && may_move(snapshot))
 	{
@@ -535,7 +517,7 @@ await_sound(Snapshot snapshot, List *tables, Flaw has_flaw, int patience_ms)
 		if (sound && children_digest(tables) == children)
 			move_on(snapshot, fresh);
 		UnregisterSnapshot(fresh);
-		if (sound || tm_monotonic() > deadline || is_in_the_way(tables))
+		if (sound || tm_monotonic() > deadline || tm_is_in_the_way(&way, tables))
 			return;
 		pause_briefly(tm_monotonic() - began);
 	}
@@ -591,8 +573,9 @@ static TmReadLease
 await_word(Snapshot snapshot, List *tables, Flaw is_behind, int64 deadline)
 {
 	TmReadLease lease;
+	TmWayWatch	way = {0};
 
-	while ((lease = read_lease()) == TM_READ_LEASE_DUE && is_behind(snapshot) && tm_monotonic() < deadline && !is_in_the_way(tables))
+	while ((lease = read_lease()) == TM_READ_LEASE_DUE && is_behind(snapshot) && tm_monotonic() < deadline && !tm_is_in_the_way(&way, tables))
 		tm_pause_for_answer(POLL_MS);
 	ConditionVariableCancelSleep();
 	return lease;
