@@ -154,6 +154,8 @@ func TestAChangeToATypeKeepsNoLockForEachFileThatWasSetAside(t *testing.T) {
 	w.expect(w.reader, read, "sad")
 
 	w.replicates(`DROP TYPE mood CASCADE`)
+	w.expect(w.reader, `SELECT count(*) FROM pg_attribute WHERE NOT attisdropped AND atttypid NOT IN (SELECT oid FROM pg_type)`, "0")
+	w.exec(w.applier, `VACUUM (FULL, ANALYZE) `+w.text(w.reader, `SELECT min(oid)::regclass::text FROM pg_class WHERE relname ~ '^set_aside_\d+$'`))
 	w.exec(w.applier, `VACUUM ANALYZE`, `SELECT tidemark.prune_discarded_tables()`)
 	w.expect(w.reader, holders+` AND oid NOT IN (SELECT relid FROM tidemark.set_aside_tables)`, "0")
 	w.expect(w.reader, read, "sad")

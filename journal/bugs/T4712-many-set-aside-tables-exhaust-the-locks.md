@@ -11,7 +11,8 @@ With PostgreSQL's default of 64 locks for each connection, 3,000 truncations of 
 
 **Not chosen.** Giving up the locks on the row types and TOAST tables early would only raise the bound sixfold.
 
-**The fix.** The batch only takes the files' ids away, and pruning drops them, a hundred at a time. A holder's own lock was also what kept a reader with an older snapshot from printing the files by the new labels.
+**The fix.** The batch only takes the files' ids away, and pruning drops them, a hundred at a time. Their columns are marked as dropped meanwhile, since a review by a model saw that they named a type which was gone.
+A holder's own lock was also what kept a reader with an older snapshot from printing the files by the new labels.
 One lock now stands for all holders: their readers and pruning share it, and the change to a type takes it alone.
 
 **The cost.** Such a change ends the long readers of any set-aside files, and not only of those that store the type. A holder whose rows still hide a dropped column's values is locked as before.

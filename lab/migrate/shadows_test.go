@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/lab/labtest"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/trial"
 )
 
 const (
@@ -99,6 +100,10 @@ func TestARewriteTakesTheFilesOfItsShadow(t *testing.T) {
 	dump, err := exec.CommandContext(t.Context(), "pg_dump", "--schema-only", r.twin().AdminConninfo).CombinedOutput()
 	if err != nil || strings.Contains(string(dump), "shadow_") {
 		t.Fatalf("the standby's dump has the shadow, or failed (%v):\n%s", err, dump)
+	}
+	shadow := r.ask(r.twin(), `SELECT oid::regclass FROM pg_class WHERE relkind = 'r' AND relfilenode = ANY (`+shadowFiles+`)`)
+	if seen, _ := trial.Ask[int64](t.Context(), r.twin().Conninfo, `SELECT count(*) FROM `+shadow); seen != 0 {
+		t.Fatalf("the table's owner sees %d rows of its shadow, where no policy applies", seen)
 	}
 	r.exec(`UPDATE items SET n = 2 WHERE id < 10`)
 	r.commit(all)

@@ -42,7 +42,6 @@
 #include "tcop/utility.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
-#include "utils/inval.h"
 #include "utils/lsyscache.h"
 #include "utils/rel.h"
 #include "utils/snapmgr.h"
@@ -237,6 +236,26 @@ tidemark_removals(PG_FUNCTION_ARGS)
 	return (Datum) 0;
 }
 
+/* For a holder that has lost its id.  Until it is dropped, nothing about it may name a type that is gone.  This also ends its cached layouts. */
+static void
+drop_columns(Oid holder)
+{
+	Relation	catalog = table_open(AttributeRelationId, RowExclusiveLock);
+	HeapTuple	class = SearchSysCacheCopy1(RELOID, ObjectIdGetDatum(holder));
+	int			fields[] = {Anum_pg_attribute_atttypid, Anum_pg_attribute_attisdropped, Anum_pg_attribute_atthasmissing, Anum_pg_attribute_attmissingval};
+	Datum		values[] = {ObjectIdGetDatum(InvalidOid), BoolGetDatum(true), BoolGetDatum(false), 0};
+	bool		nulls[] = {false, false, false, true};
+
+	for (AttrNumber attnum = 1; class != NULL && attnum <= ((Form_pg_class) GETSTRUCT(class))->relnatts; attnum++)
+	{
+		HeapTuple	row = SearchSysCacheCopyAttNum(holder, attnum);
+
+		if (row != NULL)
+			CatalogTupleUpdate(catalog, &row->t_self, heap_modify_tuple_by_cols(row, RelationGetDescr(catalog), lengthof(fields), fields, values, nulls));
+	}
+	table_close(catalog, RowExclusiveLock);
+}
+
 /* For a type that is about to go, or to print its values otherwise. */
 static void
 release_type(Oid object)
@@ -246,6 +265,8 @@ release_type(Oid object)
 	ScanKeyData key;
 	SysScanDesc scan;
 	bool		is_needed;
+	List	   *holders;
+	ListCell   *cell;
 
 	if (!OidIsValid(index))
 		return;
@@ -259,8 +280,11 @@ release_type(Oid object)
 	if (!is_needed)
 		return;
 	(void) tm_lock_holders(ExclusiveLock, true);
+	holders = tm_query_oids("SELECT ARRAY(SELECT relid::oid FROM tidemark.set_aside_needs JOIN tidemark.set_aside_tables ON id = table_id WHERE object = $1)", object);
 	tm_query("SELECT tidemark.turn_into_images($1)", false, 1, &(TmArgument) {OIDOID, ObjectIdGetDatum(object)});
-	CacheInvalidateRelcacheAll();	/* with the layouts by which readers would still find those files */
+	foreach(cell, holders)
+		drop_columns(lfirst_oid(cell));
+	CommandCounterIncrement();
 }
 
 static void

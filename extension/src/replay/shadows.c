@@ -256,8 +256,8 @@ tidemark_make_shadow(PG_FUNCTION_ARGS)
 	NewRelationCreateToastTable(shadow.objectId, options_of(rel->rd_rel->reltoastrelid));
 	recordDependencyOn(&shadow, &(ObjectAddress) {ExtensionRelationId, get_extension_oid("tidemark", false)}, DEPENDENCY_EXTENSION);
 	tm_mark_as_spare(shadow.objectId);
-	/* The table's row security does not cover the shadow, so pg_stats must have no sample of its rows. */
-	tm_query("WITH hidden AS (UPDATE pg_attribute SET attstattarget = 0 WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped) SELECT NULL::text",
+	/* The table's policies do not cover the shadow, so no query and no row of pg_stats shows any of it. */
+	tm_query("WITH hidden AS (UPDATE pg_class SET relrowsecurity = true, relforcerowsecurity = true WHERE oid = $1) SELECT NULL::text",
 			 false, 1, &(TmArgument) {OIDOID, ObjectIdGetDatum(shadow.objectId)});
 	table_close(rel, NoLock);
 	PG_RETURN_OID(shadow.objectId);

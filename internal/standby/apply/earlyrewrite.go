@@ -126,7 +126,8 @@ func (g *guess) proveShadows(ctx context.Context) error {
 // that is made after the batch's transaction has an id begins after that has ended.
 func (b *batch) requireNoSubscribers(ctx context.Context) error {
 	var found bool
-	err := b.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_replication_slots WHERE database = current_database() AND plugin <> 'tidemark')`).Scan(&found)
+	err := b.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_replication_slots WHERE database = current_database() AND plugin <> 'tidemark'
+		AND wal_status IS DISTINCT FROM 'lost')`).Scan(&found)
 	if found {
 		return errors.New("it rewrites a table, and another slot needs the rows")
 	}
