@@ -23,14 +23,16 @@ A spell can end before the first look. It is then blamed by the coordinator's tr
 The primary's `pg_stat_activity` was the first idea. But a stall begins when the statement has committed, and its session has then moved on. The standby's applier knows for a fact what it spends its time on.
 So it keeps a timesheet for each batch: by schema change, or by the table that has most of a chunk. For rows it knows only the kind of the change. The primary's text is used while the holdup is upstream and a long writer is still running.
 
-Viewers can read etcd, and a statement's constants are row values. A lexer that replaces constants must agree with the server about backslashes, which depends on a setting. So the text is simply cut before its first constant or comment.
+Viewers can read etcd, and a statement's constants are row values. A lexer that replaces constants must agree with the server about backslashes, which depends on a setting. So the text is simply cut before its first constant, operator or comment.
+A model's review showed that a bare word can be a value, as in `SET app.tenant = acme`, and that a statement in another database's encoding failed the whole look. Both are mended.
 
-## Two wrong guesses
+## Wrong guesses
 
-Both showed in the first try on a real lab, after the tests had passed.
+These showed on real labs, after the tests had passed.
 
 - A rewrite of a column was blamed on `INSERT`, since its rows travel as inserts and take nearly all the time. They now count for their statement.
 - A standby site that was cut off was recorded as "no coordinator was publishing". The one that had seen the cause had lost its election, and could not store it. Now every coordinator of the standby looks once a stall has outlasted an election, and whichever is elected stores what it saw.
+- On a starved machine, spells that had ended queued up for their look, and were blamed on a lock that came later. One that is over is now blamed only by the trace of its own sync points.
 
 **What is left.** A stall in which every coordinator was restarted has only that as its cause. One that outlasts a failover is blamed on the handoff if the wait for the rejoin is the longer part. A `rebuild` loses the record.
 

@@ -32,7 +32,7 @@ func (d *deployment) showCoordinator(ctx context.Context, group *errgroup.Group,
 	var service *probe.Service
 	service = probe.New(d.transport, func(_ context.Context, status *wire.ProcessStatus) {
 		status.Publishing, status.Point = c.Publishing(), newest.Load()
-		status.SlowPoints = c.SlowPoints()
+		status.SlowPoints, status.LatePoints = c.SlowPoints(), c.LatePoints()
 		status.Silence, _ = json.Marshal(automatic.Leases.Silence()) // these hold only numbers and text
 		status.AutomaticFailover, _ = json.Marshal(automatic.State())
 		probe.DescribeTime(automatic.Clock, status)

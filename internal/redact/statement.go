@@ -10,14 +10,18 @@ const shownRunes = 200
 
 var (
 	leadingComments = regexp.MustCompile(`^(?:\s+|--[^\n\r]*|/\*[^*/]*(?:(?:\*+[^*/]|/+[^*/])[^*/]*)*\*+/)*`)
-	// An operator that could begin a comment counts only if a space follows it.
-	beforeConstants = regexp.MustCompile(`^(?:[\pL_][\pL\pN_$]*|"[^"]*"|[\s.,;:()*=<>+|!\[\]]|[-/]\s)*`)
+	onlyNames       = regexp.MustCompile(`^(?:[\pL_][\pL\pN_$]*|"[^"]*"|[\s.,;()*])*`)
+	// wordValues are values that look like names, and the word after which a setting has one.
+	wordValues = regexp.MustCompile(`(?i)\b(?:true|false|null|to)\b`)
 )
 
-// Statement gives the start of a statement, up to its first constant, parameter or comment. So it has names, and no value of a row.
+// Statement gives the start of a statement, up to its first constant, operator or comment. So it has names, and no value of a row.
 func Statement(sql string) string {
 	sql = sql[len(leadingComments.FindString(sql)):]
-	start := beforeConstants.FindString(sql)
+	start := onlyNames.FindString(sql)
+	if at := wordValues.FindStringIndex(start); at != nil {
+		start = start[:at[0]]
+	}
 	shown := []rune(strings.Join(strings.Fields(start), " "))
 	if len(start) == len(sql) && len(shown) <= shownRunes {
 		return string(shown)

@@ -115,6 +115,8 @@ type ProcessStatus struct {
 	Publishing bool `protobuf:"varint,13,opt,name=publishing,proto3" json:"publishing,omitempty"`
 	// The slowest 1% of the sync points that it has lately published, the slowest first.
 	SlowPoints []*SlowPoint `protobuf:"bytes,170,rep,name=slow_points,json=slowPoints,proto3" json:"slow_points,omitempty"`
+	// Likewise, all of the last few seconds that have ended an age of over a second.
+	LatePoints []*SlowPoint `protobuf:"bytes,171,rep,name=late_points,json=latePoints,proto3" json:"late_points,omitempty"`
 	// The JSON of what it has seen since the primary last renewed a lease: lease.Silence.
 	Silence []byte `protobuf:"bytes,187,opt,name=silence,proto3" json:"silence,omitempty"`
 	// The JSON of its settings for the automatic failover, and of why it withholds one: handoff.AutomaticState.
@@ -355,6 +357,13 @@ func (x *ProcessStatus) GetPublishing() bool {
 func (x *ProcessStatus) GetSlowPoints() []*SlowPoint {
 	if x != nil {
 		return x.SlowPoints
+	}
+	return nil
+}
+
+func (x *ProcessStatus) GetLatePoints() []*SlowPoint {
+	if x != nil {
+		return x.LatePoints
 	}
 	return nil
 }
@@ -1683,7 +1692,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/status.proto\x12\vtidemark.v1\x1a\x1binternal/wire/barrier.proto\x1a\x1ainternal/wire/second.proto\x1a\x19internal/wire/trace.proto\"=\n" +
 	"\rStatusRequest\x12,\n" +
-	"\x12with_recent_points\x18\x01 \x01(\bR\x10withRecentPoints\"\xc1\f\n" +
+	"\x12with_recent_points\x18\x01 \x01(\bR\x10withRecentPoints\"\xfb\f\n" +
 	"\rProcessStatus\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x17\n" +
 	"\x06format\x18\xac\x02 \x01(\x05R\x06format\x120\n" +
@@ -1719,7 +1728,9 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"publishing\x18\r \x01(\bR\n" +
 	"publishing\x128\n" +
 	"\vslow_points\x18\xaa\x01 \x03(\v2\x16.tidemark.v1.SlowPointR\n" +
-	"slowPoints\x12\x19\n" +
+	"slowPoints\x128\n" +
+	"\vlate_points\x18\xab\x01 \x03(\v2\x16.tidemark.v1.SlowPointR\n" +
+	"latePoints\x12\x19\n" +
 	"\asilence\x18\xbb\x01 \x01(\fR\asilence\x12.\n" +
 	"\x12automatic_failover\x18\xf0\x01 \x01(\fR\x11automaticFailover\x128\n" +
 	"\rrecent_points\x18< \x03(\v2\x13.tidemark.v1.MarkerR\frecentPoints\x12<\n" +
@@ -1912,31 +1923,32 @@ var file_internal_wire_status_proto_depIdxs = []int32{
 	4,  // 9: tidemark.v1.ProcessStatus.chores:type_name -> tidemark.v1.Chore
 	2,  // 10: tidemark.v1.ProcessStatus.lease_failure:type_name -> tidemark.v1.Failure
 	17, // 11: tidemark.v1.ProcessStatus.slow_points:type_name -> tidemark.v1.SlowPoint
-	15, // 12: tidemark.v1.ProcessStatus.recent_points:type_name -> tidemark.v1.Marker
-	15, // 13: tidemark.v1.ProcessStatus.proposed_points:type_name -> tidemark.v1.Marker
-	15, // 14: tidemark.v1.ProcessStatus.overheard_point:type_name -> tidemark.v1.Marker
-	2,  // 15: tidemark.v1.Chore.failure:type_name -> tidemark.v1.Failure
-	2,  // 16: tidemark.v1.Database.failure:type_name -> tidemark.v1.Failure
-	8,  // 17: tidemark.v1.Database.prepared:type_name -> tidemark.v1.Hold
-	8,  // 18: tidemark.v1.Database.blocker:type_name -> tidemark.v1.Hold
-	8,  // 19: tidemark.v1.Database.applier:type_name -> tidemark.v1.Hold
-	8,  // 20: tidemark.v1.Database.oldest_writer:type_name -> tidemark.v1.Hold
-	7,  // 21: tidemark.v1.Database.pins:type_name -> tidemark.v1.Pins
-	6,  // 22: tidemark.v1.Database.max_loss:type_name -> tidemark.v1.MaxLoss
-	18, // 23: tidemark.v1.Shipping.late_marks:type_name -> tidemark.v1.LateMark
-	2,  // 24: tidemark.v1.Shipping.failure:type_name -> tidemark.v1.Failure
-	2,  // 25: tidemark.v1.Applying.failure:type_name -> tidemark.v1.Failure
-	12, // 26: tidemark.v1.Applying.copy:type_name -> tidemark.v1.Copy
-	14, // 27: tidemark.v1.Applying.changes:type_name -> tidemark.v1.Applying.ChangesEntry
-	11, // 28: tidemark.v1.Applying.work:type_name -> tidemark.v1.Work
-	2,  // 29: tidemark.v1.Copy.last_failure:type_name -> tidemark.v1.Failure
-	0,  // 30: tidemark.v1.Status.Describe:input_type -> tidemark.v1.StatusRequest
-	1,  // 31: tidemark.v1.Status.Describe:output_type -> tidemark.v1.ProcessStatus
-	31, // [31:32] is the sub-list for method output_type
-	30, // [30:31] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	17, // 12: tidemark.v1.ProcessStatus.late_points:type_name -> tidemark.v1.SlowPoint
+	15, // 13: tidemark.v1.ProcessStatus.recent_points:type_name -> tidemark.v1.Marker
+	15, // 14: tidemark.v1.ProcessStatus.proposed_points:type_name -> tidemark.v1.Marker
+	15, // 15: tidemark.v1.ProcessStatus.overheard_point:type_name -> tidemark.v1.Marker
+	2,  // 16: tidemark.v1.Chore.failure:type_name -> tidemark.v1.Failure
+	2,  // 17: tidemark.v1.Database.failure:type_name -> tidemark.v1.Failure
+	8,  // 18: tidemark.v1.Database.prepared:type_name -> tidemark.v1.Hold
+	8,  // 19: tidemark.v1.Database.blocker:type_name -> tidemark.v1.Hold
+	8,  // 20: tidemark.v1.Database.applier:type_name -> tidemark.v1.Hold
+	8,  // 21: tidemark.v1.Database.oldest_writer:type_name -> tidemark.v1.Hold
+	7,  // 22: tidemark.v1.Database.pins:type_name -> tidemark.v1.Pins
+	6,  // 23: tidemark.v1.Database.max_loss:type_name -> tidemark.v1.MaxLoss
+	18, // 24: tidemark.v1.Shipping.late_marks:type_name -> tidemark.v1.LateMark
+	2,  // 25: tidemark.v1.Shipping.failure:type_name -> tidemark.v1.Failure
+	2,  // 26: tidemark.v1.Applying.failure:type_name -> tidemark.v1.Failure
+	12, // 27: tidemark.v1.Applying.copy:type_name -> tidemark.v1.Copy
+	14, // 28: tidemark.v1.Applying.changes:type_name -> tidemark.v1.Applying.ChangesEntry
+	11, // 29: tidemark.v1.Applying.work:type_name -> tidemark.v1.Work
+	2,  // 30: tidemark.v1.Copy.last_failure:type_name -> tidemark.v1.Failure
+	0,  // 31: tidemark.v1.Status.Describe:input_type -> tidemark.v1.StatusRequest
+	1,  // 32: tidemark.v1.Status.Describe:output_type -> tidemark.v1.ProcessStatus
+	32, // [32:33] is the sub-list for method output_type
+	31, // [31:32] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_status_proto_init() }

@@ -12,4 +12,6 @@ So the check was skipped whenever the confirmed position was the end of a page. 
 | Ask the partner in turn for a commit that only such a position confirms | A further case in each commit, and a later position at the end of a page would still hide an earlier one. |
 | **The WAL receiver notes where the last whole record ended, from the message in its memory** | Chosen. It is a recorded fact, and replaces the exception. Only a message that ends with a page is walked, from its last page backwards. |
 
+**The price.** The noted position never falls. A replica that had received beyond a timeline's fork, and is promoted before the new timeline has passed that position, needs an operator's consent. A model's review found that, and no loss.
+
 **The test.** `TestAStreamThatEndsWithinARecordHidesNoDamageBeforeIt` lets one message bring a short record and the start of a long one, and promotes the replica with and without damage to the short one. The damaged case failed before the change.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/tidemark-db/tidemark/lab/measure"
 	"github.com/tidemark-db/tidemark/lab/payments"
@@ -63,7 +64,7 @@ func (r BadHourReport) String() string {
 	fmt.Fprintf(&b, "outside   the events: age %v; commit p99 %.2f ms\n", r.Calm, r.CommitP99)
 	fmt.Fprintf(&b, "failover  not ready for %.1f s\n", r.UnreadySeconds)
 	fmt.Fprintf(&b, "bad hour  %.1f s over 1 s, of %d allowed", r.SecondsOver1, secondsAllowed)
-	if r.Seconds < ShortestBadHour.Seconds() || len(r.Events) <= len(events(r.Stock)) || len(r.Chores) == 0 {
+	if r.Seconds < (ShortestBadHour-time.Second).Seconds() || len(r.Events) <= len(events(r.Stock)) || len(r.Chores) == 0 {
 		b.WriteString("; but this window is short or lacks events, and so has no score")
 	}
 	return b.String()

@@ -50,7 +50,19 @@ func (l *Lab) succeed(ctx context.Context, old, own topology.Process, move Move)
 	if err != nil || l.leads(own) {
 		return err
 	}
-	return errors.Join(l.table.Kill(ctx, own.ID()), l.follow(ctx, own))
+	return l.turnToLeader(ctx, own)
+}
+
+// turnToLeader points a running replica at its node's new leader by a reload, as failover tools do. A restart would replay all WAL since
+// its last restartpoint, and the leader commits nothing meanwhile.
+func (l *Lab) turnToLeader(ctx context.Context, replica topology.Process) error {
+	if err := l.configure(replica, new(l.leader(replica.Place()))); err != nil {
+		return err
+	}
+	if err := l.exec(ctx, replica, "SELECT pg_reload_conf()"); err != nil {
+		return err
+	}
+	return l.awaitStreaming(ctx, replica)
 }
 
 // awaitSuccessor waits until another machine has promoted a server, and notes that. The caller holds the node's lock.

@@ -44,23 +44,23 @@ func TestStallsNameTheStatementAndOutliveAHandoff(t *testing.T) {
 	d.awaitPoint()
 
 	// First a reader of the standby holds up a row, and then a schema change takes long there.
-	d.exec(app, `CREATE TABLE shard_0005.cards (number text PRIMARY KEY); INSERT INTO shard_0005.cards VALUES ('5')`)
+	d.exec(app, `CREATE TABLE shard_0005.cards (number text PRIMARY KEY); INSERT INTO shard_0005.cards SELECT generate_series(1000, 1900)`)
 	d.awaitPoint()
 	d.exec(standby, `BEGIN; SET LOCAL tidemark.internal = on; LOCK shard_0005.cards IN SHARE MODE`)
 	d.exec(standby, `SELECT count(*) FROM shard_0005.cards WHERE number = '`+card+`'`)
 	d.exec(app, `INSERT INTO shard_0005.cards VALUES ('6')`)
 	held := d.awaitStall("the reader is on record", func(s store.Stall) bool {
-		return s.Ongoing && s.Node == "n1" && s.Code == "lock_wait" && s.Table == "shard_0005.cards" && s.Statement == "SELECT count(*) FROM shard_0005.cards WHERE number = ..."
+		return s.Ongoing && s.Node == "n1" && s.Code == "lock_wait" && s.Table == "shard_0005.cards" && s.Statement == "SELECT count(*) FROM shard_0005.cards WHERE number ..."
 	})
 	d.exec(standby, `ROLLBACK`)
 	d.awaitStall("its end is on record", func(s store.Stall) bool { return s.Began.Equal(held.Began) && !s.Ongoing })
 
 	d.exec(app, `CREATE FUNCTION shard_0005.slow(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$BEGIN
-		WHILE current_setting('cluster_name') LIKE '%west%' AND NOT pg_try_advisory_xact_lock_shared(7) LOOP PERFORM pg_sleep(0.05); END LOOP; RETURN $1; END$$`)
+		IF current_setting('cluster_name') LIKE '%west%' AND NOT pg_try_advisory_xact_lock_shared(7) THEN PERFORM pg_sleep(0.5); END IF; RETURN $1; END$$`)
 	d.awaitPoint()
 	d.exec(standby, `SELECT pg_advisory_lock(7)`)
 	d.exec(app, `ALTER TABLE shard_0005.cards ADD EXCLUDE (shard_0005.slow(number) WITH =) WHERE (number <> '`+card+`')`)
-	const statement = "ALTER TABLE shard_0005.cards ADD EXCLUDE (shard_0005.slow(number) WITH =) WHERE (number <> ..."
+	const statement = "ALTER TABLE shard_0005.cards ADD EXCLUDE (shard_0005.slow(number) WITH ..."
 	d.await("status names the statement", func(r *status.Report) bool { return len(r.HoldingBack) > 0 && r.HoldingBack[0].Statement == statement })
 	replayed := d.awaitStall("the schema change is on record", func(s store.Stall) bool {
 		return s.Node == "n1" && s.Table == "shard_0005.cards" && s.Statement == statement

@@ -37,7 +37,7 @@ type Recorder struct {
 	now   func() time.Time
 	// overheard gives the newest sync point that this process has heard of, or zero unless its cluster is the standby.
 	overheard func() fleet.Marker
-	blame     func(ctx context.Context, since time.Time) (store.Blame, bool)
+	blame     func(ctx context.Context, stall store.Stall) (store.Blame, bool)
 
 	mu        sync.Mutex
 	publishes bool
@@ -50,8 +50,8 @@ type Recorder struct {
 
 // NewRecorder records nothing until Begin. now is the clock by which markers are timed.
 func NewRecorder(from status.Sources, now func() time.Time, overheard func() fleet.Marker, log *slog.Logger) *Recorder {
-	return &Recorder{store: from.Store, log: log, now: now, overheard: overheard, blame: func(ctx context.Context, since time.Time) (store.Blame, bool) {
-		return status.Blame(status.Take(ctx, from.Reloaded(), status.Patience), since)
+	return &Recorder{store: from.Store, log: log, now: now, overheard: overheard, blame: func(ctx context.Context, stall store.Stall) (store.Blame, bool) {
+		return status.Blame(status.Take(ctx, from.Reloaded(), status.Patience), stall)
 	}}
 }
 
@@ -138,13 +138,13 @@ func (r *Recorder) step(ctx context.Context) error {
 		r.mu.Unlock()
 		return nil
 	}
-	looks, began := s.wantsLook(now), s.Began
+	looks, before := s.wantsLook(now), s.Stall
 	r.mu.Unlock()
 
 	var blame store.Blame
 	var known bool
 	if looks {
-		blame, known = r.blame(ctx, began)
+		blame, known = r.blame(ctx, before)
 	}
 	r.mu.Lock()
 	if known {

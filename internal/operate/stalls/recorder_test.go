@@ -42,7 +42,7 @@ func newWorld() *world {
 }
 
 func (w *world) start() *Recorder {
-	return &Recorder{overheard: func() fleet.Marker { return w.head }, store: w, log: slog.New(slog.DiscardHandler), now: func() time.Time { return w.now }, blame: func(context.Context, time.Time) (store.Blame, bool) {
+	return &Recorder{overheard: func() fleet.Marker { return w.head }, store: w, log: slog.New(slog.DiscardHandler), now: func() time.Time { return w.now }, blame: func(context.Context, store.Stall) (store.Blame, bool) {
 		w.looks++
 		return store.Blame{Code: w.cause}, w.cause != ""
 	}}

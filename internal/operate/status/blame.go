@@ -12,13 +12,13 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// Blame says what holds sync points back, in words that a viewer may read. If nothing does any more, it says what the slowest
-// sync point since a time waited for. It redacts the survey.
-func Blame(s *Survey, since time.Time) (blame store.Blame, known bool) {
+// Blame says what holds sync points back in a stall, in words that a viewer may read. If that is over, it says what the stall's
+// slowest sync point waited for. It redacts the survey.
+func Blame(s *Survey, stall store.Stall) (blame store.Blame, known bool) {
 	s.Redact()
 	d := diagnose(s)
-	h, known := d.pastHoldup(since)
-	if now := d.report.HoldingBack; len(now) > 0 && (!known || now[0].Code != codePublishSlow) {
+	h, known := d.pastHoldup(stall)
+	if now := d.report.HoldingBack; stall.Ongoing && len(now) > 0 && (!known || now[0].Code != codePublishSlow) {
 		h, known = now[0], true
 	}
 	return store.Blame{Node: h.Node, Stage: string(h.Stage), Code: h.Code, Cause: redact.Text(h.Cause), Table: h.Table, Statement: h.Statement}, known
@@ -35,22 +35,25 @@ func (s *Survey) Redact() {
 }
 
 // pastHoldup goes by the coordinator's trace, and by the last long batch of the node that it names.
-func (d *diagnosis) pastHoldup(since time.Time) (Holdup, bool) {
-	points := d.Coordinators[d.report.Coordinator].Status.GetSlowPoints()
-	i := slices.IndexFunc(points, func(p *wire.SlowPoint) bool { return fleet.Timestamp(p.After).Time().Add(millis(p.AgeMs)).After(since) })
+func (d *diagnosis) pastHoldup(stall store.Stall) (Holdup, bool) {
+	points := d.Coordinators[d.report.Coordinator].Status.GetLatePoints()
+	i := slices.IndexFunc(points, func(p *wire.SlowPoint) bool {
+		before := fleet.Timestamp(p.After).Time()
+		return before.Add(millis(p.AgeMs)).After(stall.Began) && (stall.Ongoing || before.Add(time.Second).Before(stall.End()))
+	})
 	if i < 0 {
 		return Holdup{}, false
 	}
 	h := Holdup{Node: fleet.NodeName(points[i].Node), Stage: d.stageOf(points[i])}
 	h.Code = string(h.Stage) + "_slow"
 	h.Cause = fmt.Sprintf("%s took %s longer than usual", doing[h.Stage], span(millis(points[i].ExcessMs)))
-	d.nameWork(&h, d.At.Sub(since))
+	d.nameWork(&h, d.At.Sub(stall.Began))
 	return h, true
 }
 
 var doing = map[Stage]string{
 	StageMark: "the primary's mark", StageShip: "decoding and sending", StageLink: "the way to the standby",
-	StageApply: "applying a batch", StagePublish: "storing the sync point in etcd",
+	StageClock: "checking a node's clock", StageApply: "applying a batch", StagePublish: "storing the sync point in etcd",
 }
 
 // nameWork adds the table and the statement that keep a holdup's node busy, or have done so within a span.

@@ -12,22 +12,28 @@ import (
 
 func TestAStallThatIsOverIsBlamedByTheTraceAndTheNodesLastLongBatch(t *testing.T) {
 	s := dense(100 * time.Millisecond)
-	s.Coordinators["c"].Status.SlowPoints = []*wire.SlowPoint{
+	s.Coordinators["c"].Status.LatePoints = []*wire.SlowPoint{
 		{After: ago(time.Minute), AgeMs: 9000, Stage: wire.SlowPoint_PUBLISH},
 		{After: ago(1500 * time.Millisecond), AgeMs: 1300, ExcessMs: 1200, Stage: wire.SlowPoint_APPLY, Node: "n7"},
 	}
 	work := &wire.Work{Table: "shard_0280.ledger", Statement: "DELETE", EndedMs: 250}
 	s.Agents["west-n7"].Status.Applying.Work = work
+	over := store.Stall{Began: now.Add(-500 * time.Millisecond), Seconds: 0.3}
 	want := store.Blame{Node: "n7", Stage: "apply", Code: "apply_slow", Cause: "applying a batch took 1.2s longer than usual", Table: work.Table, Statement: "DELETE"}
-	if got, _ := Blame(s, now.Add(-500*time.Millisecond)); got != want {
+	if got, _ := Blame(s, over); got != want {
 		t.Errorf("it is blamed on %+v", got)
 	}
 	work.EndedMs = 60_000
-	if got, _ := Blame(s, now.Add(-500*time.Millisecond)); got.Statement != "" {
+	if got, _ := Blame(s, over); got.Statement != "" {
 		t.Errorf("it is blamed on the work of a minute ago: %+v", got)
 	}
-	if got, known := Blame(s, now.Add(-100*time.Millisecond)); known {
+	if got, known := Blame(s, store.Stall{Began: now.Add(-100 * time.Millisecond), Ongoing: true}); known {
 		t.Errorf("a time with no slow sync point is blamed on %+v", got)
+	}
+	later := dense(stall)
+	later.Agents["west-n7"] = Answer{Err: context.DeadlineExceeded}
+	if got, known := Blame(later, store.Stall{Began: now.Add(-time.Minute), Seconds: 1}); known {
+		t.Errorf("an earlier stall is blamed on the present one's cause: %+v", got)
 	}
 }
 

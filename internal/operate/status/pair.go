@@ -86,8 +86,12 @@ func (p pair) holdup(at side, stage Stage, code, cause, hint string, shards ...s
 }
 
 func (p pair) failed(at side, stage Stage, f *wire.Failure) Holdup {
-	return p.holdup(at, stage, cmp.Or(f.Code, "failing"), oneLine(f.Fact),
+	h := p.holdup(at, stage, cmp.Or(f.Code, "failing"), oneLine(f.Fact),
 		cmp.Or(f.Hint, "Read the agent's log. It keeps trying."), f.Shard)
+	if f.Shard != "" && f.Table != "" {
+		h.Table = f.Shard + "." + f.Table
+	}
+	return h
 }
 
 // down says why one side cannot work at all.

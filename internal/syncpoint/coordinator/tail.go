@@ -30,3 +30,11 @@ func (c *Coordinator) SlowPoints() []*wire.SlowPoint {
 	}
 	return nil
 }
+
+// LatePoints gives those that have just ended an age of over a second.
+func (c *Coordinator) LatePoints() []*wire.SlowPoint {
+	if r := c.round.Load(); r != nil {
+		return r.traces.Late(c.Now())
+	}
+	return nil
+}

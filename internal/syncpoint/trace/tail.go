@@ -19,6 +19,8 @@ import (
 const (
 	// Window is how far back from the newest sync point the others count.
 	Window = 2 * time.Minute
+	// lateWindow outlasts the look at the fleet that follows a stall.
+	lateWindow = 10 * time.Second
 	// maxArrivals bounds what is remembered while nothing is published.
 	maxArrivals = 4096
 )
@@ -175,7 +177,19 @@ func (t *Tail) Published(now time.Time, u fleet.Timestamp) {
 }
 
 // Slowest gives one in a hundred of the recent sync points, the slowest first. Each has the stage that exceeded its median the most.
-func (t *Tail) Slowest() (slowest []*wire.SlowPoint) {
+func (t *Tail) Slowest() []*wire.SlowPoint {
+	return t.explain(func(all []point) []point { return all[:(len(all)+99)/100] })
+}
+
+// Late is Slowest for the sync points of the last few seconds that have ended an age of over a second.
+func (t *Tail) Late(now time.Time) []*wire.SlowPoint {
+	return t.explain(func(all []point) []point {
+		return slices.DeleteFunc(all, func(p point) bool { return p.age() <= time.Second || now.Sub(p.at) > lateWindow })
+	})
+}
+
+// explain gives those that choose picks from all the recent sync points, the slowest first.
+func (t *Tail) explain(choose func([]point) []point) (slowest []*wire.SlowPoint) {
 	t.mu.Lock()
 	points := slices.Clone(t.points)
 	t.mu.Unlock()
@@ -192,7 +206,7 @@ func (t *Tail) Slowest() (slowest []*wire.SlowPoint) {
 		usual[stage] = spans[(len(spans)-1)/2]
 	}
 	slices.SortFunc(points, func(a, b point) int { return cmp.Compare(b.age(), a.age()) })
-	for _, p := range points[:(len(points)+99)/100] {
+	for _, p := range choose(points) {
 		excess := func(stage int) time.Duration { return p.waits[stage].span - usual[stage] }
 		worst := 0
 		for stage := range usual {
