@@ -8,13 +8,11 @@ import (
 	"time"
 )
 
-// Most of an agent's work is tiny wake-ups. With each, and with each collection, Go wakes further threads to look for more, as many as the
-// machine has cores. But a backlog or a copy can use them all. So the number of threads follows the use.
+// Most of an agent's or a coordinator's work is tiny wake-ups. With each, and with each collection, Go wakes further threads to look for more, as many as the
+// machine has cores. But a backlog, a copy or a large fleet can use them all. So the number of threads follows the use.
 
 const (
-	// leastThreads leaves room for a commit's partner to answer beside a batch.
-	leastThreads = 4
-	fitEvery     = 250 * time.Millisecond
+	fitEvery = 250 * time.Millisecond
 	// narrowAfter is how long the threads must have been mostly unused. Each change stops the process for a moment.
 	narrowAfter = 10 * time.Second
 )
@@ -23,11 +21,11 @@ const (
 var Threads = runtime.GOMAXPROCS(0)
 
 // FitThreads runs until ctx ends. It does nothing if the operator has set GOMAXPROCS.
-func FitThreads(ctx context.Context) {
-	if os.Getenv("GOMAXPROCS") != "" || Threads <= leastThreads {
+func FitThreads(ctx context.Context, least int) {
+	if os.Getenv("GOMAXPROCS") != "" || Threads <= least {
 		return
 	}
-	fit := threadFit{threads: leastThreads, most: Threads}
+	fit := threadFit{threads: least, least: least, most: Threads}
 	usedBefore, before := cpuTime(), time.Now()
 	_ = Every(ctx, fitEvery, func(context.Context) error {
 		used, now := cpuTime(), time.Now()
@@ -44,8 +42,8 @@ func cpuTime() time.Duration {
 }
 
 type threadFit struct {
-	threads, most int
-	spareFor      time.Duration
+	threads, least, most int
+	spareFor             time.Duration
 }
 
 // after gives the threads that are to follow a span in which the process used so much CPU. Work comes in bursts, so it keeps
@@ -59,7 +57,7 @@ func (f *threadFit) after(span, used time.Duration) int {
 	case 3*used > all:
 		f.threads = min(2*f.threads, f.most)
 	case f.spareFor >= narrowAfter:
-		f.threads, f.spareFor = max(f.threads/2, leastThreads), 0
+		f.threads, f.spareFor = max(f.threads/2, f.least), 0
 	}
 	return f.threads
 }

@@ -6,7 +6,7 @@ import (
 )
 
 func TestThreadsFollowTheUse(t *testing.T) {
-	fit := threadFit{threads: leastThreads, most: 24}
+	fit := threadFit{threads: 4, least: 4, most: 24}
 	for _, c := range []struct {
 		why     string
 		span    time.Duration

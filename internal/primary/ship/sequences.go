@@ -21,7 +21,7 @@ type sampler struct {
 	xidEpoch int64           // the last that was told
 
 	// spacing is how far apart the twin wants the marks, in microseconds. The server is told with the next sample, from format 4 on.
-	spacing     atomic.Int64
+	spacing     *atomic.Int64
 	spacesMarks bool
 	toldSpacing int64
 }

@@ -9,7 +9,8 @@ import (
 )
 
 // spacingLasts bounds how long the coordinator's word counts. While no sync point is made, nobody knows how busy the fleet is.
-const spacingLasts = time.Second
+// But a starved fleet often stands still for a second, and more marks would starve it further.
+const spacingLasts = 5 * time.Second
 
 // spacing is how far apart the twin's marks may be: see syncpoint/coordinator/spacing.go. It is safe for concurrent use.
 type spacing struct {

@@ -7,7 +7,7 @@ package trace
 
 import (
 	"cmp"
-	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -53,6 +53,9 @@ func (p point) age() time.Duration { return p.at.Sub(p.after.Time()) }
 // Tail follows the sync points of one barrier. Slowest may be called at any time, and the rest belongs to one goroutine.
 type Tail struct {
 	received map[fleet.NodeName]fleet.Timestamp
+	// byAll is the least of those, and lagging is how many nodes are there. So the nodes are searched once for each sync point.
+	byAll    fleet.Timestamp
+	lagging  int
 	arrivals []passage // rising, all above the head
 	batches  []batch   // likewise
 	head     passage
@@ -71,25 +74,35 @@ func NewTail(nodes []fleet.NodeName, head fleet.Timestamp) *Tail {
 	for _, node := range nodes {
 		t.received[node] = head
 	}
+	t.findLeast()
 	return t
 }
 
-func (t *Tail) receivedByAll() fleet.Timestamp {
-	least := fleet.Timestamp(1<<63 - 1)
-	for through := range maps.Values(t.received) {
-		least = min(least, through)
+func (t *Tail) findLeast() {
+	t.byAll, t.lagging = math.MaxInt64, 0
+	for _, through := range t.received {
+		if through < t.byAll {
+			t.byAll, t.lagging = through, 0
+		}
+		if through == t.byAll {
+			t.lagging++
+		}
 	}
-	return least
 }
 
 // Received notes how far a node has its changes.
 func (t *Tail) Received(now time.Time, node fleet.NodeName, through fleet.Timestamp) {
-	if through <= t.received[node] {
+	had, before := t.received[node], t.byAll
+	if through <= had {
 		return
 	}
-	before := t.receivedByAll()
-	t.received[node] = through
-	switch all := t.receivedByAll(); {
+	if t.received[node] = through; had == before {
+		t.lagging--
+	}
+	if t.lagging == 0 {
+		t.findLeast()
+	}
+	switch all := t.byAll; {
 	case all <= max(before, t.head.through):
 	case len(t.arrivals) == maxArrivals:
 		t.arrivals[maxArrivals-1].through = all
