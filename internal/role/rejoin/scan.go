@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,6 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
 // spanPages of a table are read by one statement. It gives about 16 deltas, so no more hashers than that can share them.
@@ -78,7 +78,7 @@ func (f *follower) compareRows(ctx context.Context, definitions map[change.Table
 		}
 	}
 	connections := f.Config.Agent.CopyWorkers
-	hashers := min(max(connections, 2*runtime.GOMAXPROCS(0)/connections), mostHashers)
+	hashers := min(max(connections, 2*supervise.Threads/connections), mostHashers)
 	var taken atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	for range connections {

@@ -26,14 +26,14 @@ const (
 	longestRound = 2 * idleSpacing
 	// With worthRows on the mean node, a sync point's fixed cost is too small a share to be worth any age.
 	worthRows = 120
-	// weighEvery is the span over which the rows are counted.
+	// weighEvery is the span over which the rows are counted. It is of the primary's time, or a busy fleet would look quiet after a stall.
 	weighEvery = time.Second
 )
 
 // spacer says how far apart a fleet's marks may be. Its zero value asks for every line.
 type spacer struct {
 	changedAt time.Time
-	since     time.Time
+	since     fleet.Timestamp
 	rows      int64         // that the nodes have sealed since then
 	rounds    int           // how many have ended since then
 	roundTime time.Duration // and what they took together
@@ -63,13 +63,13 @@ func (s *spacer) notePoint(now time.Time, u fleet.Timestamp, nodes int, changed 
 	if changed || s.changedAt.IsZero() {
 		s.changedAt = now
 	}
-	if span := now.Sub(s.since); span >= weighEvery {
-		if !s.since.IsZero() {
+	if span := u.Sub(s.since); s.since == 0 || span >= weighEvery {
+		if s.since != 0 {
 			untilWorth := float64(span) * worthRows * float64(nodes) / float64(max(s.rows, 1))
 			widest := max(float64(pairSpacing)*math.Sqrt(float64(nodes)), float64(s.roundTime)/float64(max(s.rounds, 1)))
 			s.byLoad = time.Duration(min(untilWorth, widest))
 		}
-		s.since, s.rows, s.rounds, s.roundTime = now, 0, 0, 0
+		s.since, s.rows, s.rounds, s.roundTime = u, 0, 0, 0
 	}
 }
 

@@ -7,6 +7,19 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 )
 
+func TestABusyFleetDoesNotLookQuietAfterAStall(t *testing.T) {
+	const grid = 20 * time.Millisecond
+	var s spacer
+	began := time.Unix(1000, 0)
+	s.notePoint(began, fleet.TimestampAt(began), 60, true)
+	u, now := fleet.TimestampAt(began.Add(grid)), began.Add(3*time.Second)
+	s.noteTarget(began, u)
+	s.count(60 * 300)
+	if s.notePoint(now, u, 60, true); s.spacing(now, grid) != 0 {
+		t.Errorf("its marks are %v apart", s.spacing(now, grid))
+	}
+}
+
 func TestMarksAreSpacedByTheFleetsSizeAndLoad(t *testing.T) {
 	const grid = 20 * time.Millisecond
 	var s spacer
