@@ -107,7 +107,7 @@ The next step is a profile of the leaders alone at the peak on a quiet machine. 
 That is about 5 µs, nearly all from the statements. The functions' half gained nothing that showed. The profile is flat, and probably mostly cache misses.
 One hook did more for a `COMMIT` than it seemed to: it renews the indexes that deferred constraints use. The shortcut calls that.
 
-**Not done:** one hook of each kind, and one function for a commit's phases. The executor's and the transaction's hooks are as they were.
+The executor's and the transaction's hooks were [merged later](where-a-commits-cpu-goes.md#the-hooks).
 
 ## Why `local` has a p99 of half a second
 

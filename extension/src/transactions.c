@@ -16,6 +16,7 @@
 #include "decode/decode.h"
 #include "gate/gate.h"
 #include "hooks.h"
+#include "node/node.h"
 #include "tables/tables.h"
 #include "workers/workers.h"
 
@@ -42,6 +43,7 @@ before_end(XactEvent event)
 		tm_absent_check_database(event);
 		tm_report_at_login(event);
 	}
+	tm_holders_on_transaction(event);
 	tm_elsewhere_on_transaction(event);
 	if (is_worker)
 		tm_truncations_on_transaction(event);

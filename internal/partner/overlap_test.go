@@ -145,7 +145,7 @@ func TestABackendThatIsStoppedWhileItReadsAnswersKeepsThemFromNobody(t *testing.
 	pgtest.Eventually(t, "a datagram is enough", byDatagram)
 	o.notes.writing.Lock()
 	reply := o.commit()
-	const waiting = `SELECT coalesce(max(pid), 0) FROM pg_stat_activity WHERE query ^@ 'INSERT' AND state = 'active' AND wait_event ~ '^(Extension|Tidemark)' AND now() > query_start + '50 ms'`
+	const waiting = `SELECT coalesce(max(pid), 0) FROM pg_stat_activity WHERE query ^@ 'INSERT' AND state = 'active' AND wait_event ~ '^(Extension|Tidemark(?!Pace))' AND now() > query_start + '50 ms'`
 	var pid int64
 	pgtest.Eventually(t, "the commit waits for the partner", func() bool { pid = o.number(waiting); return pid != 0 })
 	pgtest.Must(t, syscall.Kill(int(pid), syscall.SIGSTOP))

@@ -44,6 +44,7 @@ func loadCommand() *cobra.Command {
 				return err
 			}
 			load.Seed, load.Workers = freshSeed(), cmp.Or(load.Workers, bench.Workers(load.Rate*burst, load.Layout.Nodes))
+			load.Unreplicated = lab.Mode() != rig.Replicated
 			if peak {
 				load.Rate = payments.Peak
 			}

@@ -120,8 +120,8 @@ tm_outlast_readers(XLogRecPtr through)
 }
 
 /* On the standby, a batch with a schema change is committed only after its publication.  No replica can have flushed that before. */
-static void
-on_transaction(XactEvent event, void *arg)
+void
+tm_holders_on_transaction(XactEvent event)
 {
 	if (event == XACT_EVENT_PRE_PREPARE && tm_mode() == TM_STANDBY && TransactionIdIsValid(GetTopTransactionIdIfAny()))
 		pg_atomic_exchange_u32(&tm_shared->permits.prepared, GetTopTransactionIdIfAny());
@@ -232,5 +232,4 @@ tm_holders_init(void)
 {
 	next_authentication = ClientAuthentication_hook;
 	ClientAuthentication_hook = on_authentication;
-	RegisterXactCallback(on_transaction, NULL);
 }
