@@ -48,7 +48,7 @@ Without a replica the sleep for the partner is inherent, and the partner's own w
 | **Link with `-Bsymbolic`.** On PostgreSQL 15 each call between two of our files went through the PLT. | Not measured by itself. |
 | **A commit that was held up does not blame its partner.** The time by which a wait overruns no longer counts towards the 50 ms. | A test shows the rule. How many of the 414 changes of partner it saves was not measured. |
 
-With the first two, the backends took 1.14 times stock's CPU, against 1.40 in the run before. The hash bypasses a FIPS provider, which the manual says.
+With the first two, the backends took 562 µs against 628 in the run before, while stock's took 494 and 449. The hash bypasses a FIPS provider, which the manual says.
 
 ### The hooks
 
@@ -81,7 +81,7 @@ Each line is one run, in turn with stock's, with 9 s of warm-up and 5 s measured
 | A replica, without it, as on most virtual machines | 11,695 | 0.68 | 9.0 against 5.1: 1.78 | 102 against 127: 0.80 |
 | | 13,329 | 0.68 | 9.1 against 5.0: 1.81 | 38 against 16: 2.5 |
 | | 14,983 | 0.61 | 52 against 4.7: 11 | 386 against 15: 26 |
-NOREPLICA
+| No replica, with only the first two changes | 18,721 | 0.51 | That rate was not held | |
 
 Two earlier rounds with the overlap gave 0.74 before the changes and 0.86 after the first two, but stock reached only 11,000 in both. A p99 near 100 ms comes and goes on both sides, and its cause was not found.
 
@@ -90,12 +90,14 @@ Two earlier rounds with the overlap gave 0.74 before the changes and 0.86 after 
 | | Physical streaming: p50, p99 | Tidemark | Ratio at p99; the goal is 3 |
 |---|---|---|---|
 | | 1.9, 7.3 | 5.3, 27.7 | 3.8 |
-LOCAL
 | * | 2.1, 9.6 | 14,181 of 20,000 a second were committed | No figure |
 
 One more pair, beside a lab that a script had left running, committed 18,804 with a p99 of 883 ms. The ratio had been 66 to 86, but with 5 s of warm-up, and agents have become cheaper meanwhile. So not all of that gain is from these changes.
 
-GAP
+**When a leader dies.** It had two replicas, of which one was promoted 2 s later, with the same emulation and 300 transfers a second. The gap in commits was 4.63, 4.66 and 4.84 s, and the goal is 3.5.
+In the last, the promotion ended at 2.28 s, and the lab had restarted the other replica at 3.44. Admission came at 3.96, the twin's stream at 4.47, and the lease at 4.80.
+
+With a client that read the replicas meanwhile, the gap was once 17 and once 36 s. A reader waited for replay while it held a snapshot that replay waited for, and the promotion waited for both.
 
 ## What bounds each figure
 
