@@ -84,6 +84,22 @@ released_lsn(void)
 	return ((volatile WalSndCtlData *) WalSndCtl)->lsn[SYNC_REP_WAIT_FLUSH];
 }
 
+/*
+ * Has PostgreSQL's own wait for a position ended without anybody's word for it?  When the
+ * last name leaves synchronous_standby_names, the waiters are woken before that is stored.
+ * Both happen under the lock.
+ */
+static bool
+was_cancelled(XLogRecPtr end)
+{
+	bool		cancelled;
+
+	LWLockAcquire(SyncRepLock, LW_SHARED);
+	cancelled = end > released_lsn();
+	LWLockRelease(SyncRepLock);
+	return cancelled;
+}
+
 /* Only a sender that decodes the log is connected to a database. */
 static bool
 is_physical_sender(pid_t pid)
@@ -144,7 +160,7 @@ tm_finish_wait_for_replica(XLogRecPtr end)
 {
 	for (int64 pause = FIRST_POLL_US; end > tm_replicated_lsn(); pause = Min(pause + pause / 8, LAST_POLL_US))
 	{
-		if (end > released_lsn() || ProcDiePending || QueryCancelPending || !PostmasterIsAlive())
+		if (was_cancelled(end) || ProcDiePending || QueryCancelPending || !PostmasterIsAlive())
 			return false;
 		pgstat_report_wait_start(WAIT_EVENT_SYNC_REP);
 		pg_usleep(pause);
