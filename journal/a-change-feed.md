@@ -47,3 +47,24 @@ A name that no table has at either end is an error. A consumer that resumes with
 - Without an archive the standby kept no commits. It now does, at the few microseconds a transfer that every deployment with an archive already paid.
 - The way back seemed always to need an `undo`. The lost primary has published nothing, so it takes nothing back unless a fork came before. It is announced all the same, with the sync point that the reader is at.
 - The example was to undo by reading the feed again and inverting it. But the way back undoes an undo. A journal in the warehouse that also notes its own undoing needs no second case.
+
+## What was measured
+
+`scripts/time-feed 4 20000 20 5000000`, three times on a quiet machine of 32 cores, with 80 ms between the regions. The lab and its load shared those cores, and reached the rate in only one run.
+
+| Run | Transfers a second | After a sync point's time: p50, ms | p99 | Most |
+|---|---|---|---|---|
+| 1 | 14,500 | 135 | 260 | 306 |
+| 2 | 15,500 | 128 | 227 | 266 |
+| 3 | 19,700 | 137 | 355 | 467 |
+
+Catching up was timed only in the second run, since the script failed in the others on a span with no commit. Each time includes about 0.6 s for the start.
+
+| 400,000 transfers | Seconds | A second | CPU, s | MiB |
+|---|---|---|---|---|
+| From the standby | 2.9 | 139,000 | 5.1 | 195 |
+| From the archive | 3.2 | 127,000 | 7.3 | 313 |
+| One account | 2.1 | 190,000 | 4.0 | 187 |
+| As Debezium's | 3.5 | 115,000 | 5.8 | 196 |
+
+One goroutine merges and prints, so more nodes will not lift that much. A fleet of 300,000 transfers a second needs several feeds with `--shard`, each of which still hashes everything. Printing each round on several cores would lift it, and was not built.
