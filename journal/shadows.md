@@ -30,6 +30,6 @@ A table whose rows still hide a dropped column's values gets no shadow, since th
 ## What went wrong
 
 - The referenced side of a foreign key is empty while the statement is replayed, so it counted as small, and its validation would have failed. A table with a shadow now counts as large.
-- The shadow was at first readable by an owner on whom row security is forced. A review by a model found that.
+- A review by a model thought that an owner on whom row security is forced could read the shadow. The guard on our own tables already refused that. The shadow has row security all the same, which keeps it out of `pg_stats`.
 
 The figures are in [long statements](long-statements.md).
