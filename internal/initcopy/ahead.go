@@ -15,14 +15,14 @@ import (
 // sync point, and must not pass for a part of it. Everybody leaves out the batches below a copy's ready_at. So that lies at the end of
 // time until the node is a member, and is then set just above all that has happened so far.
 
-// Ahead is the ready_at of such a copy.
+// Ahead is the least ready_at of such a copy. Its snapshot's clock is added, because a spool tells one copy from another by that value.
 const Ahead = fleet.Timestamp(math.MaxInt64 / 2)
 
 func keepAheadIfJoining(ctx context.Context, tx pgx.Tx) error {
 	if joining, err := database.Joining(ctx, tx); err != nil || !joining {
 		return err
 	}
-	_, err := tx.Exec(ctx, `UPDATE tidemark.copy SET ready_at = $1`, int64(Ahead))
+	_, err := tx.Exec(ctx, `UPDATE tidemark.copy SET ready_at = ready_at + $1`, int64(Ahead))
 	return err
 }
 
@@ -46,10 +46,6 @@ func Join(ctx context.Context, conn *pgx.Conn, term history.Term, head fleet.Tim
 		if _, err := tx.Exec(ctx, `
 			UPDATE tidemark.copy SET ready_at = 1 + greatest($1, (SELECT max(u) FROM tidemark.batches), (SELECT max(clock) FROM tidemark.copy_snapshots))`,
 			int64(head)); err != nil {
-			return err
-		}
-		// The batch that opened the books has been pruned. Its place tells that the archive has no base snapshot yet.
-		if _, err := tx.Exec(ctx, `UPDATE tidemark.batches SET opens = true, based = false WHERE u = (SELECT min(u) FROM tidemark.batches)`); err != nil {
 			return err
 		}
 		return database.EndJoining(ctx, tx)

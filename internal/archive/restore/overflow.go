@@ -90,7 +90,7 @@ func (o *overflow) take(gone map[change.TableID]copies, count int) error {
 		}
 		if err := o.resize(2*count + 1024); err != nil {
 			return problem.New(Interrupted, "could not keep the changed rows' hashes on disk: %w", err).
-				WithHint("Make room in that folder, which is TMPDIR for a command and state_dir for an agent, or raise --memory. The restore goes on where it stopped.")
+				WithHint("Make room in that folder, which is TMPDIR for a command and state_dir for an agent. The restore goes on where it stopped.")
 		}
 	}
 	for table, copies := range gone {
@@ -113,8 +113,10 @@ func (o *overflow) resize(slots int) error {
 	}
 	// A full disk must be an error here. Later it would be a signal.
 	size := slots * int(unsafe.Sizeof(slot{}))
-	if err := unix.Fallocate(int(file.Fd()), 0, 0, int64(size)); err != nil {
-		return &os.PathError{Op: "allocate", Path: file.Name(), Err: err}
+	for left, zeros := size, make([]byte, min(size, 1<<20)); left > 0; left -= len(zeros) {
+		if _, err := file.Write(zeros[:min(left, len(zeros))]); err != nil {
+			return err
+		}
 	}
 	mapped, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
