@@ -36,11 +36,19 @@ And a stream starts only at the very mark on which the twin's position rests.
   has a batch at such a U, so nothing had needed the check. Our tests passed, and we saw it in a log. The digests that other nodes ask for had the same flaw.
 - Pruning took the batch that opens the books, by which a failover knows that there is no base snapshot yet. It also took the schema changes since the copy, from which that snapshot gets its schema. Without them it needs
   a dump, and a shard's move just after the join would have left the first sync points without one. Below `ready_at`, pruning now keeps both.
+- The new column broke every lease after an upgrade from format 3. A row from before it does not store the column, and the extension read that as null. We had run no test of the upgrade; the whole suite found it.
+- After a reboot of its machine the new primary was never admitted, since nobody could vouch for its disk, and `unfence` knows only members. Its disk is now taken as it is, unless its own machine or the stream shows it to be old.
 - Our test expected the primary to take writes after a restart. It does not, and must not: an image of its disk from that time would take writes after any later handoff.
 
 ## What was measured
 
-`scripts/join-age 100000`, once, on four cores of a busy machine: 1,840 ms at the join, and at most 397 ms during the copy.
+**The goal is missed at the join itself.** `scripts/join-age` with small tables, an 80 ms link and four cores of a busy machine gave 1,840 and 1,692 ms there, and at most 427 ms during the copy.
+
+We blamed the new node's lease, the handshakes of its stream, and its timekeepers. Taking the first two out of the way gave 1,657, 1,673 and 1,546 ms. By the code, what bounds it is a chain of about fourteen round trips: the change of the
+record, the stream's restart, a batch alone, the outline for the twin, the note on its base snapshot, the note on its first digest, and the ledger.
+
+A review by a model, which read the code, found no loss. It found that a handoff and a restore of an instant did not name the node that they leave out, that `init` could discard the only copy after a failover,
+and that the stream's own guard had no test. Those are mended.
 
 ## What is left
 

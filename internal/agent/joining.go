@@ -34,7 +34,10 @@ func (a *Agent) prepareToJoin(ctx context.Context, role fleet.Role) error {
 	if err := d.awaitPromotion(ctx, conn); err != nil {
 		return err
 	}
-	leader, err := lease.Readmit(ctx, d.leaseEnv(), conn, role, a.admitted)
+	// Nobody can vouch for the disk after a reboot, since the node has no partner. But nothing has been promised of its commits either.
+	env := d.leaseEnv()
+	env.TakeDisk = true
+	leader, err := lease.Readmit(ctx, env, conn, role, a.admitted)
 	if err != nil {
 		return err
 	}

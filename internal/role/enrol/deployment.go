@@ -306,7 +306,7 @@ func followHandoff(ctx context.Context, conn *pgx.Conn, cfg *config.Config, serv
 	if state.Side == fleet.Standby && role.LastLoss().Through > state.Reign {
 		if err := checkEmpty(ctx, conn, cfg, server); err != nil {
 			return problem.New(problem.Refused, "cannot copy %q again: there has been a failover since its last copy, which may be all that is left: %w", server.Name, err).
-				WithHint(`If its twin still has the rows, give the node an empty server here, and run "tidemark init" again. If not, dump them first.`)
+				WithHint(`If its twin still has the rows, give the node an empty server here, and run "tidemark init" again. If not, dump them first, with tidemark.internal on.`)
 		}
 	}
 	if state.Side == fleet.Standby && role.Upgraded() {

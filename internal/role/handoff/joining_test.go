@@ -137,7 +137,23 @@ func TestANodeThatIsCopiedAheadNoticesAnOldDiskOfItsPrimary(t *testing.T) {
 	o.awaitStatus("not the one that the standby followed")
 	pgtest.Eventually(t, "the twin has noted the fork", func() bool { return o.ask("west", 1, "SELECT forked_at FROM tidemark.copy") != 0 })
 	o.awaitPoint("east")
-	o.expectNotes("west", 1001)
+	o.expectUncoveredNotes(1001)
+}
+
+// expectUncoveredNotes reads a copy that no sync point covers, which takes tidemark.internal.
+func (o operator) expectUncoveredNotes(count int) {
+	o.t.Helper()
+	o.admin("west", 1, fmt.Sprintf("DO $$ BEGIN ASSERT (SELECT count(*) FROM public.notes) = %d; END $$", count))
+}
+
+func TestANodeJoinsThoughItsPrimarysMachineHasRebooted(t *testing.T) {
+	o, ctx := start(t, rig.Options{Nodes: 1, Shards: 1, Reserve: 1}), t.Context()
+	o.copyAhead()
+	pgtest.Must(t, o.CutPower(ctx, "east-n1"))
+	pgtest.Must(t, o.Start(ctx, "east-n1"))
+	o.awaitAhead()
+	o.must("init --wait")
+	o.awaitWrite("east", 1, "INSERT INTO public.notes VALUES (1001)")
 }
 
 func TestAStandbyWithADiskFromBeforeItJoinedIsFilledAnew(t *testing.T) {
@@ -181,5 +197,5 @@ func TestAFailoverNamesANodeThatIsNoMemberAndItsCopyIsKept(t *testing.T) {
 	o.insist("rejoin --yes")
 	o.switchOver("east")
 	o.expectError("may be all that is left", "init")
-	o.expectNotes("west", 1000)
+	o.expectUncoveredNotes(1000)
 }
