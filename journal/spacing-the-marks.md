@@ -59,3 +59,42 @@ None of these was measured by itself.
 | Where marks are spaced, a part must be slow for four of them before it gets a connection outside the ration | At `dense` over four cores went to processes that lived under 5 s. Every part was slow for 100 ms there, so we take them for the resolvers' backends. |
 | The coordinator no longer searches all nodes at each report | It did so three times, and allocated 12 KB at 500 nodes. |
 
+## The figures
+
+On a machine of 32 cores that ran nothing else, with one virtual disk.
+
+`bench --size local --for 15s`, three times each in turn. **There is no gain in p99 age, and no run of the new build has a score,** since each committed under 99%. That was their one violation.
+
+| | 62775a52 | dc88a013 |
+|---|---|---|
+| Age p99, ms | 466, 298, 279 | 375, 311, 279 |
+| Age p50, ms | 236, 208, 180 | 176, 174, 178 |
+| Committed of 20,000 a second | 16,539, 20,025, 19,821 | 19,484, 19,517, 19,201 |
+| Commit p50, ms | 3,181, 299, 11 | 30, 14, 19 |
+| Sync points a second | 20, 25, 33 | 42, 44, 44 |
+| The agents' CPU, µs a transfer | 174, 151, 157 | 168, 173, 173 |
+
+`bench --size dense`, one run each. The one violation was the rate, in 34 million rows compared.
+
+| Build | Warm-up and window | Committed of 10,000 | Age p50, p99, ms | Renewals that failed |
+|---|---|---|---|---|
+| Before, with a grid of 160 ms and two threads | Never began | | | 1,990 |
+| The link's search, and spacing by size | 15 s, 12 s | 5,351 | 790; 1,508 | 210 |
+| And by a round's time, with the threads and the checkpoints; the host was contended | 45 s, 20 s | 4,060 | 1,090; 1,645 | 1,686 |
+
+`crowd --pairs 500`, one run, before the coordinator's searches and threads were changed: the successor was elected 0.27 s after the kill, and published 1.91 s later. The coordinator used 1.6 cores of its two threads.
+
+`bench --size local --drain --backlog 700000`, one run before all these changes: 102,000 a second. `week` and `large` were not run.
+
+## What bounds each miss
+
+**`local`: the disk, and then the primary's own CPU.** A quarter of the machine is idle, while the disk takes 250 MB and 6,000 flushes a second. Its file system has no journal, and each flush also writes an inode. A commit waits for two flushes, its own and its partner's.
+A mark waits for the commits across nodes, which have several, and four more follow up to etcd. The primary's backends take 11 cores and wake six times a transfer. All agents take 3.5 cores, so even free agents would not give 200 ms.
+A disk for each side would, or a replica in place of the partner. At half the load [p99 was 150 ms](checking-the-timekeepers-release.md).
+
+**`dense`: CPU.** With 120 servers no cache is warm, and a transfer costs the primary's backends 0.8 to 1.2 ms, against 0.55 at `local`. At the full load that is 8 to 12 cores. The pairs take 9 with no load, the agents' and the standby's share of the transfers about 8, and the rest 5.
+So it needs 30 to 34 cores before autovacuum and planning, and a queue that has once formed never drains. It would fit if a pair cost 0.05 at rest. That takes one connection and one wait for all of an agent's polls, a stream in place of the calls that tend a second spool, and a timekeeper that checks only the lines that are marked.
+
+**The drain: PostgreSQL's decoder.** It is one process, and takes 5.8 to 7.9 µs a transfer, so no drain passes 125,000 to 170,000 a second. It was busy for 5.5 s of that run's 6.8. Its profile is flat, and most of it is PostgreSQL's reading and its transaction for each commit.
+The other serial stages take 4.7 µs (hashing on the primary) and 3.2 (reading a batch), and each of eight lanes 2.7. So keeping compressed frames, or resting the standby's slot, would save CPU and no time.
+The design that lifts it is to decode a backlog in spans, on several temporary copies of the slot, and to send those in order.
