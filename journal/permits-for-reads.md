@@ -76,6 +76,25 @@ Before is 8dd9cbbc. **The machine's host was busy:** the same cell varies threef
 
 Stock PostgreSQL, with no other process on its cores, gave 2,500 to 6,500 for one client, and 36,000 to 78,000 for 16.
 
+A second try, at e0656f68, ran one `pgbench` at a time, with the backends on 8 cores of their own, and stock within seconds of each. The host was busier still: stock itself varied threefold.
+So this gives each rate as a part of stock's next to it, for the primary's leader and its replica, with 16 and 64 clients, in three runs of 1 s.
+
+| Part of stock's rate | Median | Lowest to highest |
+|---|---|---|
+| Before, leader | 0.26 | 0.08 to 0.36 |
+| Before, replica | 0.08 | 0.08 to 0.15 |
+| Asking for the time, leader | 0.27 | 0.19 to 0.83 |
+| Asking for the time, replica | 0.24 | 0.09 to 0.48 |
+| With a clock that runs, both | 0.89 | 0.71 to 1.77 |
+
+**The aim was 0.9 by default. With a clock that runs it is about met,** though the noise does not prove it. `perf` put 7 to 12% of a reading backend's time in the library, before its hooks were merged.
+**On a virtual machine without such a clock, like this one, it is missed, and the leader has gained nothing that can be measured.** The guess that sharing would bring back much of the throughput was wrong at these numbers of clients.
+Each waits for its answer, so the rate is bound by the second round trip and its wake-ups, and not by the count of datagrams.
+A partner that answers in the kernel, as by XDP, would save some of those wake-ups. No design saves the round trip.
+
+Permits and `remembered.c` were not timed apart on a quiet machine. On four busy cores, one run each, the latter took 16 clients from 13,300 to 21,500 on a primary's replica, and from 10,200 to 19,200 on the standby's leader. The primary's leader, which it does not touch, went from 18,400 to 20,300.
+Not measured: what a replica's readers cost its leader's commits, and the gap in commits after a leader's death.
+
 ## What is left
 
 - On a virtual machine without its hypervisor's clock, a read takes a round trip in the region. Only the operator's word can lift that.
