@@ -68,3 +68,10 @@ Catching up was timed only in the second run, since the script failed in the oth
 | As Debezium's | 3.5 | 115,000 | 5.8 | 196 |
 
 One goroutine merges and prints, so more nodes will not lift that much. A fleet of 300,000 transfers a second needs several feeds with `--shard`, each of which still hashes everything. Printing each round on several cores would lift it, and was not built.
+
+One transaction, on one node and four cores of a busy machine, once. At first this seemed to hang, but that was the script's `grep` on a line of 750 MB.
+
+| Rows | From the standby | From the archive |
+|---|---|---|
+| 500,000 | 2.1 s, 187 MiB | 2.9 s, 228 MiB |
+| 5,000,000 | 4.8 s, 186 MiB | 8.5 s, 278 MiB |
