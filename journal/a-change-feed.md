@@ -36,11 +36,42 @@ So a sync point's commits must be held until all are read. They had to be sorted
 | Stop following when a table leaves the pattern of shards | `shard_0017_old` is still in it. |
 | **Follow renames, unless another node takes the name in the same transaction** | Chosen. It needs whole transactions, so filters run after the merge. |
 
+At first any table could take over a name that was wanted. A model's review found that a partition which is filled and then attached passed for a move. Only a name from another node does now, and all else is an error.
+
 A name that no table has at either end is an error. A consumer that resumes with a name from before a rename would otherwise get an empty feed, and believe it.
 
 ## Wrong guesses
 
 - Adding a node looked like the hard case. But a node joins empty, and a sync point passes a node's last commit before it is retired. A node that joins with rows still stops the feed.
+- The decoder asks whether the format is 4, and outside a transaction gets its last finding. The commit of a large transaction lost its home if it was the first after a restart, which a test on a busy machine showed.
 - Without an archive the standby kept no commits. It now does, at the few microseconds a transfer that every deployment with an archive already paid.
 - The way back seemed always to need an `undo`. The lost primary has published nothing, so it takes nothing back unless a fork came before. It is announced all the same, with the sync point that the reader is at.
 - The example was to undo by reading the feed again and inverting it. But the way back undoes an undo. A journal in the warehouse that also notes its own undoing needs no second case.
+
+## What was measured
+
+`scripts/time-feed 4 20000 20 5000000`, three times on a quiet machine of 32 cores, with 80 ms between the regions. The lab and its load shared those cores, and reached the rate in only one run.
+
+| Run | Transfers a second | After a sync point's time: p50, ms | p99 | Most |
+|---|---|---|---|---|
+| 1 | 14,500 | 135 | 260 | 306 |
+| 2 | 15,500 | 128 | 227 | 266 |
+| 3 | 19,700 | 137 | 355 | 467 |
+
+Catching up was timed only in the second run, since the script failed in the others on a span with no commit. Each time includes about 0.6 s for the start.
+
+| 400,000 transfers | Seconds | A second | CPU, s | MiB |
+|---|---|---|---|---|
+| From the standby | 2.9 | 139,000 | 5.1 | 195 |
+| From the archive | 3.2 | 127,000 | 7.3 | 313 |
+| One account | 2.1 | 190,000 | 4.0 | 187 |
+| As Debezium's | 3.5 | 115,000 | 5.8 | 196 |
+
+One goroutine merges and prints, so more nodes will not lift that much. A fleet of 300,000 transfers a second needs several feeds with `--shard`, each of which still hashes everything. Printing each round on several cores would lift it, and was not built.
+
+One transaction, on one node and four cores of a busy machine, once. At first this seemed to hang, but that was the script's `grep` on a line of 750 MB.
+
+| Rows | From the standby | From the archive |
+|---|---|---|
+| 500,000 | 2.1 s, 187 MiB | 2.9 s, 228 MiB |
+| 5,000,000 | 4.8 s, 186 MiB | 8.5 s, 278 MiB |

@@ -61,12 +61,46 @@ Only the chosen ones were built.
 
 ## The figures
 
-They are yet to be taken on a quiet machine.
+`pgbench -S -M prepared`, in reads a second. One node with two replicas on each side, 80 ms between the regions. Each lab and its clients had 8 of a machine's 32 cores, and the builds took turns, three runs each of 1 or 2 s.
+Before is 8dd9cbbc. **The machine's host was busy:** the same cell varies threefold, and most while all four labs ran, which was only "after". So read only large differences.
+
+| Lowest to highest | Before | After, asking for the time | After, `clock_freezes = never` |
+|---|---|---|---|
+| Primary's leader, 16 clients | 6,700 to 19,400 | 6,200 to 18,900 | 26,500 to 41,400 |
+| with 1 ms in the region | 3,700 to 6,800 | 2,200 to 6,500 | 26,600 to 39,200 |
+| Its replica, 16 clients | 5,500 to 6,900 | 8,800 to 17,000 | 27,300 to 41,900 |
+| beside 1,000 writes a second | 500 to 2,800 | 1,300 to 13,200 | 8,600 to 33,100 |
+| Standby's leader, 1 client | 13 to 15 | 800 to 2,400 | 1,500 to 5,300 |
+| 16 clients | 160 to 190 | 2,300 to 22,600 | 19,100 to 46,500 |
+| Its replica, 16 clients | 110 to 150 | 1,800 to 22,400 | 16,800 to 48,000 |
+
+Stock PostgreSQL, with no other process on its cores, gave 2,500 to 6,500 for one client, and 36,000 to 78,000 for 16.
+
+A second try, at e0656f68, ran one `pgbench` at a time, with the backends on 8 cores of their own, and stock within seconds of each. The host was busier still: stock itself varied threefold.
+So this gives each rate as a part of stock's next to it, for the primary's leader and its replica, with 16 and 64 clients, in three runs of 1 s.
+
+| Part of stock's rate | Median | Lowest to highest |
+|---|---|---|
+| Before, leader | 0.26 | 0.08 to 0.36 |
+| Before, replica | 0.08 | 0.08 to 0.15 |
+| Asking for the time, leader | 0.27 | 0.19 to 0.83 |
+| Asking for the time, replica | 0.24 | 0.09 to 0.48 |
+| With a clock that runs, both | 0.89 | 0.71 to 1.77 |
+
+**The aim was 0.9 by default. With a clock that runs it is about met,** though the noise does not prove it. `perf` put 7 to 12% of a reading backend's time in the library, before its hooks were merged.
+**On a virtual machine without such a clock, like this one, it is missed, and the leader has gained nothing that can be measured.** The guess that sharing would bring back much of the throughput was wrong at these numbers of clients.
+Each waits for its answer, so the rate is bound by the second round trip and its wake-ups, and not by the count of datagrams.
+A partner that answers in the kernel, as by XDP, would save some of those wake-ups. No design saves the round trip.
+
+Permits and `remembered.c` were not timed apart on a quiet machine. On four busy cores, one run each, the latter took 16 clients from 13,300 to 21,500 on a primary's replica, and from 10,200 to 19,200 on the standby's leader. The primary's leader, which it does not touch, went from 18,400 to 20,300.
+Not measured: what a replica's readers cost its leader's commits, and the gap in commits after a leader's death.
 
 ## What is left
 
 - On a virtual machine without its hypervisor's clock, a read takes a round trip in the region. Only the operator's word can lift that.
 - The assumption on frozen machines now covers replicas and the standby too: one that is frozen *together with* the machine whose clock it asks can be read for the rest of a permit. Before, it asked etcd or its leader.
+- A seal stands after its leader has gone, until the node joins again. If that leader was solo and another node was late, the batch can be published after its successor has been given its head.
+  The successor is then read without it until it has applied it again. That was found by reading, and is older than the permits. Its replica now shares the fault, for one permit.
 - No real hypervisor's clock was at hand. The test fakes the device.
 - With more than about 120 ms to etcd, the standby's permits have gaps, in which readers wait for the next.
 - If the partner has heard of a last flush that a dead leader's replica never got, that replica is not read until the node has a leader again.
