@@ -128,7 +128,7 @@ func TestALargeTransactionIsAppliedWhileItRuns(t *testing.T) {
 
 	// A part of a transaction across nodes has the timestamp that its home decides on.
 	xids = begin(`UPDATE shard_1.items SET n = 5`)
-	run(`PREPARE TRANSACTION 'tidemark:n1:large'`)
+	run(`PREPARE TRANSACTION 'tidemark:n1:large'; SELECT tidemark.ticket()`) // marks pass a part until its ticket is out
 	decided, err := trial.Ask[int64](t.Context(), primary.Conninfo, `SELECT tidemark.clock() + 1`)
 	pgtest.Must(t, err)
 	beside(fmt.Sprintf(`COMMIT PREPARED 'tidemark:n1:large@%d'`, decided))
