@@ -61,7 +61,7 @@ func Open(ctx context.Context, conn *pgx.Conn, log *slog.Logger, slots map[strin
 		if err := try("the slot "+slot, func(statements *pgx.Batch) {
 			statements.Queue(`
 				SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
-				WHERE slot_name IN (SELECT $1 || '_' || reign FROM tidemark.reigns UNION SELECT $2) AND database = current_database() AND NOT active`, name, slot)
+				WHERE slot_name IN (SELECT $1 || '_' || reign::text FROM tidemark.reigns UNION SELECT $2) AND database = current_database() AND NOT active`, name, slot)
 			statements.Queue(`SELECT pg_create_logical_replication_slot($1, $2)`, slot, slots[name])
 		}); err != nil {
 			return err
