@@ -9,7 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/role/promote"
 )
 
-// AwaitJoined returns once every node that was added takes part in transactions across nodes. Its agent allows that when a sync point covers it.
+// AwaitJoined returns once every node that was added has had a lease, and takes part in transactions across nodes. Its agent allows that when a sync point covers it.
 func AwaitJoined(ctx context.Context, cfg *config.Config, role fleet.Role) error {
 	return each(role.Added, func(_ int, node fleet.NodeName) error {
 		conn, _, err := database.ConnectLeader(ctx, cfg.Cluster(role.Primary).Node(node), "init")
@@ -19,7 +19,11 @@ func AwaitJoined(ctx context.Context, cfg *config.Config, role fleet.Role) error
 		defer database.Close(conn)
 		return promote.Await(ctx, func() (bool, error) {
 			joining, err := database.Joining(ctx, conn)
-			return !joining, err
+			if err != nil || joining {
+				return false, err
+			}
+			state, err := database.ReadState(ctx, conn)
+			return state.Epoch > 0, err
 		})
 	})
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/standby/spool"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
-	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -29,7 +28,7 @@ func twinID(cfg *config.Config, server config.Server, role fleet.Role) *wire.Twi
 }
 
 // dialTwin waits until the twin has a leader, and calls end when that changes.
-func dialTwin(ctx context.Context, end context.CancelCauseFunc, cfg *config.Config, t *transport.Transport, leaders <-chan store.Leader) (*grpc.ClientConn, error) {
+func dialTwin(ctx context.Context, end context.CancelCauseFunc, cfg *config.Config, t dialer, leaders <-chan store.Leader) (*grpc.ClientConn, error) {
 	leader, err := pin(ctx, end, leaders, "the twin has restarted or has a new leader")
 	if err != nil {
 		return nil, err
@@ -54,11 +53,11 @@ func (r *Receiver) receiveFromTwin(ctx context.Context, cfg *config.Config, role
 	if fresh, err := cfg.Reload(); err == nil {
 		cfg = fresh // the twin's new leader may be a server that has just been added
 	}
-	twin, err := dialTwin(ctx, fail, cfg, r.transport, r.store.WatchLeader(ctx, role.Primary, r.server.Node))
+	twin, err := dialTwin(ctx, fail, cfg, &r.line, r.store.WatchLeader(ctx, role.Primary, r.server.Node))
 	if err != nil {
 		return err
 	}
-	defer twin.Close()
+	defer r.line.putBack(twin)
 	if err := r.attend(ctx, twin); err != nil {
 		return spool.StreamError(ctx, "the twin", err)
 	}
@@ -94,6 +93,7 @@ func (r *Receiver) receiveFromTwin(ctx context.Context, cfg *config.Config, role
 		frame, err := stream.Recv()
 		if err == nil {
 			r.monitor.heard()
+			r.line.heard()
 		}
 		if limit := frame.GetSlotLimit(); limit > 0 {
 			r.withHoldback(func(h *holdback) { h.twinsKeep = limit })

@@ -43,6 +43,7 @@ type Receiver struct {
 	monitor   *Monitor
 	spool     *spool.Spool
 	keeper    *second.Keeper
+	line      line
 	spacing   spacing
 
 	mu        sync.Mutex
@@ -72,7 +73,7 @@ func NewReceiver(cfg *config.Config, server config.Server, s *store.Store, t *tr
 	}
 	r := &Receiver{config: cfg, server: server, store: s, transport: t, log: log, monitor: monitor, spool: frames, hangUp: func() {}}
 	r.keeper = second.NewKeeper(second.Env{Config: cfg, Name: string(server.Name), Cluster: server.Cluster, Node: server.Node, Store: s, Transport: t, Log: log})
-	r.confirm.partners = r.standing
+	r.confirm.partners, r.line.dialer = r.standing, t
 	monitor.receiver = r
 	return r, nil
 }
