@@ -34,7 +34,8 @@ And a stream starts only at the very mark on which the twin's position rests.
 - A standby that came back with a disk from before it had joined was first treated as having a gap. It then waited for ever to apply a spool that did not fit its tables. It is now taken for an empty disk, and salvaged.
 - **Not everybody left out the batches below `ready_at`.** The archiver took the new node's first base snapshot at a sync point that had not covered it, which would have made those points look forged. An ordinary copy never
   has a batch at such a U, so nothing had needed the check. Our tests passed, and we saw it in a log. The digests that other nodes ask for had the same flaw.
-- Pruning took the batch that opens the books, by which a failover knows that there is no base snapshot yet. The join now marks the oldest one.
+- Pruning took the batch that opens the books, by which a failover knows that there is no base snapshot yet. It also took the schema changes since the copy, from which that snapshot gets its schema. Without them it needs
+  a dump, and a shard's move just after the join would have left the first sync points without one. Below `ready_at`, pruning now keeps both.
 - Our test expected the primary to take writes after a restart. It does not, and must not: an image of its disk from that time would take writes after any later handoff.
 
 ## What was measured

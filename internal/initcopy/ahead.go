@@ -48,10 +48,6 @@ func Join(ctx context.Context, conn *pgx.Conn, term history.Term, head fleet.Tim
 			int64(head)); err != nil {
 			return err
 		}
-		// The batch that opened the books has been pruned. Its place tells that the archive has no base snapshot yet.
-		if _, err := tx.Exec(ctx, `UPDATE tidemark.batches SET opens = true, based = false WHERE u = (SELECT min(u) FROM tidemark.batches)`); err != nil {
-			return err
-		}
 		return database.EndJoining(ctx, tx)
 	})
 }

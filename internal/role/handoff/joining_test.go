@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
 	"github.com/tidemark-db/tidemark/lab/trial"
@@ -85,6 +86,9 @@ func TestANodeIsCopiedWhileSyncPointsGoOnAndJoinsWithoutAnotherCopy(t *testing.T
 	pgtest.Must(t, o.Restart(ctx, "east-n1"))
 	pgtest.Must(t, o.Start(ctx, "west-n1"))
 	o.awaitAhead()
+	pgtest.Eventually(t, "the schema change is older than the node's history", func() bool {
+		return o.ask("west", 1, "SELECT count(*) FROM tidemark.history WHERE table_id = 0 AND u <= (SELECT min(u) FROM tidemark.batches)") == 1
+	})
 	without := o.head()
 
 	// A busy node has a batch at most sync points.
@@ -110,6 +114,12 @@ func TestANodeIsCopiedWhileSyncPointsGoOnAndJoinsWithoutAnotherCopy(t *testing.T
 	if o.ask("west", 1, "SELECT count(*) FROM tidemark.batches WHERE opens") != 1 {
 		t.Error("its history has no beginning, so a failover could not tell that it lacks a base snapshot")
 	}
+	if copied, err := initcopy.CopiedSchema(ctx, o.connect(o.Leaders("west")[1].AdminConninfo)); copied == nil {
+		t.Errorf("a migration just after the join would leave its first sync points without a schema (%v)", err)
+	}
+	spare, err := o.Spare(ctx, "spare")
+	pgtest.Must(t, err)
+	o.must(fmt.Sprint("restore --node n1 --point ", first, " --into ", spare.ConfigPath()))
 	o.switchOver("west")
 	o.expectNotes("west", 1002)
 }
