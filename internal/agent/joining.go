@@ -51,6 +51,7 @@ func (a *Agent) prepareToJoin(ctx context.Context, role fleet.Role) error {
 			return supervise.Retry(ctx, d.log, "replication", func(ctx context.Context) error { return session.RunAhead(ctx, d.sessionEnv(), role) })
 		})
 		group.Go(func() error { return awaitLoss(ctx, conn) })
+		context.AfterFunc(ctx, d.dialTwinAhead)
 		return group.Wait()
 	}
 	defer d.seeds.Close()
@@ -58,6 +59,14 @@ func (a *Agent) prepareToJoin(ctx context.Context, role fleet.Role) error {
 	d.keepSlotWithinLimit(ctx, group)
 	group.Go(func() error { return d.freeSlotUntilArmed(ctx, conn) })
 	return group.Wait()
+}
+
+// dialTwinAhead is for the end of that duty. If the node has become a member, all sync points are about to wait while it leaves its outline
+// with a twin that has no replica.
+func (d duty) dialTwinAhead() {
+	if twins := d.config.Cluster(d.role.Primary).Node(d.server.Node).Servers; len(twins) == 1 {
+		time.AfterFunc(aheadLasts, d.transport.DialAhead(twins[0].Address))
+	}
 }
 
 // awaitEnrolment returns once the server is joining in the role record's reign.

@@ -13,7 +13,7 @@ import (
 
 // A node that is being added is copied, and follows its twin, while sync points go on without it. Its batches may have the U of such a
 // sync point, and must not pass for a part of it. Everybody leaves out the batches below a copy's ready_at. So that lies at the end of
-// time until the node is a member, and is then set just above all that has happened so far.
+// time until the node is a member, and is then set to its last batch, or just above the last sync point without it.
 
 // Ahead is the ready_at of such a copy.
 const Ahead = fleet.Timestamp(math.MaxInt64 / 2)
@@ -40,11 +40,11 @@ func ForgetSnapshots(ctx context.Context, conn *pgx.Conn, term history.Term) err
 	return conn.SendBatch(ctx, statements).Close()
 }
 
-// Join makes a copy that was made ahead like one that has just ended. head is the U of the last sync point without the node.
+// Join makes a copy that was made ahead like one that has just ended, and is whole already if its last batch is new enough. head is the U of the last sync point without the node.
 func Join(ctx context.Context, conn *pgx.Conn, term history.Term, head fleet.Timestamp) error {
 	return term.Hold(ctx, conn, func(tx pgx.Tx) error {
 		if _, err := tx.Exec(ctx, `
-			UPDATE tidemark.copy SET ready_at = 1 + greatest($1, (SELECT max(u) FROM tidemark.batches), (SELECT max(clock) FROM tidemark.copy_snapshots))`,
+			UPDATE tidemark.copy SET ready_at = greatest($1::bigint + 1, (SELECT max(u) FROM tidemark.batches), (SELECT max(clock) FROM tidemark.copy_snapshots))`,
 			int64(head)); err != nil {
 			return err
 		}

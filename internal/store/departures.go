@@ -27,18 +27,20 @@ func (s *Store) departuresKey(cluster fleet.ClusterName, node fleet.NodeName) st
 
 // NoteDeparture adds one to a node's list, in the place of any with the same U.
 func (s *Store) NoteDeparture(ctx context.Context, cluster fleet.ClusterName, node fleet.NodeName, d Departure) error {
-	for key := s.departuresKey(cluster, node); ; {
-		var all []Departure
-		revision, err := s.get(ctx, key, &all)
-		if err != nil || slices.Contains(all, d) {
-			return err
-		}
+	// A sync point waits for this, so the first try assumes that the node has no list yet.
+	key, all, revision := s.departuresKey(cluster, node), []Departure(nil), int64(0)
+	for !slices.Contains(all, d) {
 		all = append(slices.DeleteFunc(all, func(old Departure) bool { return old.U == d.U }), d)
-		reply, err := s.txn(ctx, []clientv3.Cmp{unchanged(key, revision)}, []clientv3.Op{put(key, all[max(0, len(all)-maxDepartures):])})
+		reply, err := s.txn(ctx, []clientv3.Cmp{unchanged(key, revision)}, []clientv3.Op{put(key, all[max(0, len(all)-maxDepartures):])}, clientv3.OpGet(key))
 		if err != nil || reply.Succeeded {
 			return err
 		}
+		all = nil
+		if revision, err = decodeReply(reply, 0, &all); err != nil {
+			return err
+		}
 	}
+	return nil
 }
 
 // Departures reads a node's list. Some may never have been published.

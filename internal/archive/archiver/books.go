@@ -1,12 +1,14 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/database"
@@ -82,15 +84,16 @@ func (a *Archiver) AnnounceNeed(ctx context.Context, conn *pgx.Conn, role fleet.
 	if err != nil {
 		return err
 	}
+	var leaving errgroup.Group // the fleet's sync points wait for both
 	if needed != 0 && alone != 0 && a.leavesOutlines() {
-		if err := a.leaveOutline(ctx, conn, role, needed, 0, alone); err != nil {
-			return err
-		}
+		leaving.Go(func() error { return a.leaveOutline(ctx, conn, role, needed, 0, alone) })
 	}
+	note := store.BaseNote{Reign: role.Reign, Needed: needed}
 	if role.Forked() && needed == role.Base.U+1 {
-		needed = role.Base.U // the snapshot is taken at the record of the fork
+		note.Needed = role.Base.U // the snapshot is taken at the record of the fork
 	}
-	return a.ledger.NoteBase(ctx, a.server.Cluster, a.server.Node, store.BaseNote{Reign: role.Reign, Needed: needed})
+	err = a.ledger.NoteBase(ctx, a.server.Cluster, a.server.Node, note)
+	return cmp.Or(leaving.Wait(), err)
 }
 
 // LastStop gives the newest sync point of which the node has the history, or zero.

@@ -17,7 +17,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/standby/apply"
 	"github.com/tidemark-db/tidemark/internal/standby/spool"
 	"github.com/tidemark-db/tidemark/internal/supervise"
-	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // A node that is being added is copied, and follows its twin, before it is a member. It has no coordinator and no second spool, and nothing
@@ -152,17 +151,17 @@ func (s *session) sealAlone(ctx context.Context, applier *apply.Applier, frames 
 	return u, received, nil
 }
 
-// joinIfAhead lets a member's copy that was made ahead join above the ledger's head, which does not move without the node any more.
-// It comes before the coordinator is found, so that the stream starts meanwhile.
-func (s *session) joinIfAhead(ctx context.Context) error {
-	if overlap, err := initcopy.Overlap(ctx, s.conn); err != nil || fleet.Timestamp(overlap.GetReadyAt()) != initcopy.Ahead {
+// readCopy sets what a member's session knows of the node's copy. If that was made ahead, it now joins above the ledger's head.
+func (s *session) readCopy(ctx context.Context) (err error) {
+	if s.overlap, err = initcopy.Overlap(ctx, s.conn); err != nil {
 		return err
 	}
-	now, err := s.Store.Standing(ctx, s.role.Epoch)
-	if err != nil {
-		return err
+	if s.readyAt = fleet.Timestamp(s.overlap.GetReadyAt()); s.readyAt != initcopy.Ahead {
+		return nil
 	}
-	if now.Head.Number != 0 && !slices.Contains(s.role.Uncovered(now.Head.Marker, now.Head.Under), s.Server.Node) {
+	if covered, err := s.isCovered(ctx); err != nil {
+		return err
+	} else if covered {
 		// It has joined before. No sync point is in these tables, so the next session may take them for an empty disk.
 		if err := database.EndJoining(ctx, s.conn); err != nil {
 			return err
@@ -172,30 +171,19 @@ func (s *session) joinIfAhead(ctx context.Context) error {
 		}
 		return fmt.Errorf("the disk of server %q is from before the node joined, so it is filled anew", s.Server.Name)
 	}
-	if err := initcopy.Join(ctx, s.conn, s.term, now.Head.U); err != nil {
+	if err := initcopy.Join(ctx, s.conn, s.term, s.head.U); err != nil {
 		return err
 	}
-	overlap, err := initcopy.Overlap(ctx, s.conn)
-	if err != nil {
-		return err
-	}
-	newest, _, err := history.Newest(ctx, s.conn, endOfTime)
-	if err == nil {
-		s.Receiver.beginCopy(s.role, overlap, newest.Position)
-	}
-	return err
+	return s.readCopy(ctx)
 }
 
-// beginCopy lets the spool receive for a copy that has just joined, from a position that is final.
-func (r *Receiver) beginCopy(role fleet.Role, overlap *wire.Overlap, at fleet.Position) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if role.Reign >= r.reign {
-		r.spool.Release(spool.Lineage{Reign: role.Reign, Copy: fleet.Timestamp(overlap.ReadyAt)}, at)
-		r.checked, r.overlap, r.paused, r.disowned = true, overlap, false, false
-		r.confirm.forget()
-		r.hangUp()
+// isCovered asks etcd only if the head's count of nodes leaves a doubt.
+func (s *session) isCovered(ctx context.Context) (bool, error) {
+	if s.head.Number == 0 || slices.Contains(s.role.Uncovered(s.head, 0), s.Server.Node) {
+		return false, nil
 	}
+	now, err := s.Store.Standing(ctx, s.role.Epoch)
+	return !slices.Contains(s.role.Uncovered(now.Head.Marker, now.Head.Under), s.Server.Node), err
 }
 
 // serveAhead is Serve for a node that is no member. Only its leader receives.
