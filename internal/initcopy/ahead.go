@@ -15,14 +15,14 @@ import (
 // sync point, and must not pass for a part of it. Everybody leaves out the batches below a copy's ready_at. So that lies at the end of
 // time until the node is a member, and is then set to its last batch, or just above the last sync point without it.
 
-// Ahead is the ready_at of such a copy.
+// Ahead is the least ready_at of such a copy. Its snapshot's clock is added, because a spool tells one copy from another by that value.
 const Ahead = fleet.Timestamp(math.MaxInt64 / 2)
 
 func keepAheadIfJoining(ctx context.Context, tx pgx.Tx) error {
 	if joining, err := database.Joining(ctx, tx); err != nil || !joining {
 		return err
 	}
-	_, err := tx.Exec(ctx, `UPDATE tidemark.copy SET ready_at = $1`, int64(Ahead))
+	_, err := tx.Exec(ctx, `UPDATE tidemark.copy SET ready_at = ready_at + $1`, int64(Ahead))
 	return err
 }
 

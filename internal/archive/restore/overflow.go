@@ -90,7 +90,7 @@ func (o *overflow) take(gone map[change.TableID]copies, count int) error {
 		}
 		if err := o.resize(2*count + 1024); err != nil {
 			return problem.New(Interrupted, "could not keep the changed rows' hashes on disk: %w", err).
-				WithHint("Make room in that folder, which is TMPDIR for a command and state_dir for an agent, or raise --memory. The restore goes on where it stopped.")
+				WithHint("Make room in that folder, which is TMPDIR for a command and state_dir for an agent. The restore goes on where it stopped.")
 		}
 	}
 	for table, copies := range gone {

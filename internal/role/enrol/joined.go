@@ -23,7 +23,7 @@ func AwaitJoined(ctx context.Context, cfg *config.Config, role fleet.Role) error
 				return false, err
 			}
 			state, err := database.ReadState(ctx, conn)
-			return state.Epoch > 0, err
+			return state.Epoch > 0 || state.Side != fleet.Primary, err
 		})
 	})
 }

@@ -156,7 +156,7 @@ func (s *session) readCopy(ctx context.Context) (err error) {
 	if s.overlap, err = initcopy.Overlap(ctx, s.conn); err != nil {
 		return err
 	}
-	if s.readyAt = fleet.Timestamp(s.overlap.GetReadyAt()); s.readyAt != initcopy.Ahead {
+	if s.readyAt = fleet.Timestamp(s.overlap.GetReadyAt()); s.readyAt < initcopy.Ahead {
 		return nil
 	}
 	if covered, err := s.isCovered(ctx); err != nil {
