@@ -121,6 +121,9 @@ func (d *deployment) awaitCaughtUp(ctx context.Context, role fleet.Role, nodes [
 		if survey.EtcdErr != nil {
 			return nil
 		}
+		if survey.Role.Phase == fleet.Revoked && survey.Role.Reign == role.Reign {
+			return nil // the handoff may yet be given up, and no node is listed meanwhile
+		}
 		joining := status.Diagnose(survey).Joining
 		behind := slices.IndexFunc(joining, func(j status.Joining) bool { return !j.CaughtUp && slices.Contains(nodes, j.Node) })
 		if behind < 0 || survey.Role.Reign != role.Reign {

@@ -249,6 +249,9 @@ func printRestored(w io.Writer, r restore.Result) {
 	fmt.Fprintf(w, "Restored %s (%s): %s\nHashed %s rows (%s) of %d tables on %d nodes; it took %v\n",
 		what, when, verdict, humanize.Comma(r.Rows), humanize.IBytes(uint64(r.Bytes)), r.Tables,
 		r.Nodes-r.NodesDoneBefore, time.Duration(r.ElapsedMS)*time.Millisecond)
+	if len(r.AddedLater) > 0 {
+		fmt.Fprintf(w, "The rows of %s are left out. It was being added, and its first sync point is %d.\n", handoff.NameNodes(r.AddedLater), r.NextPoint)
+	}
 	for _, object := range r.SchemaDifferences {
 		fmt.Fprintf(w, "The %s is not as it was, and may give other answers. Create it again.\n", object)
 	}

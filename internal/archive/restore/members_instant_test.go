@@ -32,8 +32,8 @@ func TestInstantsCanBeRestoredWhileANodeIsAddedOrRetired(t *testing.T) {
 	expectNodes := func(at fleet.Timestamp, nodes int) {
 		t.Helper()
 		var restored restore.Result
-		if s.run(&restored, "restore --at", at, s.into()); restored.Nodes != nodes {
-			t.Fatalf("the restore has %d nodes, and not %d", restored.Nodes, nodes)
+		if s.run(&restored, "restore --at", at, s.into()); restored.Nodes != nodes || len(restored.AddedLater) != 3-nodes {
+			t.Fatalf("the restore should have %d nodes, and gave %+v", nodes, restored)
 		}
 	}
 	expectNodes(adding[0].at, 2)

@@ -113,8 +113,10 @@ func (o *overflow) resize(slots int) error {
 	}
 	// A full disk must be an error here. Later it would be a signal.
 	size := slots * int(unsafe.Sizeof(slot{}))
-	if err := unix.Fallocate(int(file.Fd()), 0, 0, int64(size)); err != nil {
-		return &os.PathError{Op: "allocate", Path: file.Name(), Err: err}
+	for left, zeros := size, make([]byte, min(size, 1<<20)); left > 0; left -= len(zeros) {
+		if _, err := file.Write(zeros[:min(left, len(zeros))]); err != nil {
+			return err
+		}
 	}
 	mapped, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {

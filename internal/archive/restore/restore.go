@@ -65,6 +65,8 @@ type Result struct {
 	NextPoint  uint64          `json:"next_point,omitempty"`
 	Commits    int             `json:"commits,omitempty"`
 	ChecksumAt fleet.Digest    `json:"checksum_at,omitzero"`
+	// AddedLater are the nodes that only NextPoint covers. They were not members yet, and are not restored.
+	AddedLater []fleet.NodeName `json:"added_later,omitempty"`
 	// Tables, Rows and Bytes count what the final scan hashed.
 	Tables       int   `json:"tables"`
 	Rows         int64 `json:"rows"`
@@ -147,6 +149,9 @@ func (r *Result) describe(instant *Instant) {
 	r.At, r.NextPoint = instant.At, instant.After.Number
 	for _, n := range instant.Nodes {
 		r.Commits += n.Commits
+	}
+	for _, joined := range instant.Joined {
+		r.AddedLater = append(r.AddedLater, joined.Node)
 	}
 	if r.Shard == "" && r.Node == "" && r.NodesDoneBefore == 0 {
 		r.ChecksumAt = instant.Checksum()

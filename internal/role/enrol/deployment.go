@@ -303,6 +303,12 @@ func followHandoff(ctx context.Context, conn *pgx.Conn, cfg *config.Config, serv
 				WithHint(`Switch back, and run "tidemark init" again. Or give the node new servers, and move its tables to the one in the new primary.`)
 		}
 	}
+	if state.Side == fleet.Standby && role.LastLoss().Through > state.Reign {
+		if err := checkEmpty(ctx, conn, cfg, server); err != nil {
+			return problem.New(problem.Refused, "cannot copy %q again: there has been a failover since its last copy, which may be all that is left: %w", server.Name, err).
+				WithHint(`If its twin still has the rows, give the node an empty server here, and run "tidemark init" again. If not, dump them first.`)
+		}
+	}
 	if state.Side == fleet.Standby && role.Upgraded() {
 		if err := initcopy.DiscardAhead(ctx, conn, side); err != nil {
 			return err

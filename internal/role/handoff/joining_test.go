@@ -132,7 +132,13 @@ func TestANodeThatIsCopiedAheadNoticesAnOldDiskOfItsPrimary(t *testing.T) {
 	o.awaitAhead()
 	pgtest.Must(t, o.RollBackDisk(ctx, "server:east-n1"))
 	o.awaitStatus("may lack commits that its node acknowledged")
+	// The stream notices by itself what the machine does not remember. A gap afterwards must not cost the twin its rows either.
+	o.admin("east", 1, "UPDATE tidemark.lives SET cut_short = false")
+	o.awaitStatus("not the one that the standby followed")
+	pgtest.Eventually(t, "the twin has noted the fork", func() bool { return o.ask("west", 1, "SELECT forked_at FROM tidemark.copy") != 0 })
+	pgtest.Must(t, o.DropSlot(ctx, "server:east-n1"))
 	o.awaitPoint("east")
+	o.expectNotes("west", 1001)
 }
 
 func TestAStandbyWithADiskFromBeforeItJoinedIsFilledAnew(t *testing.T) {
@@ -162,4 +168,19 @@ func TestANodeThatTwoSwitchoversOvertookTakesWritesAndIsCopiedAgain(t *testing.T
 	o.must("verify --deep")
 	o.switchOver("west")
 	o.expectNotes("west", 1001)
+}
+
+func TestAFailoverNamesANodeThatIsNoMemberAndItsCopyIsKept(t *testing.T) {
+	o, ctx := start(t, rig.Options{Nodes: 1, Shards: 1, Reserve: 1, Tune: shortLease}), t.Context()
+	o.copyAhead()
+	pgtest.Must(t, o.Kill(ctx, "east"))
+	if said, _ := o.Tidemark(ctx, "failover", "--dry-run", "--accept-loss").CombinedOutput(); !strings.Contains(string(said), "n1 is not a member yet") {
+		t.Errorf("the failover does not name the node:\n%s", said)
+	}
+	o.insist("failover --yes --accept-loss --to west")
+	pgtest.Must(t, o.Start(ctx, "east"))
+	o.insist("rejoin --yes")
+	o.switchOver("east")
+	o.expectError("may be all that is left", "init")
+	o.expectNotes("west", 1000)
 }
