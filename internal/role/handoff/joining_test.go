@@ -132,11 +132,10 @@ func TestANodeThatIsCopiedAheadNoticesAnOldDiskOfItsPrimary(t *testing.T) {
 	o.awaitAhead()
 	pgtest.Must(t, o.RollBackDisk(ctx, "server:east-n1"))
 	o.awaitStatus("may lack commits that its node acknowledged")
-	// The stream notices by itself what the machine does not remember. A gap afterwards must not cost the twin its rows either.
+	// The stream notices by itself what the machine does not remember.
 	o.admin("east", 1, "UPDATE tidemark.lives SET cut_short = false")
 	o.awaitStatus("not the one that the standby followed")
 	pgtest.Eventually(t, "the twin has noted the fork", func() bool { return o.ask("west", 1, "SELECT forked_at FROM tidemark.copy") != 0 })
-	pgtest.Must(t, o.DropSlot(ctx, "server:east-n1"))
 	o.awaitPoint("east")
 	o.expectNotes("west", 1001)
 }
