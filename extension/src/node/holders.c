@@ -120,8 +120,8 @@ tm_outlast_readers(XLogRecPtr through)
 }
 
 /* On the standby, a batch with a schema change is committed only after its publication.  No replica can have flushed that before. */
-static void
-on_transaction(XactEvent event, void *arg)
+void
+tm_holders_on_transaction(XactEvent event)
 {
 	if (event == XACT_EVENT_PRE_PREPARE && tm_mode() == TM_STANDBY && TransactionIdIsValid(GetTopTransactionIdIfAny()))
 		pg_atomic_exchange_u32(&tm_shared->permits.prepared, GetTopTransactionIdIfAny());
@@ -186,7 +186,10 @@ add_holder(const TmHolder *holder, int64 now)
 	return place != NULL;
 }
 
-/* Has this server wait for a replica from now on, if that keeps up.  The caller must find out afterwards that this server still leads. */
+/*
+ * Has this server wait for a replica from now on, if that keeps up.  The caller must find out
+ * afterwards that this server still leads, and on the standby that it has no prepared batch.
+ */
 bool
 tm_grant_permit(int64 replica, bool on_standby)
 {
@@ -204,7 +207,7 @@ tm_grant_permit(int64 replica, bool on_standby)
 		return false;
 	now = tm_monotonic();
 	holder.until = now + permit;
-	return add_holder(&holder, now) && !has_prepared_batch();
+	return add_holder(&holder, now);
 }
 
 /* For a drain.  The other side opens after it, and waits for none of this side's replicas. */
@@ -232,5 +235,4 @@ tm_holders_init(void)
 {
 	next_authentication = ClientAuthentication_hook;
 	ClientAuthentication_hook = on_authentication;
-	RegisterXactCallback(on_transaction, NULL);
 }

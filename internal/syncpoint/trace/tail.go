@@ -7,7 +7,7 @@ package trace
 
 import (
 	"cmp"
-	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +19,8 @@ import (
 const (
 	// Window is how far back from the newest sync point the others count.
 	Window = 2 * time.Minute
+	// lateWindow outlasts the look at the fleet that follows a stall.
+	lateWindow = 10 * time.Second
 	// maxArrivals bounds what is remembered while nothing is published.
 	maxArrivals = 4096
 )
@@ -53,6 +55,9 @@ func (p point) age() time.Duration { return p.at.Sub(p.after.Time()) }
 // Tail follows the sync points of one barrier. Slowest may be called at any time, and the rest belongs to one goroutine.
 type Tail struct {
 	received map[fleet.NodeName]fleet.Timestamp
+	// byAll is the least of those, and lagging is how many nodes are there. So the nodes are searched once for each sync point.
+	byAll    fleet.Timestamp
+	lagging  int
 	arrivals []passage // rising, all above the head
 	batches  []batch   // likewise
 	head     passage
@@ -71,25 +76,35 @@ func NewTail(nodes []fleet.NodeName, head fleet.Timestamp) *Tail {
 	for _, node := range nodes {
 		t.received[node] = head
 	}
+	t.findLeast()
 	return t
 }
 
-func (t *Tail) receivedByAll() fleet.Timestamp {
-	least := fleet.Timestamp(1<<63 - 1)
-	for through := range maps.Values(t.received) {
-		least = min(least, through)
+func (t *Tail) findLeast() {
+	t.byAll, t.lagging = math.MaxInt64, 0
+	for _, through := range t.received {
+		if through < t.byAll {
+			t.byAll, t.lagging = through, 0
+		}
+		if through == t.byAll {
+			t.lagging++
+		}
 	}
-	return least
 }
 
 // Received notes how far a node has its changes.
 func (t *Tail) Received(now time.Time, node fleet.NodeName, through fleet.Timestamp) {
-	if through <= t.received[node] {
+	had, before := t.received[node], t.byAll
+	if through <= had {
 		return
 	}
-	before := t.receivedByAll()
-	t.received[node] = through
-	switch all := t.receivedByAll(); {
+	if t.received[node] = through; had == before {
+		t.lagging--
+	}
+	if t.lagging == 0 {
+		t.findLeast()
+	}
+	switch all := t.byAll; {
 	case all <= max(before, t.head.through):
 	case len(t.arrivals) == maxArrivals:
 		t.arrivals[maxArrivals-1].through = all
@@ -175,7 +190,19 @@ func (t *Tail) Published(now time.Time, u fleet.Timestamp) {
 }
 
 // Slowest gives one in a hundred of the recent sync points, the slowest first. Each has the stage that exceeded its median the most.
-func (t *Tail) Slowest() (slowest []*wire.SlowPoint) {
+func (t *Tail) Slowest() []*wire.SlowPoint {
+	return t.explain(func(all []point) []point { return all[:(len(all)+99)/100] })
+}
+
+// Late is Slowest for the sync points of the last few seconds that have ended an age of over a second.
+func (t *Tail) Late(now time.Time) []*wire.SlowPoint {
+	return t.explain(func(all []point) []point {
+		return slices.DeleteFunc(all, func(p point) bool { return p.age() <= time.Second || now.Sub(p.at) > lateWindow })
+	})
+}
+
+// explain gives those that choose picks from all the recent sync points, the slowest first.
+func (t *Tail) explain(choose func([]point) []point) (slowest []*wire.SlowPoint) {
 	t.mu.Lock()
 	points := slices.Clone(t.points)
 	t.mu.Unlock()
@@ -192,7 +219,7 @@ func (t *Tail) Slowest() (slowest []*wire.SlowPoint) {
 		usual[stage] = spans[(len(spans)-1)/2]
 	}
 	slices.SortFunc(points, func(a, b point) int { return cmp.Compare(b.age(), a.age()) })
-	for _, p := range points[:(len(points)+99)/100] {
+	for _, p := range choose(points) {
 		excess := func(stage int) time.Duration { return p.waits[stage].span - usual[stage] }
 		worst := 0
 		for stage := range usual {
