@@ -47,6 +47,10 @@ And a stream starts only at the very mark on which the twin's position rests.
 We blamed the new node's lease, the handshakes of its stream, and its timekeepers. Taking the first two out of the way gave 1,657, 1,673 and 1,546 ms. By the code, what bounds it is a chain of about fourteen round trips: the change of the
 record, the stream's restart, a batch alone, the outline for the twin, the note on its base snapshot, the note on its first digest, and the ledger.
 
+Three later runs gave 1,892, 2,763 and 1,948 ms. We then shortened that chain: the node is whole at its last batch, the outline and the note go side by side, the first digest takes one write, and the connection to the twin
+outlasts the change of the record. That gave 2,656, 1,225 and 1,390 ms, on a machine too busy to tell much. The changes were not measured one by one. To get well below a second, the other nodes' streams and sessions
+would have to go on through the change, as they do when a switchover is announced.
+
 A review by a model, which read the code, found no loss. It found that a handoff and a restore of an instant did not name the node that they leave out, that `init` could discard the only copy after a failover,
 and that the stream's own guard had no test. Those are mended.
 
