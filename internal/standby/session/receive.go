@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/try"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -114,6 +115,9 @@ func (r *Receiver) attend(ctx context.Context, twin *grpc.ClientConn) error {
 // pour checks frames and appends them to a spool.
 func (r *Receiver) pour(ctx context.Context, source string, into *spool.Stream, next func() (*wire.Frame, error)) error {
 	return spool.Pour(ctx, source, next, func(ctx context.Context, frame *wire.Frame) error {
+		if u := frame.LastCut(); u != 0 {
+			try.Ev("arrived", u)
+		}
 		err := into.Append(ctx, frame)
 		if err == nil {
 			r.monitor.spooled()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/try"
 )
 
 // publisher sends markers to the ledger without waiting for the ones before.
@@ -61,6 +62,7 @@ func (p *publisher) hear(ctx context.Context, a answer) {
 	case i < 0: // a later request has published it
 	case a.err == nil:
 		for _, f := range p.flights[:i+1] {
+			try.Ev("published", f.marker.U)
 			p.published(f.marker)
 		}
 		p.flights = p.flights[i+1:]

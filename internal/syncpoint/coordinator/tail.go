@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"github.com/tidemark-db/tidemark/internal/syncpoint/barrier"
+	"github.com/tidemark-db/tidemark/internal/try"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -18,6 +19,7 @@ func (r *round) trace(event barrier.Event, orders barrier.Orders) {
 		r.traces.Published(now, r.head.U)
 	}
 	for _, u := range orders.Targets {
+		try.Ev("aimed", u)
 		r.traces.Aimed(now, u)
 	}
 }
