@@ -4,6 +4,8 @@
  */
 #include "postgres.h"
 
+#include "miscadmin.h"
+
 #include <fcntl.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -111,4 +113,28 @@ tm_wants_stale_reads(void)
 	if (setting == NULL)
 		setting = tm_find_setting("tidemark.stale_reads");
 	return setting->source > PGC_S_ARGV || RecoveryInProgress();
+}
+
+/* For measuring only: see internal/try. */
+void
+tm_try(const char *format,...)
+{
+	static FILE *file;
+	static bool tried;
+	static int64 flushed_at;
+	int64		now = tm_kernels_wall_clock();
+	va_list		values;
+
+	if (!tried)
+		file = fopen(psprintf("/var/tmp/trace/marker.%d", MyProcPid), "a");
+	tried = true;
+	if (file == NULL)
+		return;
+	fprintf(file, "%ld ", now);
+	va_start(values, format);
+	vfprintf(file, format, values);
+	va_end(values);
+	fputc('\n', file);
+	if (now - flushed_at > 1000000)
+		flushed_at = now + fflush(file);
 }

@@ -270,6 +270,7 @@ steer(void)
 			widen(&next, keeper->last, DRIFT(keeper->gap + 2 * ASK_AT_LEAST));
 	}
 	set_offsets(next);
+	tm_try("offsets %ld %ld %d", next.least, next.most, (int) (chosen - keepers));
 	ask_after = offsets.most - chosen->usual.most + MARGIN / 5;
 	pg_atomic_write_u64(&tm_shared->time.marks_after, ask_after + width(chosen->usual));
 }
@@ -325,6 +326,7 @@ hear(Timekeeper *keeper, const TmAnswer *answer)
 		waited = 0;
 	exchange = (Bounds) {answer->left - (now - waited), answer->arrived - question->left_at};
 
+	tm_try("x%d %ld %ld %ld %ld %ld", (int) (keeper - keepers), question->left_at, exchange.least, exchange.most, (answer->left - answer->arrived) / 100, answer->life);
 	if (keeper->life != answer->life)
 		*keeper = (Timekeeper) {.life = answer->life,.asked_at = question->left_at};
 	keeper->last_nonce = answer->nonce;
@@ -475,6 +477,7 @@ tm_timekeepers_put_runs(char *to, int64 resolved)
 
 		if (!keeper->runs || through <= from || !is_heard(keeper))
 			continue;
+		tm_try("run%d %ld %ld %ld %ld %ld", (int) (keeper - keepers), resolved, keeper->life, from, through / 20000, tm_get(&tm_shared->time.spoiled));
 		memcpy(to + size, fields, sizeof(fields));
 		size += sizeof(fields);
 	}
