@@ -18,6 +18,7 @@ func (r *round) trace(event barrier.Event, orders barrier.Orders) {
 	case barrier.Published:
 		r.traces.Published(now, r.head.U)
 	}
+	r.traces.Doubts(now, r.barrier.Doubter())
 	for _, u := range orders.Targets {
 		try.Ev("aimed", u)
 		r.traces.Aimed(now, u)
