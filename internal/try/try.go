@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -36,3 +37,18 @@ func Ev[T ~int64](kind string, u T) {
 		mu.Unlock()
 	}
 }
+
+// Ahead reports whether targets are to be named before the last nodes have them: while /var/tmp/trace/ahead exists.
+// That is unsafe with schema changes. journal/running-ahead.md says why, and what it gains.
+func Ahead() bool { return ahead().Load() }
+
+var ahead = sync.OnceValue(func() *atomic.Bool {
+	var on atomic.Bool
+	go func() {
+		for range time.Tick(time.Second) {
+			_, err := os.Stat("/var/tmp/trace/ahead")
+			on.Store(err == nil)
+		}
+	}()
+	return &on
+})

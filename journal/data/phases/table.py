@@ -38,7 +38,7 @@ def passed(events: Events, kind: str, line: int) -> float | None:
 
 
 machines = {os.path.basename(m): (open(m + "/role").read().strip(), *read(m)) for m in sorted(glob.glob(folder + "/*")) if os.path.exists(m + "/role")}
-lines = range(int(begin * 1e6) // GRID * GRID, int(end * 1e6), GRID)
+lines = range(int(begin * 1e6) // GRID * GRID, int(end * 1e6), GRID * (1 + int(end - begin) // 100))
 coordinator = max((events for _, events, _ in machines.values()), key=lambda events: len(events.get("published", [])))
 total = {line: passed(coordinator, "published", line) or 0 for line in lines}
 slowest = set(sorted(lines, key=total.__getitem__)[-len(lines) // 100:])
