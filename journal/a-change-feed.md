@@ -50,28 +50,27 @@ A name that no table has at either end is an error. A consumer that resumes with
 
 ## What was measured
 
-`scripts/time-feed 4 20000 20 5000000`, three times on a quiet machine of 32 cores, with 80 ms between the regions. The lab and its load shared those cores, and reached the rate in only one run.
+`scripts/time-feed 4 20000 20 5000000`, three times on a quiet machine of 32 cores, with 80 ms between the regions. The lab and its load shared those cores.
 
-| Run | Transfers a second | After a sync point's time: p50, ms | p99 | Most |
-|---|---|---|---|---|
-| 1 | 14,500 | 135 | 260 | 306 |
-| 2 | 15,500 | 128 | 227 | 266 |
-| 3 | 19,700 | 137 | 355 | 467 |
+| Transfers a second | After a sync point's time: p50, ms | p99 | Most |
+|---|---|---|---|
+| 19,800 | 115 | 276 | 312 |
+| 17,100 | 127 | 210 | 223 |
+| 19,800 | 121 | 220 | 263 |
 
-Catching up was timed only in the second run, since the script failed in the others on a span with no commit. Each time includes about 0.6 s for the start.
+Each time below includes about 0.6 s for the start.
 
-| 400,000 transfers | Seconds | A second | CPU, s | MiB |
-|---|---|---|---|---|
-| From the standby | 2.9 | 139,000 | 5.1 | 195 |
-| From the archive | 3.2 | 127,000 | 7.3 | 313 |
-| One account | 2.1 | 190,000 | 4.0 | 187 |
-| As Debezium's | 3.5 | 115,000 | 5.8 | 196 |
-
-One goroutine merges and prints, so more nodes will not lift that much. A fleet of 300,000 transfers a second needs several feeds with `--shard`, each of which still hashes everything. Printing each round on several cores would lift it, and was not built.
-
-One transaction, on one node and four cores of a busy machine, once. At first this seemed to hang, but that was the script's `grep` on a line of 750 MB.
-
-| Rows | From the standby | From the archive |
+| Input | From the standby | From the archive |
 |---|---|---|
-| 500,000 | 2.1 s, 187 MiB | 2.9 s, 228 MiB |
-| 5,000,000 | 4.8 s, 186 MiB | 8.5 s, 278 MiB |
+| 22,000 to 27,000 transfers | 0.7 to 0.9 s, at most 91 MiB | 0.9 to 1.1 s, 244 MiB |
+| 400,000 transfers | 2.4 to 2.6 s, 167 MiB | 2.5 to 2.9 s, 310 MiB |
+| The same, for one account | 2.0 to 2.2 s, 178 MiB | |
+| The same, as Debezium's | 3.2 to 3.6 s, 180 MiB | |
+| One transaction of 500,000 rows | 1.2 to 1.3 s, 76 MiB | 1.4 to 1.7 s, 108 MiB |
+| One of 5,000,000 | 5.7 to 5.9 s, 74 MiB | 8.0 to 8.5 s, 109 MiB |
+
+Three earlier runs ended in faults of the script. One seemed to hang in the large transaction, but that was `grep` on a line of 750 MB. They had the worst figures: at 19,700 a second a p99 of 355 ms and at most 467,
+and 127,000 transfers a second from the archive. A fleet of one node gives that node all the room in memory, and took 278 MiB for the 5,000,000 rows.
+
+So it catches up at 127,000 to 166,000 transfers a second. It used under three cores, and one goroutine merges and prints, which is probably the bound; no profile was taken.
+A fleet of 300,000 a second needs several feeds with `--shard`, each of which still hashes everything. Printing each round on several cores should lift that, and was not built.
