@@ -81,10 +81,14 @@ On a machine of 32 cores that ran nothing else, with one virtual disk.
 | Before, with a grid of 160 ms and two threads | Never began | | | 1,990 |
 | The link's search, and spacing by size | 15 s, 12 s | 5,351 | 790; 1,508 | 210 |
 | And by a round's time, with the threads and the checkpoints; the host was contended | 45 s, 20 s | 4,060 | 1,090; 1,645 | 1,686 |
+| 78038114, with the stricter ration; the host was contended | 15 s, 12 s | 2,480 | 1,056; 1,893 | 416 |
+
+**Each later run was worse.** The cores waited 5, 242 and 101 s for the host, so we cannot tell the builds from the hosts. But nothing shows that the later changes help here, and the coordinators and etcd grew from 1.9 to 3.2 cores.
 
 `crowd --pairs 500`, one run, before the coordinator's searches and threads were changed: the successor was elected 0.27 s after the kill, and published 1.91 s later. The coordinator used 1.6 cores of its two threads.
+One run of 78038114: elected after 0.40 s, and published 0.52 s later, which meets the goal of 2 s. p99 age fell from 375 to 286 ms. The coordinator still uses 1.7 cores, and the primary's two rose from 0.7 to 1.0 each.
 
-`bench --size local --drain --backlog 700000`, one run before all these changes: 102,000 a second. `week` and `large` were not run.
+`bench --size local --drain --backlog 700000`, one run before all these changes: 102,000 a second. Physical streaming gave 117,000, in one run on another machine of that kind, so the ratio is about 0.9. A backlog of 2 million, `week`, `large` and 675a3df were not run.
 
 ## What bounds each miss
 
