@@ -45,3 +45,15 @@ Naming a target before the last nodes have it would make that the slowest *sum*.
 
 So the depth of 3, which came after that run, has taken the first part. Going ahead would gain 5 to 9% more, and 20% among noisy standbys. **It is not built.** A target would be sealed before its line is known to be sound. If it is not, a node that holds a schema change there
 waits for a sync point that never comes, and all sessions would have to start again. Reports would also need the verdicts below the last target. That is a change of protocol for less than the moving floor gains, which also shortens the lumps.
+
+### On real machines
+
+A measuring build (46b2772e) named a line once three quarters of the nodes had it, five deep, and published it only once it was sound. It did not deal with schema changes. It was switched on and off under [the main job's load](where-the-time-goes.md#the-fourth-answer-nearly-the-rate-and-twice-the-age). Age p50 / p99 in ms:
+
+| Windows | Off | On |
+|---|---|---|
+| 27 and 25 s; the lines also arrived 20 ms sooner in the second | 434 / 776 | 328 / 604 |
+| 9 and 10 s | 480 / 636 | 406 / 721 |
+| 9 and 10 s | 491 / 704 | 383 / 831 |
+
+**So the simulation's calm fleet misled us.** Real standbys are like its noisy ones, and the median fell by 75 to 110 ms each time. The p99 was worse in two pairs of three, whose windows are too short to say. It is worth building, with the restart that an unsound line needs, but it will not bring the p99 to 400 ms.
