@@ -68,6 +68,9 @@ tls:
   dir: /etc/tidemark/tls # "tidemark certs" fills it; a relative path starts at this file
   disabled: false        # true sends plain text and lets anyone who can connect do anything
 
+# Optional. Logical slots that each node makes before it opens as the primary, as NAME_EPOCH. See docs/change-feed.md.
+slots: # such as {reports: pgoutput}
+
 # Optional. Commands for /bin/sh. docs/operating/hooks.md says when each runs, and what it is told. By default there are none.
 hooks:
   before_seal: "" # just before a switchover stops writes; if it fails, the switchover is aborted

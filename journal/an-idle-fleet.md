@@ -1,5 +1,7 @@
 # An idle fleet publishes less often
 
+**Replaced** by [spacing the marks](spacing-the-marks.md).
+
 **The problem.** Each sync point is three commits on a standby node: the seal, the proposal and the marker. At 50 a second, an idle node used 149 transaction ids a second, and wrote 4.4 GB of WAL a day.
 
 | Option | Verdict |

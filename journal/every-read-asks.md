@@ -1,6 +1,6 @@
 # Every read asks, and a successor does not wait
 
-2027-01-10. It mends [N99](bugs/N99-a-standby-that-is-cut-off-was-still-read.md) and [B300](bugs/B300-a-frozen-leader-is-read.md), and changes [the lease for reads](a-lease-for-reads.md).
+2027-01-10. It mends [N99](bugs/N99-a-standby-that-is-cut-off-was-still-read.md) and [B300](bugs/B300-a-frozen-leader-is-read.md), and changes [the lease for reads](a-lease-for-reads.md). [Permits](permits-for-reads.md) later took most of its cost away.
 
 ## The problem
 
@@ -76,6 +76,6 @@ So the goal of 3.5 s was met in two runs of three. In one log, admission came 1.
 ## What is left
 
 - A leader and its partner that are frozen together answer reads, as they acknowledge commits (N58). That is among the assumptions.
-- A transaction on a replica that holds a lock which replay waits for, and then reads another table, waits 10 s and fails. The replica's other readers wait too. That was found by reading.
+- A transaction on a replica that holds a lock which replay waits for, and then reads another table, waits 10 s and fails. The replica's other readers wait too. That was found by reading, and is mended ([R2100](bugs/R2100-a-waiting-reader-held-up-replay.md)).
 - Only a client's backend asks the partner. The first copy of a subscription and a background worker go by the lease alone.
 - A replica's agent on the standby believes the etcd that it reaches, so after a forced failover an old side that still has a quorum lets its replicas be read.

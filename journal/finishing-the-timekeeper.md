@@ -89,7 +89,7 @@ The cause was not shown. Reading found two, and both were changed afterwards. Ne
 - A node left out every timekeeper above 15 ms if it had a nearer one. A busy first node then used only its own agent, and all the others only the coordinators, so none was common. A node now uses at least its two nearest.
 - Advice was the difference of two midpoints. If the timekeeper that all go by has uneven delays, that told the good ones to step again and again. Within what the bounds allow, they are now only asked to slew.
 
-`status` also passes over runs that have stopped growing, so that it names the node. The next step is to run that job again, and to record each node's runs and each timekeeper's lives.
+`status` also passes over runs that have stopped growing, so that it names the node. [A later entry](lines-that-are-not-sound.md) has the cause, the tests and the present rules.
 
 ## The costs
 

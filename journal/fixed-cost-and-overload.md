@@ -1,6 +1,6 @@
 # The fixed cost of a sync point, and overload
 
-**Partly mended.** A pair with nearly no load costs 0.26 of a core, down from 0.31. The goal of 0.15 was missed. **The size `dense` is still open:** no run of it has passed.
+**Partly mended.** A pair with nearly no load costs 0.26 of a core, down from 0.31. The goal of 0.15 was missed. **The size `dense` is still open:** no run of it has passed. [The next entry](spacing-the-marks.md) has what came after, and another cause of the collapse.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # At full size, on real machines
 
-These runs are of builds from before d7e65c0c. [Performance](../docs/performance.md) has the current figures.
+These runs are of builds from before d7e65c0c. [Later ones](where-the-time-goes.md) have an entry of their own. [Performance](../docs/performance.md) has the current figures.
 
 60 nodes a region, 2,400 shards, 80 ms between the regions, and 300,000 transfers a second, on 4 January 2027. We did it three times,
 on different machines and builds. No check found a wrong answer, but [one check of the third run was lost](#the-later-faults).

@@ -99,5 +99,5 @@ The slow replica's 0.34 s is the earlier trial's figure. Here only a stalled rep
 
 ## Not built
 
-**A rewrite through a shadow table.** Nothing of it was written, and a rewrite's age is as before. The earlier trial gave 1.0 s in place of 3.3 to 4.2 for `int` to `bigint`. A whole one must compare the shadow's checksum, keep dropped columns' values for reads of the past,
+**A rewrite through a shadow table** was [built later](shadows.md), and [the delete and the many tables](long-statements.md) were taken up again. At the time nothing of it was written, and a rewrite's age is as before. The earlier trial gave 1.0 s in place of 3.3 to 4.2 for `int` to `bigint`. A whole one must compare the shadow's checksum, keep dropped columns' values for reads of the past,
 match TOAST and birth values, stay out of dumps, and be dropped by each new session. Index builds and rewrites also still write WAL at full speed, so commits queue behind them at a slow replica.

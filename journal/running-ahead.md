@@ -25,3 +25,35 @@ We had expected depth to be harmless. The third row shows that it is not: a node
 The rule for one slow node has only its test and the simulation. Neither has run on sixty machines.
 
 **The cost.** A starved fleet makes up to three times as many sync points, each with its fixed cost. A failover may have two more batches to undo; the bound of twelve targets stays.
+
+## Targets that the last node has not received
+
+Later the same day. On sixty real machines a line that had arrived everywhere was published 305 ms later, where 50 would do. Of that, 103 ms passed before it had a target, 133 until the last seal, 16 for the notes and 53 for etcd.
+A starved primary sent its lines in lumps, so a batch had seven of them, and all 60 nodes began it at once. The age is thus the slowest arrival *plus* the slowest seal, though most nodes have had the changes for 250 ms.
+[Late verdicts](lines-that-are-not-sound.md) were not the cause, but for the long stalls.
+
+Naming a target before the last nodes have it would make that the slowest *sum*. A simulation gives the whole age, p50 / p99 in ms. The arrivals are made up, or are those of 60 nearly full primaries. The seals are made up: 5 ms and 4.6 for each line, with stalls.
+
+| Named once received by | Depth | Calm | Recorded arrivals | And each standby stalls once a second |
+|---|---|---|---|---|
+| All | 1 | 230 / 435 | 455 / 705 | 640 / 900 |
+| **All: the product** | 3 | 220 / 395 | 435 / 685 | 535 / 835 |
+| All | 5 | 220 / 400 | 435 / 690 | 515 / 795 |
+| All but one | 5 | 210 / 375 | 420 / 635 | 485 / 745 |
+| 90% | 5 | 210 / 360 | 410 / 640 | 445 / 675 |
+| Half | 8 | 205 / 365 | 405 / 625 | 420 / 645 |
+
+So the depth of 3, which came after that run, has taken the first part. Going ahead would gain 5 to 9% more, and 20% among noisy standbys. **It is not built.** A target would be sealed before its line is known to be sound. If it is not, a node that holds a schema change there
+waits for a sync point that never comes, and all sessions would have to start again. Reports would also need the verdicts below the last target. That is a change of protocol for less than the moving floor gains, which also shortens the lumps.
+
+### On real machines
+
+A measuring build (46b2772e) named a line once three quarters of the nodes had it, five deep, and published it only once it was sound. It did not deal with schema changes. It was switched on and off under [the main job's load](where-the-time-goes.md#the-fourth-answer-nearly-the-rate-and-twice-the-age). Age p50 / p99 in ms:
+
+| Windows | Off | On |
+|---|---|---|
+| 27 and 25 s; the lines also arrived 20 ms sooner in the second | 434 / 776 | 328 / 604 |
+| 9 and 10 s | 480 / 636 | 406 / 721 |
+| 9 and 10 s | 491 / 704 | 383 / 831 |
+
+**So the simulation's calm fleet misled us.** Real standbys are like its noisy ones, and the median fell by 75 to 110 ms each time. The p99 was worse in two pairs of three, whose windows are too short to say. It is worth building, with the restart that an unsound line needs, but it will not bring the p99 to 400 ms.

@@ -18,7 +18,7 @@ With their replicas, 20 pairs are 72 servers. Each gets a machine of 2 cores, or
 
 ## The answer: no
 
-Age was over 1 s for 209 s, and p99 outside the events was 1,623 ms. [All figures](../evidence/at-scale.md) are from one run, on 215 cores.
+Age was over 1 s for 209 s, and p99 outside the events was 1,623 ms. That was one run, on 215 cores. `evidence/at-scale.md` in 62775a52 has all its figures.
 
 | Seconds over 1 s | Where | What the traces show |
 |---|---|---|
@@ -36,6 +36,38 @@ Chores are not all of the tail. In two stretches with no chore and no event, 105
 - The backfill took 145 s, and had 72 s in the timetable. Orders do not wait, so the next three turns overlapped.
 - The machines stood idle for over 20 minutes in all. The two clusters cost about 227 core-hours, where 200 were allowed.
 
-## The driver
+## The second question
 
-6fa7633f took the driver for several machines out. 79189098 brings it back, and is in the history only: take it with `git cherry-pick`. Its two tests passed once, before the timekeeper was merged.
+2027-01-10, before any machine was borrowed. Pacing, the timekeeper, the early successor and a quicker barrier have been built since, and each was judged on one machine.
+That machine cannot play the hour: it is overloaded by 16 servers, its tunnels lose no packet, and its replicas are never slow. **Does the same hour now spend at most 36 s over 1 s, and if not, where?**
+
+The seed, the timetable, the load and the machines' sizes are those of the first run, so that the rows can be compared. That is 77 machines with 206 cores, for about 35 minutes. The scripts were rehearsed on one machine, with 13 addresses and a real MinIO.
+`tidemark stalls` should this time name each cause.
+
+## The second answer: 66 s, of which 29 were the lab's
+
+[One run](../evidence/at-scale.md) of f7ba757d. Age was over 1 s for **65.7 s**, and p99 outside the events was **942 ms**. Both still miss. The median outside the events rose from 230 to 295 ms, and commit p99 from 100 to 159 ms, while commit p50 fell from 37 to 11 ms.
+We do not know why the median rose. The machines were others, and marks are now spaced under a light load, which 250 transfers a second on a node is.
+
+| Seconds over 1 s | First run | Where | What the record of stalls and the logs show |
+|---|---|---|---|
+| 29.3 | 34.3 | The primary leader's death | **The lab's failover killed the other replica** in order to point it at the successor, and again to give it the slot. Each time it replayed its WAL since the last restartpoint, 1.9 GB in 15.7 s at first, and the successor could commit nothing without it. No row lock was seen. |
+| 7.1 | 0.5 | The burst | **Worse.** Its clients opened their connections at once, on a machine of 2 cores, and gave up their transfers after a second. The parts that they left prepared held the mark. Resolvers connect on demand, and timed out for 5 s, even to their own server. |
+| 6.5 | 146.3 | The bulk update | Pacing held: the gap in commits fell from 88 s to 0.28, and the highest age from 96 s to 1.55. But the twin stayed so far behind that age hovered around 1 s, in some 60 short spells. |
+| 5.5 | 15.7 | Chores | Most came with the unique index, whose build takes the standby's cores and disk. |
+| 4.7 | 2.1 | The switchover | **Worse.** Writes stopped for 1.3 s, but the first sync point of the new epoch took 3.6 s more. The logs do not say which node it waited for. |
+| 3.9 | 3.2 | A planned move on the primary | A node with one replica commits nothing until its old leader follows again. |
+| 3.6 | 3.7 | A standby leader's death | 2 s of it are the promotion's. |
+| 5.1 | 3.6 | Five other events | None had more than 1.2 s. |
+
+**The lab now points that replica at its new leader by a reload,** as Patroni does, when the servers have machines of their own. The benchmark asks only that a replica is promoted after 2 s. The scenarios on one machine still kill it, which is the harder fault.
+With the 4 s that such a death costs on one machine, the hour would have had about 40 s. That is arithmetic, and still a miss.
+
+What would lift the rest, in the order of gain:
+
+1. A resolver that keeps its connections, to its own server above all, and waits for a slow one instead of dialling again.
+2. A narrower window for pacing by the twin, at the price of a longer statement.
+3. A new standby that prepares its stream during the switchover, and a record of what its first sync point waits for.
+
+`tidemark stalls` named the right node and cause for every spell over a second but the switchover's. It had no cause for a third of the short ones, because it looked only at the slowest 1% of sync points. It now looks at every late one.
+The machines cost 109 core-hours.

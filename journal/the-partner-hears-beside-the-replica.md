@@ -30,7 +30,7 @@ These were missing from the first design, and were found by reading while it was
 | A partner keeps a former leader's note for good. After a later restart and a rebuilt etcd, the successor could no longer show its life. | `tidemark.lives.promoted` records it on the disk. |
 | Replay stops at a damaged record, so a replica that has run on may still lack what it confirmed. | Its life counts only if its log reaches what its WAL receiver flushed. |
 
-The last check is skipped if the stream ended with a page, since that may be within a record. So damage in the last 20 ms of WAL, together with the leader's loss at such a moment, passes. Refusing those would ask for consent after a single fault.
+The last check was at first skipped if the stream ended with a page. [B6](bugs/B6-damage-before-the-end-of-a-page.md) has the mend.
 The model has only the first two rows.
 
 ## How a replica states its life
@@ -107,7 +107,7 @@ The next step is a profile of the leaders alone at the peak on a quiet machine. 
 That is about 5 µs, nearly all from the statements. The functions' half gained nothing that showed. The profile is flat, and probably mostly cache misses.
 One hook did more for a `COMMIT` than it seemed to: it renews the indexes that deferred constraints use. The shortcut calls that.
 
-**Not done:** one hook of each kind, and one function for a commit's phases. The executor's and the transaction's hooks are as they were.
+The executor's and the transaction's hooks were [merged later](where-a-commits-cpu-goes.md#the-hooks).
 
 ## Why `local` has a p99 of half a second
 

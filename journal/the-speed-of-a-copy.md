@@ -43,6 +43,5 @@ behind that. The later read would then wait for its turn for ever, and the table
 ## What is left
 
 - Other tables are still mixed within the four pieces that are under way, of up to 128 MiB each. A BRIN index that is made later, on the promoted standby, suffers from that.
-- A restore, and so a refill, still mixes the rows. Q74 is open for those.
 - A restart of the primary's agent or server still costs the unfinished tables.
 - A copy's stream starts at the slot. With [an overflow](the-slots-overflow.md) that is at most about a quarter of `max_slot_wal_keep_size` before the snapshot, and no nearer.

@@ -3,14 +3,14 @@
 2027-01-10
 
 Five changes were planned, so that copying one large node would not harm the fleet. One is built, [the overflow](the-slots-overflow.md), and a part of another, [the copy itself](the-speed-of-a-copy.md).
-There is no code for the rest. This is what reading the code showed about it.
+Two more have been built since. This is what reading the code showed about the rest.
 
 | Planned | State |
 |---|---|
-| A new node joins only once it has caught up, so that adding 2 GB costs under 1 s of age | Not built. Adding a node still stops the sync points for as long as its copy lasts (N50). |
+| A new node joins only once it has caught up, so that adding 2 GB costs under 1 s of age | [Built since](a-node-joins-once-it-has-caught-up.md), and not as the section below expected. |
 | A copy goes on from where it was after any process restarts | As before: after a restart of the primary's agent or server, the unfinished tables start again. |
 | The secured watermark goes on through a copy, and `status` says how long a failover would take | Not built. |
-| A restore reads the archive once, and can run on each node's machine | Not built. |
+| A restore reads the archive once, and can run on each node's machine | [Built since](a-restore-reads-the-archive-once.md). |
 | The ways to recover move out of the standby's session | Not begun. |
 
 ## Why a new node cannot simply be copied first
@@ -21,6 +21,12 @@ There is no code for the rest. This is what reading the code showed about it.
 
 So the role record needs a third state for a node, in which it has a lease and a stream but no part in sync points. Commits across nodes must not involve it until it has joined.
 The workaround is to add a node while it is empty, and then to move shards to it.
+
+## Going on after the primary's agent restarts
+
+The stream leaves out what a table's one snapshot saw, and its rows carry no place. So all pieces of a table need the same snapshot, and that lives in the agent's connection.
+A slot could pin its `xmin`, and the extension could set it up again from its text, which would also outlast the server. But a snapshot with overflowed subtransactions cannot be set up after a restart, and the slot would hold
+back vacuum for good if the agent never returned.
 
 ## The secured watermark
 

@@ -125,3 +125,73 @@ Of its 120 connections, 45 waited in Tidemark's library, 20 for the WAL's flush,
 2. **One starved primary sets the median.** It was the last for 81% of the lines in e, and had lost 3.1 of its 6 cores. Half of the nodes have a line after 114 ms, and the last after 361. No barrier can publish without that node. But of its 226 ms before the mark,
    134 are the wait for prepared parts, which shipping them when they are prepared would remove.
 3. **A commit still waits about 11 ms in the library** at full load, and 6 ms at half of it. With no replica the partner's round trip and flush cannot overlap with anything. Nodes still changed their partner 414 times in three minutes.
+
+## The third question
+
+Lines were not found sound, and we only infer why. The lab's relay has none of a real machine's delays, so one machine cannot tell. **What do the exchanges with the timekeepers look like on 60 busy machines, and which rule gives up the lines?**
+Every exchange and verdict is recorded, so that other rules can be tried on the same delays. The smallest cluster for that has 60 primaries of 2 cores, at a rate that fills them, and three standbys to a machine.
+
+[That answer](lines-that-are-not-sound.md) led to new rules for the timekeepers, and to [a floor that moves](why-marks-wait-for-parts.md#a-floor-that-moves-until-the-ticket-is-out).
+
+## The fourth question
+
+**Do 60 nodes a region now carry 300,000 a second for ten minutes, with the archive on, at a p99 age of 400 ms? And do they go through a standby's death and a switchover under that load?** One machine carries a thirtieth of it.
+The primaries need 8 cores, since PostgreSQL alone did not hold on 6. The standbys get 6, so that they can take the load over. No disk holds the archive, so it has four machines.
+A short load comes first. It also tries [targets that the last nodes have not received](running-ahead.md#targets-that-the-last-node-has-not-received), which only a simulation has judged.
+
+## The fourth answer: nearly the rate, and twice the age
+
+**All three targets are missed.** No answer was wrong: all 231 million transfers of the last two loads agreed with the new primary's ledgers, and `verify --deep` found no mismatch in 610 million rows. The archive itself was not checked.
+
+| | Target | Measured |
+|---|---|---|
+| Committed a second, for ten minutes | 300,000 | **294,738**: 98.2%, so there is no score. 3.6 million transfers waited 10 s in a generator's queue, and were never sent. |
+| Age p50, p90, p99, most | p99 of 400 ms | 396, 543, **783**, 1,567 ms. It was over 1 s for 1.9 s in all. |
+| Commit p50; p99 | | 14 to 42 ms; 10 s, in the queues for the slowest nodes |
+| The longest gap in writes at a switchover | 2 s | **3.7 s** |
+
+The build was d183f65c with the trace (46b2772e), and Tidemark's settings were the defaults. **No node had a replica.** The archive was MinIO on four machines, and took about 70 GB. Thirteen of its requests or more hung for a minute, and were tried again.
+Fifteen generators had 11 workers for each node, and kept 13 connections warm to each standby. The window began 30 s after the load, and `status` was run once in it. Age is the highest that any generator saw. Each load ran once, and the machines cost about 450 core-hours.
+
+**We chose among the machines.** Of 75 primaries, 71 standbys and 17 generators we gave up the 15, 11 and 2 from which other tenants took the most, about a sixth to a half of their cores. That helped little, since such losses moved to other machines within minutes.
+In the ten minutes the median primary lost 0.2 of its 8 cores and the worst 3.1. The worst standby lost 1.2 of 6.
+
+| Load | Machines | Committed | Age p50 | p99 | Seconds |
+|---|---|---|---|---|---|
+| PostgreSQL alone | The first choice, with 14 generators of 9 workers | 301,912, but 124,704 refused, and a commit p99 of 4 to 9 s | | | 15 |
+| A first look | The same | 286,444 over 60 s, half of them with the trial below | 434 ms | 776 ms | 27 |
+| Ten minutes | The second choice | 294,738 | 396 ms | 783 ms | 599 |
+
+PostgreSQL alone was not run again on the second choice. Its clients queued too, so these machines only just carry the load.
+
+![Age through ten minutes](data/full-fourth-steady.svg)
+
+| Phase | Half, 90%, last | The last, in the second answer | The last, slowest 1% |
+|---|---|---|---|
+| Commits in flight have ended | 0, 0, 33 | 92 | 38 |
+| Prepared parts have ended or moved on | 21, 48, 85 | 226 | 89 |
+| Sent | 29, 66, 119 | 306 | 132 |
+| Arrived | 71, 111, 167 | 361 | 182 |
+| A target is named | 192 | 464 | 457 |
+| Sealed | 208, 225, 282 | 597 | 790 |
+| Published | 347 | 666 | 862 |
+
+The fleet's clock ran about 10 ms ahead of the reference, so the true times are that much later. The primaries have two more cores than in the second answer, so not all of the gain is ours. [All tables](data/phases-d183f65c.txt) have the rest.
+
+- **The stalls are gone.** In the minute whose verdicts were kept, every line was sound. They added nothing at the median, and 111 ms at p99. The median node's offsets lay 5.7 ms apart, and of its 165 connections 0.2 waited for a grid line.
+- **Now a starved standby sets the p99.** One was the last to seal in 92% of the slowest lines, for which the changes had arrived as early as ever. It had lost 1.2 of its 6 cores on average. No barrier can publish without it.
+  Only a second standby of that node, with the quicker one counting, or machines that are not shared would lift that.
+- **The median is the sum of three slowest:** a part's client and home (85 ms), a primary's shipping (82 with the link), and a standby's seal (115). [Naming targets ahead](running-ahead.md#on-real-machines) took 75 to 110 ms off it.
+- **The rate is bound by waits on the slowest primaries.** The median one computed on 5.3 cores, of which 1.6 were tunnels and others. Of its connections, 30 waited for the partner and 11 for the flush.
+
+### The faults
+
+A further load of the same shape ran for 140 s, and committed 270,649 a second. Its first minute had the trial of targets ahead, which was off 13 s before the first fault.
+
+![Age through the faults](data/full-fourth-faults.svg)
+
+| Fault | What happened |
+|---|---|
+| A standby machine loses power, and its unsynced writes | It was started again at once, and its server was back after 19 s. Age reached 24 s, and was over 1 s for 28 s. Payments went on at 284,000 a second or more. It had a small disk, and `max_wal_size = 3GB`. |
+| A switchover, 5 s after the age was back | The command took 4.0 s. Sealing took 1.1 s. Half of the nodes took writes 1.8 s after the first was sealed, and nine in ten after 2.2 s. One agent took up its new duty 1.5 s after the median one, for a reason that we did not find, and set the gap of 3.6 to 3.7 s. |
+| After it | The new primaries had 6 cores, and committed 215,000 to 279,000 a second. One had lost half of them, and let no new connection in for about 15 s, so its stream and the other nodes' resolvers had to wait. **Age reached 15.6 s.** Two generators later saw a gap of 4 s on another node. |

@@ -37,3 +37,30 @@ The other two have tests, and no measurement. They matter on a large fleet with 
 
 **What is left.** A part that was decided below a line must be committed before that line's mark, and not before the decision is safe. So a home whose flush takes 100 ms holds every node that has a part with it for that long.
 It holds its own mark as long, so no sync point could come sooner.
+
+## A floor that moves until the ticket is out
+
+Later the same day. On sixty real machines the wait was still 53 ms on the median node, and 134 ms on the slowest. There, most of a part's life is its own PREPARE: the flush, the replica and the partner.
+But no home can decide before the client has the ticket. So until then the floor now moves up with the grid lines, for twelve at most, and the ticket has the line that it has reached.
+
+What had stood in the way was that the part's number, a hash of the ticket, goes into the PREPARE record.
+
+| Option | Verdict |
+|---|---|
+| Leave the later floor out of the hash | No. A client could lower it, and a home whose clock is behind would then decide below a mark. That part could never be committed, and any role could stop sync points. |
+| The agent rolls back a part whose decision lies below a mark | No. After a restart it cannot tell, and a bug elsewhere would then split a transaction silently. |
+| **A series of tickets with one number** | Chosen. Each code is a hash of the code and the floor before. The home takes the remaining steps, and hashes the last ticket. A client can only step forward. That holds no mark wrongly, though on a grid of a second it could let that client use its own ticket twice. |
+
+It costs twelve HMACs on either side, and begins at `tidemark upgrade`, since older homes cannot read the steps. A part that changes the schema keeps its first floor. `model/floors.pml` has the rule, and fails if the floor is not fixed or a ticket can be lowered.
+
+Reading found two more waits. The flight of a `COMMIT PREPARED` held the marks until the replica had answered, though the part's own entry lets them pass once it is logged. And a home's promise waited for the flights of parts, which decide nothing. Both are gone.
+
+**What the three gain together.** Two nodes on four shared cores, with `--local-rtt 2ms --flush 4ms` and 1,500 transfers a second offered, of which 1,150 to 1,430 were committed. Alternating runs of 8 s; the time from a line to its mark on the node that has the parts, in ms:
+
+| | Mean | p99 | Without parts, on the other node: mean |
+|---|---|---|---|
+| Before; the trace of a third run was unreadable | 44, 63 | 74, 119 | 10, 21 |
+| After | 23, 29, 28 | 48, 57, 62 | 9, 16, 12 |
+
+**What is left** is the home's commit and two trips to the client. A line waits for the slowest of the 300 or so that are under way in the fleet. Only shipping parts when they are prepared would remove that, and the standby would then place each by another node's stream.
+A mark could also pass a commit as soon as its record is inserted, and save one flush. PostgreSQL has no hook there, and its wait events do not tell that record from a hint's.

@@ -8,6 +8,8 @@
  * A node that finds the line sound claims two things of the timekeeper's clock: that it showed less than the line whenever a commit at or
  * below the line began, and no less whenever a reply above the line left. One node is modelled in full, and takes either A or B. The
  * other does the worst that such a claim allows. So the search shows that every claim is true, and that holds for any number of nodes.
+ * Each claim has a chain of exchanges of its own, which need to fit only on its side. So the node that takes A judges them only from below,
+ * and the one that takes B only from above.
  *
  * A node takes timestamps from its raw clock plus an offset, which should be ahead of the timekeeper's clock. It releases replies by
  * the same clock less WIDTH, which should not be. Its marker asks again and again, and any message may be lost or take any time.
@@ -67,7 +69,7 @@ bit a_above, b_below;
 #define MAX(x, y)	((x) > (y) -> (x) : (y))
 #define LATEST	(clock[0] + offset)
 #define ROOM		(clock[0] < END && clock[1] < END && clock[KEEPERS] < END)
-#define FITS(most, least, low, high)	((most) < (low) && (least) >= (high) - WIDTH)
+#define FITS(most, least, low, high)	(takes_a -> (least) >= (high) - WIDTH : (most) < (low))
 
 #ifdef WITHOUT_SAME_KEEPER
 #define POINT	(sound != 0)
@@ -122,7 +124,7 @@ inline ask(whom) {
 	least_since_question = offset; most_since_question = offset
 }
 
-/* A good exchange extends the run, or begins one. Any other is passed over. */
+/* A good exchange extends the run, or begins one. Any other is passed over. A node keeps two chains, each of which is such a run with some answers lost. */
 inline judge() {
 	most = reading - left;
 	least = reading - came;

@@ -70,7 +70,7 @@ class Message:
 
 
 BOOKS_BATCHES, BATCH_U, BATCH_FULL, BATCH_SUMMARY = 1, 1, 3, 4
-SUMMARY_TABLES, SUMMARY_DEFINITIONS, TABLE_ID, TABLE_ROWS, TABLE_DIGEST = 1, 3, 1, 2, 3
+SUMMARY_TABLES, SUMMARY_DEFINITIONS, SUMMARY_DROPPED, TABLE_ID, TABLE_ROWS, TABLE_DIGEST = 1, 3, 4, 1, 2, 3
 BLOCK_CHANGES, CHANGE_U, CHANGE_TABLE, CHANGE_DELTA, PAGES = 1, 1, 2, 3, -1
 
 # Reading the archive.
@@ -233,6 +233,8 @@ def records_of(segment: Segment) -> Iterator[Record]:
     while kind := stream.read(1):
         if kind == b"B":
             commit, timestamp = commit + 1, int.from_bytes(exactly(stream, 8), "big")
+        elif kind == b"H":
+            exactly(stream, read_uvarint(stream))
         elif kind == b"R":
             hashed, images = kind + exactly(stream, 8), []
             for _ in "old", "new":
@@ -284,7 +286,10 @@ def books_at(segment: Segment, u: int, digest: str) -> Books:
     for batch in (batch for batch in segment.batches if batch.integer(BATCH_U) <= u):
         summary = Message(batch.data(BATCH_SUMMARY))
         if batch.integer(BATCH_FULL):
-            books = Books({int(d["id"]): d for d in map(json.loads, summary.fields[SUMMARY_DEFINITIONS])}, {})
+            books = Books({}, {})
+        for id, in struct.iter_unpack("<q", summary.data(SUMMARY_DROPPED)):
+            books.definitions.pop(id, None)
+        books.definitions.update((int(d["id"]), d) for d in map(json.loads, summary.fields[SUMMARY_DEFINITIONS]))
         for table in summary.each(SUMMARY_TABLES):
             books.sums[table.integer(TABLE_ID)] = table.integer(TABLE_ROWS), table.data(TABLE_DIGEST).hex()
     books = Books(books.definitions, {id: found for id, found in books.sums.items() if found[0]})
@@ -506,6 +511,9 @@ def main() -> int:
         if ok and "instant" in statement:
             at, name = int(statement["instant"]["at"]), checked.node["name"]
             claimed, = (node for node in statement["instant"]["nodes"] if node["name"] == name)
+            if claimed.get("left"):
+                print("ok      the node was retired, and is as at the sync point before the instant")
+                return shard.conclude(statement, ok)
             try:
                 segment = Segment(os.path.join(args.archive, statement["deployment"]), name, args.key, int(statement["marker"]["u"]), int(statement["chain"][0]["u"]))
                 check_chain(segment, at, claimed)

@@ -211,6 +211,7 @@ def check_instant(statement: dict) -> None:
     """Ties what a bundle says of the nodes on either side of its instant to the two markers. See docs/reference/commits.md."""
     instant, before, after = statement["instant"], statement["marker"], (statement["chain"] or [{}])[0]
     at, nodes, zero = int(instant["at"]), instant["nodes"], bytes(32).hex()
+    staying, joined = [node for node in nodes if not node.get("left")], instant.get("joined", [])
 
     def part(end: dict, field: str) -> str:
         if field == "link" and "ids" in end:
@@ -218,10 +219,16 @@ def check_instant(statement: dict) -> None:
         return end[field]
 
     def rolled_up(level: str, side: str, field: str) -> str:
-        return roll_up(level, [(node["name"], part(node[side], field)) for node in nodes])
+        covered = nodes if side == "before" else staying + joined
+        return roll_up(level, [(node["name"], part(node[side], field)) for node in covered])
 
     if "commits" not in after or not int(before["u"]) < at < int(after["u"]):
         sys.exit("the bundle's instant does not lie between two sync points that have a chain of commits")
+    if not staying or any("ids" not in new["after"] or new["name"] in (node["name"] for node in nodes) for new in joined):
+        sys.exit("nothing shows that the bundle's nodes have joined or left after its instant")
+    digests = {node["name"]: node_digest(node, {}) for node in statement["nodes"]}
+    if any(node.get("left") and digests.get(node["name"]) != node["before"]["digest"] for node in nodes):
+        sys.exit("a node that has left has other rows than at its last sync point")
     starts_again = all(node["before"]["link"] == zero for node in nodes)
     if (sorted(node["name"] for node in nodes) != sorted(node["name"] for node in statement["nodes"])
             or rolled_up("fleet", "before", "digest") != before["checksum"] or rolled_up("fleet", "after", "digest") != after["checksum"]

@@ -20,5 +20,7 @@ CREATE TABLE tidemark.node (
     drained_at       bigint  NOT NULL DEFAULT 0,
     -- The last reign of which a rejoin rolled back a prepared transaction without knowing what its home had decided.
     guessed_in       bigint  NOT NULL DEFAULT 0,
-    apply_term       bigint  NOT NULL DEFAULT 0
+    apply_term       bigint  NOT NULL DEFAULT 0,
+    -- The node is being added, and no sync point has covered it. A primary then takes no part in transactions across nodes.
+    joining          boolean NOT NULL DEFAULT false
 );

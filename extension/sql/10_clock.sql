@@ -14,6 +14,11 @@ CREATE FUNCTION tidemark.advance_clock(ts bigint) RETURNS bigint
 CREATE FUNCTION tidemark.follow_clock(ts bigint) RETURNS bigint
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_follow_clock';
 
+-- Lets the marks be up to so many microseconds apart. See src/workers/stride.c.
+CREATE FUNCTION tidemark.space_marks(spacing_us bigint) RETURNS void
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_space_marks';
+REVOKE ALL ON FUNCTION tidemark.space_marks FROM PUBLIC;
+
 -- Says how far another node's clock can be behind: by unseen_lag microseconds, and by so many milliseconds more until a timestamp.
 -- See src/commit/order.c.
 CREATE FUNCTION tidemark.hold_replies(until bigint, milliseconds int, wall_spread bigint, unseen_lag int DEFAULT 3000,

@@ -52,7 +52,7 @@ CREATE FUNCTION tidemark.require_durable(under_lease boolean) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_require_durable';
 
 CREATE TRIGGER publish
-    BEFORE INSERT OR DELETE OR TRUNCATE OR UPDATE OF name, side, reign, armed, epoch, sealed_epoch ON tidemark.node
+    BEFORE INSERT OR DELETE OR TRUNCATE OR UPDATE OF name, side, reign, armed, epoch, sealed_epoch, joining ON tidemark.node
     FOR EACH STATEMENT EXECUTE FUNCTION tidemark.publish_node();
 ALTER TABLE tidemark.node ENABLE ALWAYS TRIGGER publish;
 
@@ -136,10 +136,12 @@ BEGIN
     END IF;
     IF changes AND side = 'primary' THEN
         PERFORM tidemark.retire_spares();
+        DELETE FROM tidemark.twin_publications;
     END IF;
     -- A primary saves no dropped values, and may have dropped their types. The undo of its lost writes must not look for them.
     UPDATE tidemark.dropped_columns SET state = 'l' WHERE n.side = 'primary' AND take_side.side = 'standby';
-    UPDATE tidemark.node SET side = take_side.side, reign = take_side.reign, armed = armed OR changes;
+    UPDATE tidemark.node SET side = take_side.side, reign = take_side.reign, armed = armed OR changes,
+                             joining = joining AND take_side.side = n.side;
     PERFORM tidemark.void_lease(changes);
 
     IF changes AND n.side = 'primary' THEN
@@ -200,6 +202,7 @@ BEGIN
     IF EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database()) THEN
         RETURN NULL;
     END IF;
+    PERFORM tidemark.outlast_permits();
     clock := tidemark.advance_clock(0);
     -- A switchover closes on this record, and not on what an agent says of it.
     UPDATE tidemark.node SET drained_epoch = drain.epoch, drained_at = clock;

@@ -47,18 +47,22 @@ END $$;
 
 -- For an object that is about to go, or to print its values otherwise. The rows of the files that need it go into history as deleted,
 -- in the last possible step of the batch that discarded them. Rows that nobody can read any more, or that are known to be damaged, just go.
+-- The files stay until the next pruning.
 CREATE FUNCTION tidemark.turn_into_images(needed oid) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
     former bigint;
+    gone bigint[] = '{}';
 BEGIN
     FOR former IN SELECT table_id FROM tidemark.set_aside_needs WHERE object = needed LOOP
-        PERFORM tidemark.save_dropped_values(former);
+        PERFORM tidemark.save_dropped_values(former) WHERE EXISTS (SELECT FROM tidemark.dropped_columns WHERE table_id = former AND state = 'h');
         INSERT INTO tidemark.history (u, step, table_id, delta)
         SELECT u, 2147483647, former, tidemark.removals(former) FROM tidemark.discarded_tables d
         WHERE table_id = former AND u > (SELECT min(u) FROM tidemark.batches) AND (SELECT side FROM tidemark.node) = 'standby'
           AND NOT EXISTS (SELECT FROM tidemark.quarantine JOIN tidemark.node USING (reign) WHERE table_id = former AND below_u >= d.u);
-        PERFORM tidemark.drop_set_aside(former, true);
+        DELETE FROM tidemark.set_aside_tables WHERE id = former;
+        gone := gone || former;
     END LOOP;
+    DELETE FROM tidemark.set_aside_needs WHERE table_id = ANY (gone);
     RETURN NULL;
 END $$;
 
@@ -66,7 +70,7 @@ END $$;
 CREATE FUNCTION tidemark.removals(id bigint) RETURNS SETOF bytea
     LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_removals';
 
--- No read reaches below the oldest batch, and none is served on a primary. One call drops at most a hundred tables, because each takes
+-- No read reaches below the oldest batch, and none is served on a primary. One call drops at most two hundred tables, because each takes
 -- several of the locks that the whole server shares.
 CREATE FUNCTION tidemark.prune_discarded_tables() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -74,6 +78,9 @@ DECLARE
 BEGIN
     PERFORM tidemark.drop_set_aside(id, false) FROM (
         SELECT id FROM tidemark.set_aside_tables LEFT JOIN tidemark.discarded_tables ON table_id = id WHERE (u > through) IS NOT TRUE LIMIT 100) expired;
+    PERFORM tidemark.drop_holder(oid, false) FROM (
+        SELECT oid FROM pg_class WHERE relname > 'set_aside_0' AND relname < 'set_aside_:' AND relnamespace = 'tidemark'::regnamespace
+          AND oid NOT IN (SELECT relid FROM tidemark.set_aside_tables) LIMIT 100) without_id;
     WITH gone AS (DELETE FROM tidemark.discarded_tables WHERE u <= (SELECT min(u) FROM tidemark.batches) RETURNING table_id)
     DELETE FROM tidemark.quarantine WHERE table_id IN (TABLE gone);
 END $$;

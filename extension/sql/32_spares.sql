@@ -8,7 +8,7 @@ CREATE FUNCTION tidemark.ask_for_builds(settled bigint[]) RETURNS TABLE (number 
 CREATE FUNCTION tidemark.advance_spare(number bigint, table_id bigint, definition text) RETURNS boolean
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_advance_spare';
 
--- Retires the spares of the builds up to a number, except those that are still going on.
+-- Retires the spares, and drops the shadows, of the builds up to a number, except those that are still going on.
 CREATE FUNCTION tidemark.retire_spares(through bigint DEFAULT 9223372036854775807, going_on bigint[] DEFAULT '{}') RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_retire_spares';
 

@@ -27,3 +27,6 @@ BEGIN
     RETURN NULL;
 END $$;
 REVOKE ALL ON FUNCTION tidemark.retire_publications FROM PUBLIC;
+
+-- On a standby, the primary's publications as its agent last heard of them. They are made when the node opens.
+CREATE TABLE tidemark.twin_publications (name text PRIMARY KEY, owner text NOT NULL, definition text NOT NULL, heard_at bigint NOT NULL);

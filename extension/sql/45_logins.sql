@@ -85,7 +85,8 @@ $$;
 CREATE FUNCTION tidemark.peer_digests(points bigint[]) RETURNS TABLE (u bigint, digest bytea, link bytea)
 LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT tidemark.require_login('tidemark_peer');
-    SELECT b.u, b.digest, coalesce(b.chain_part, b.link) FROM tidemark.batches b WHERE b.u = ANY ($1);
+    SELECT b.u, b.digest, coalesce(b.chain_part, b.link) FROM tidemark.batches b
+     WHERE b.u = ANY ($1) AND NOT EXISTS (SELECT FROM tidemark.copy WHERE ready_at > b.u);
 $$;
 
 -- All that the renewal of a lease rests on, in one object. The server's own secret is not in it.

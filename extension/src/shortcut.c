@@ -21,7 +21,7 @@
 #include "commit/commit.h"
 #include "ddl/ddl.h"
 #include "gate/gate.h"
-#include "shortcut.h"
+#include "hooks.h"
 
 /* The first of our own hooks, and whatever other libraries had installed before them. */
 static ProcessUtility_hook_type our_process_utility;

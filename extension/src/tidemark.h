@@ -11,6 +11,9 @@
 #include "access/xlogdefs.h"
 #include "datatype/timestamp.h"
 
+#include "access/xact.h"
+#include "executor/executor.h"
+
 #include "compat.h"
 
 #define ERRCODE_TM_STALE_TERM		MAKE_SQLSTATE('T','M','0','0','1')
@@ -36,6 +39,9 @@
 
 /* With a table's former id, this names the table in our schema that holds its files.  See past/aside.c. */
 #define TM_HOLDER_PREFIX "set_aside_"
+
+/* Likewise for a shadow: see replay/shadows.c. */
+#define TM_SHADOW_PREFIX "shadow_"
 
 /* The replication slot that feeds the twin. */
 #define TM_SLOT_NAME "tidemark"

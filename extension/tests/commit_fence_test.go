@@ -172,7 +172,7 @@ func TestWritesWaitBetweenTheEpochsOfAnAbortedSwitchover(t *testing.T) {
 	s, admin, app := commitPrimary(t, "tidemark.order_delay = 0")
 	waiting := func(conn *pgx.Conn, sql string) *wireCall {
 		call := callOnWire(t, conn, simpleQuery(sql)...)
-		waits := fmt.Sprintf(`SELECT wait_event = 'Extension' FROM pg_stat_activity WHERE pid = %d`, conn.PgConn().PID())
+		waits := fmt.Sprintf(`SELECT wait_event ~ '^(Extension|Tidemark(?!Pace))' FROM pg_stat_activity WHERE pid = %d`, conn.PgConn().PID())
 		pgtest.Eventually(t, "the write waits", func() bool { return len(call.answer) > 0 || commitAsk(t, admin, waits) == "t" })
 		return call
 	}

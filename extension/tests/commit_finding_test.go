@@ -79,7 +79,7 @@ func TestNoRetryFindsACommitThatTheReplicaLacks(t *testing.T) {
 		pid := first.PgConn().PID()
 		replica.Crash()
 		answer := commitStart(t, first, `SELECT pay(1)`)
-		commitAwait(t, s.admin, fmt.Sprintf(`wait_event IN ('SyncRep', 'Extension') FROM pg_stat_activity WHERE pid = %d`, pid))
+		commitAwait(t, s.admin, fmt.Sprintf(`wait_event ~ '^(SyncRep|Extension|Tidemark(?!Pace))' FROM pg_stat_activity WHERE pid = %d`, pid))
 		commitExpect(t, s.admin, fmt.Sprintf(`SELECT pg_cancel_backend(%d)`, pid), "t")
 		if <-answer != "cut off" {
 			replica.Boot()

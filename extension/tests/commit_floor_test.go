@@ -85,7 +85,7 @@ func TestALateCommitSucceedsOnlyIfAnAgentHasCommittedThatPartAtThatTimestamp(t *
 	agent := commitStart(t, admin, commit)
 	commitAwait(t, watcher, `EXISTS (SELECT FROM pg_stat_activity WHERE query LIKE 'COMMIT%' AND wait_event = 'SyncRep')`)
 	client := commitStart(t, app, commit)
-	commitAwait(t, watcher, `EXISTS (SELECT FROM pg_stat_activity WHERE usename = 'app' AND wait_event = 'Extension')`)
+	commitAwait(t, watcher, `EXISTS (SELECT FROM pg_stat_activity WHERE usename = 'app' AND wait_event ~ '^(Extension|Tidemark(?!Pace))')`)
 	replica.Boot()
 	if got := <-agent + <-client; got != "" {
 		t.Fatalf("the two commits gave %q", got)

@@ -31,10 +31,11 @@ func frozenSend(t *testing.T, conn *pgx.Conn, sql string) chan string {
 	return answer
 }
 
-// frozenAwaitWait returns once a session is in a wait of this kind, and fails if it has its answer before that.
+// frozenAwaitWait returns once a session is in a wait of this kind, and fails if it has its answer before that. "Extension" stands
+// for the library's waits with a name of their own too.
 func frozenAwaitWait(t *testing.T, admin, conn *pgx.Conn, event string, answer chan string) {
 	t.Helper()
-	waits := fmt.Sprintf(`SELECT wait_event = '%s' FROM pg_stat_activity WHERE pid = %d`, event, conn.PgConn().PID())
+	waits := fmt.Sprintf(`SELECT '%s' IN (wait_event, regexp_replace(wait_event, '^Tidemark(?!Pace).*', 'Extension')) FROM pg_stat_activity WHERE pid = %d`, event, conn.PgConn().PID())
 	pgtest.Eventually(t, waits, func() bool { return len(answer) > 0 || commitAsk(t, admin, waits) == "t" })
 	if len(answer) > 0 {
 		t.Fatalf("the server did not wait, and answered %q", <-answer)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -217,7 +218,8 @@ func TestWithNoPartnerARenewalHearsOfTheCommitOrNobodyDoes(t *testing.T) {
 	commitAwait(t, admin, fmt.Sprintf(`clock_timestamp() > query_start + '1.5 s' FROM pg_stat_activity WHERE pid = %d`, app.PgConn().PID()))
 	late := s.Connect("app")
 	refusal := frozenSend(t, late, `INSERT INTO t VALUES (3)`)
-	frozenAwaitWait(t, admin, late, "Extension", refusal)
+	frozenAwaitWait(t, admin, app, "TidemarkRenewal", answer)
+	frozenAwaitWait(t, admin, late, "TidemarkLease", refusal)
 	s.Exec(`SELECT tidemark.void_lease(false)`)
 	hearingExpect(t, answer, "cut off")
 	hearingExpect(t, refusal, "25006")
@@ -334,4 +336,30 @@ func TestAServerDoubtsItsClockWhenItsPartnerChanges(t *testing.T) {
 	hearingCall(t, peer, hearingSecret, 0, 0)
 	hearingCall(t, peer, hearingSecret, 0, hearingEnd-1)
 	commitExpect(t, admin, ask, "f")
+}
+
+// Its server would change partner for nothing.
+func TestACommitThatIsHeldUpDoesNotBlameItsPartner(t *testing.T) {
+	s, admin, app := commitPrimary(t)
+	peer := hearingPeer(s)
+	token := commitAsk(t, admin, `SELECT tidemark.begin_lease()`)
+	commitExpect(t, admin, fmt.Sprintf(`SELECT serial > 0 FROM tidemark.listen(%s, 'p', %d, 0, 5000)`, token, hearingSecret), "t",
+		`SELECT tidemark.grant_lease(`+token+`, 1, 600000, 20000)`, "t")
+	answer := frozenSend(t, app, `INSERT INTO t VALUES (1)`)
+	frozenAwaitWait(t, admin, app, "TidemarkLatePartner", answer)
+	pid := int(app.PgConn().PID())
+	session := fmt.Sprintf(` FROM pg_stat_activity WHERE pid = %d`, pid)
+	thaw := func() { _ = syscall.Kill(pid, syscall.SIGCONT) }
+	t.Cleanup(thaw)
+	pgtest.Eventually(t, "the commit is frozen in its sleep", func() bool {
+		thaw()
+		pgtest.Must(t, syscall.Kill(pid, syscall.SIGSTOP))
+		return commitAsk(t, admin, `SELECT wait_event = 'TidemarkLatePartner'`+session+` AND pg_sleep(0.05) IS NOT NULL`) == "t" &&
+			commitAsk(t, admin, `SELECT wait_event = 'TidemarkLatePartner'`+session) == "t"
+	})
+	commitAwait(t, admin, `clock_timestamp() > query_start + '5.1 s'`+session)
+	thaw()
+	commitExpect(t, admin, `SELECT tidemark.await_commit(200, 0)`, "f", `SELECT unheard FROM tidemark.hearing()`, "f")
+	hearingCall(t, peer, hearingSecret, hearingNext(t, peer, hearingNote{}).Question, 0)
+	hearingExpect(t, answer, "")
 }

@@ -93,7 +93,7 @@ func (s lossServer) held(setup string, messages ...pgproto3.FrontendMessage) *wi
 		s.tell(0)
 		c := callOnWire(s.t, app, messages...)
 		// The wait for the agent's first word comes before the commit, and so with the locks of a write.
-		waits := fmt.Sprintf(`SELECT wait_event = 'Extension' AND NOT EXISTS (SELECT FROM pg_locks l WHERE l.pid = a.pid AND relation IN ('t'::regclass, 'k'::regclass))
+		waits := fmt.Sprintf(`SELECT wait_event ~ '^(Extension|Tidemark(?!Pace))' AND NOT EXISTS (SELECT FROM pg_locks l WHERE l.pid = a.pid AND relation IN ('t'::regclass, 'k'::regclass))
 			FROM pg_stat_activity a WHERE pid = %d`, app.PgConn().PID())
 		pgtest.Eventually(s.t, "the reply waits", func() bool {
 			return len(c.answer) > 0 || commitAsk(s.t, s.admin, waits) == "t"

@@ -103,7 +103,7 @@ func TestOrderDelayOrdersCommitsOnNodesWhoseClocksDiffer(t *testing.T) {
 		for commitAsk(t, first, `INSERT INTO t VALUES (1)`) == "" {
 		}
 	}()
-	commitAwait(t, watcher, `pg_terminate_backend(pid) FROM (SELECT pid FROM pg_stat_activity a WHERE usename = 'app' AND wait_event = 'Extension'
+	commitAwait(t, watcher, `pg_terminate_backend(pid) FROM (SELECT pid FROM pg_stat_activity a WHERE usename = 'app' AND wait_event ~ '^(Extension|Tidemark(?!Pace))'
 		AND NOT EXISTS (SELECT FROM pg_locks WHERE pid = a.pid) OFFSET 0) held`)
 	<-done
 }

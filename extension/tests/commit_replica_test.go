@@ -52,7 +52,7 @@ func TestClockAndMarksNeverGoBackOverAPromotion(t *testing.T) {
 	go func() { answers <- commitAsk(t, leaper, `SELECT tidemark.advance_clock(`+ahead+` + 3600e6::bigint)`) }()
 	go func() { answers <- commitAsk(t, app, `INSERT INTO t VALUES (2)`) }()
 	commitAwait(t, admin, `tidemark.next_ceiling() > `+ahead+` + 3600e6`)
-	commitAwait(t, admin, `count(*) = 2 FROM pg_stat_activity WHERE backend_type = 'client backend' AND wait_event IN ('SyncRep', 'Extension')`)
+	commitAwait(t, admin, `count(*) = 2 FROM pg_stat_activity WHERE backend_type = 'client backend' AND wait_event ~ '^(SyncRep|Extension|Tidemark(?!Pace))'`)
 	shown, marked := commitAsk(t, admin, `SELECT tidemark.clock()`), commitAsk(t, admin, `SELECT resolved FROM tidemark.state()`)
 	s.Crash()
 	for range 2 {

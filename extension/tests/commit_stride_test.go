@@ -46,6 +46,14 @@ func commitAwaitMarks(t *testing.T, admin *pgx.Conn, count int, nearEighth bool)
 	})
 }
 
+func TestANodeSkipsLinesForAsLongAsItsTwinAsks(t *testing.T) {
+	_, admin, _ := commitPrimary(t)
+	commitExpect(t, admin, `SELECT tidemark.space_marks(9223372036854775807)`, "")
+	commitAwaitMarks(t, admin, 10, true)
+	commitExpect(t, admin, `SELECT tidemark.space_marks(-1)`, "")
+	commitAwaitMarks(t, admin, 1, false)
+}
+
 func TestAStarvedNodeSkipsLinesUnlessItIsBusy(t *testing.T) {
 	s, admin, _ := commitPrimary(t)
 	commitStarveMarker(t, admin)

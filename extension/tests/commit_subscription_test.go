@@ -55,7 +55,7 @@ func TestASubscriptionConfirmsOnlyWhatIsSecured(t *testing.T) {
 		if commitAsk(t, publisher, `SELECT `+confirmed) == "t" {
 			t.Fatal("the publisher was told of a commit that is not secured")
 		}
-		commitAsk(t, s.admin, `SELECT pg_terminate_backend(pid)`+worker+` AND wait_event = 'Extension'`)
+		commitAsk(t, s.admin, `SELECT pg_terminate_backend(pid)`+worker+` AND wait_event ~ '^(Extension|Tidemark(?!Pace))'`)
 		return commitAsk(t, s.admin, `SELECT refusals > `+failures+` FROM tidemark.max_loss_state()`) == "t"
 	})
 	pgtest.Eventually(t, "the publisher is told", func() bool {

@@ -28,7 +28,7 @@ func (b *sequenceBooks) id(name string) int64 {
 
 func (b *sequenceBooks) seal(t *testing.T, u fleet.Timestamp, cut *wire.Cut) {
 	moved := b.contents.SeeSample(cut, u)
-	batch := history.Batch{Full: b.batches%7 == 0, Summary: b.contents.PartialSummary([]change.TableID{1}, moved)}
+	batch := history.Batch{Full: b.batches%7 == 0, Summary: b.contents.PartialSummary([]change.TableID{1}, moved, nil, nil)}
 	if batch.U = u; batch.Full {
 		batch.Summary = b.contents.FullSummary()
 	}

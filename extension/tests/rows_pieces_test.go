@@ -12,12 +12,12 @@ import (
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
-// rowsDecodeAll gives the rows that count, each as its bytes, and how many of them were sent while their transaction was open.
+// rowsDecodeAll gives the rows that count, each with its commit, and how many of them were sent while their transaction was open.
 func rowsDecodeAll(s *rowsServer, piecesAfter string) (counted []string, early int) {
 	s.t.Helper()
 	type row struct {
 		at  change.Commit
-		raw string
+		raw []byte
 	}
 	open := map[uint32][]row{}
 	rows, _ := s.Query(s.t.Context(), `SELECT data FROM pg_logical_slot_peek_binary_changes('slot', NULL, NULL, 'pieces_after', $1)`, piecesAfter)
@@ -26,14 +26,14 @@ func rowsDecodeAll(s *rowsServer, piecesAfter string) (counted []string, early i
 		return change.EachRecord(message, func(r *change.Record) error {
 			switch xid := r.Commit.XID; {
 			case r.Kind == change.KindRow && r.Commit.Timestamp != 0:
-				counted = append(counted, string(r.Raw))
+				counted = append(counted, fmt.Sprint(r.Commit, string(r.Raw)))
 			case r.Kind == change.KindRow:
-				open[xid] = append(open[xid], row{r.Commit, string(r.Raw)})
+				open[xid] = append(open[xid], row{r.Commit, slices.Clone(r.Raw)})
 			case r.Kind == change.KindAbort:
 				open[xid] = slices.DeleteFunc(open[xid], func(sent row) bool { return sent.at.LSN >= r.Commit.LSN })
 			case r.Kind == change.KindCommit && r.Commit.Timestamp != 0:
 				for _, sent := range open[xid] {
-					counted, early = append(counted, sent.raw), early+1
+					counted, early = append(counted, fmt.Sprint(r.Commit, string(sent.raw))), early+1
 				}
 			}
 			return nil

@@ -71,8 +71,12 @@ func TestRowsPluginStampsAndSkips(t *testing.T) {
 	s.expectRecords("")
 	decided := rowsValue[int64](app, `SELECT tidemark.clock() + 1`)
 	app.run(fmt.Sprintf(`COMMIT PREPARED 'tidemark:n1:a@%d'`, decided))
-	if got := s.expectRecords("B (>1=2)")[0].Commit.Timestamp; int64(got) != decided {
-		t.Fatalf("the prepared transaction has the timestamp %d, not %d", got, decided)
+	part := s.expectRecords("B (>1=2)")[0].Commit
+	if int64(part.Timestamp) != decided {
+		t.Fatalf("the prepared transaction has the timestamp %d, not %d", part.Timestamp, decided)
+	}
+	if own := records[0].Commit.Home; own != (change.Home{Known: true}) || part.Home != (change.Home{Known: true, Node: "n1"}) {
+		t.Fatalf("the node's own commit has the home %v, and the part %v", own, part.Home)
 	}
 }
 

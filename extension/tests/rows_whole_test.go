@@ -19,8 +19,8 @@ import (
 const wholeSums = `SELECT (SELECT sum(v) FROM shard_1.debits) || '/' || (SELECT sum(v) FROM shard_1.credits)`
 
 // wholeStart gives a standby that has applied only the debit of a transfer. finish applies the rest, and seals the batch.
-func wholeStart(t *testing.T) (s *rowsServer, finish func()) {
-	s = rowsStart(t, "standby")
+func wholeStart(t *testing.T, settings ...string) (s *rowsServer, finish func()) {
+	s = rowsStart(t, "standby", settings...)
 	s.define(`CREATE SCHEMA shard_1; CREATE TABLE shard_1.debits (id int PRIMARY KEY, v int);
 		CREATE TABLE shard_1.credits (id int, v int) PARTITION BY RANGE (id); CREATE TABLE shard_1.all_credits PARTITION OF shard_1.credits DEFAULT;
 		CREATE VIEW shard_1.sums (v) AS ` + wholeSums + `;

@@ -132,6 +132,35 @@ func TestGenerationsCountTheirLocks(t *testing.T) {
 	}
 }
 
+func TestAChangeToATypeKeepsNoLockForEachFileThatWasSetAside(t *testing.T) {
+	w := startLargeTwins(t)
+	const holders = `SELECT count(*) FROM pg_class WHERE relname ~ '^set_aside_\d+$'`
+	d := w.replicates(`CREATE TYPE mood AS ENUM ('sad'); CREATE TABLE t (m mood, note text); INSERT INTO t VALUES ('sad')`)
+	for range 90 {
+		w.exec(w.app, `TRUNCATE t; INSERT INTO t VALUES ('sad')`)
+	}
+	w.replicates()
+	read := fmt.Sprintf(`SELECT r->>'m' FROM tidemark.rows_at('s.t', %d) r`, d)
+	w.expect(w.reader, read, "sad")
+
+	w.exec(w.app, `ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'`)
+	w.read()
+	pgtest.Must(t, w.prepare())
+	w.expect(w.reader, `SELECT count(DISTINCT (locktype, relation, objid)) < 90 FROM pg_locks WHERE pid IS NULL`, "true")
+	other := w.standby.Connect(pgserver.Superuser)
+	w.exec(other, `SET tidemark.internal = on; SET lock_timeout = 50`, `SELECT tidemark.prune_discarded_tables()`)
+	w.fails(other, `SELECT tidemark.images(min(id)) FROM tidemark.set_aside_tables`, "55P03")
+	w.publish()
+	w.expect(w.reader, read, "sad")
+
+	w.replicates(`DROP TYPE mood CASCADE`)
+	w.expect(w.reader, `SELECT count(*) FROM pg_attribute WHERE NOT attisdropped AND atttypid NOT IN (SELECT oid FROM pg_type)`, "0")
+	w.exec(w.applier, `VACUUM (FULL, ANALYZE) `+w.text(w.reader, `SELECT min(oid)::regclass::text FROM pg_class WHERE relname ~ '^set_aside_\d+$'`))
+	w.exec(w.applier, `VACUUM ANALYZE`, `SELECT tidemark.prune_discarded_tables()`)
+	w.expect(w.reader, holders+` AND oid NOT IN (SELECT relid FROM tidemark.set_aside_tables)`, "0")
+	w.expect(w.reader, read, "sad")
+}
+
 func TestAStatementThatSendsALargeTableWarns(t *testing.T) {
 	w := startSchemaTwins(t)
 	warnings := 0

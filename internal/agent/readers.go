@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/partner"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
@@ -57,22 +58,45 @@ func (d duty) admitReaders(ctx context.Context, self store.Leader) error {
 	}); err != nil {
 		return err
 	}
+	findOut, err := d.timedByPartner(ctx, conn, func(ctx context.Context) (history.Answer, error) {
+		head, err := headWhileLeading(ctx)
+		return history.Answer{Head: head, Permit: &history.Permit{OnStandby: true}}, err
+	})
+	if err != nil {
+		return err
+	}
 	for {
 		// The last release's manual has operators clear this while etcd is away.
 		if err := history.FollowLedger(ctx, conn); err != nil {
 			return err
 		}
-		if err := history.AnswerNextReaders(ctx, conn, withHead(headWhileLeading)); err != nil {
+		if err := history.AnswerNextReaders(ctx, conn, findOut); err != nil {
 			return err
 		}
 	}
 }
 
-func withHead(head func(context.Context) (fleet.Timestamp, error)) history.FindOut {
-	return func(ctx context.Context) (answer history.Answer, err error) {
-		answer.Head, err = head(ctx)
-		return answer, err
+// clockPatience bounds the search for a partner's clock. A permit would be of little use after it.
+const clockPatience = 150 * time.Millisecond
+
+// timedByPartner adds a partner's clock to the permits of a server that can be frozen unnoticed.
+func (d duty) timedByPartner(ctx context.Context, conn *pgx.Conn, findOut history.FindOut) (history.FindOut, error) {
+	var hasOwn bool
+	if err := conn.QueryRow(ctx, `SELECT current_setting('tidemark.no_hidden_freeze') <> ''`).Scan(&hasOwn); hasOwn || err != nil {
+		return findOut, err
 	}
+	var finder partner.Finder
+	candidates := partner.Candidates(d.config, d.role, d.server)
+	return func(ctx context.Context) (history.Answer, error) {
+		finding, cancel := context.WithTimeout(ctx, clockPatience)
+		defer cancel()
+		found := finder.FindClock(finding, d.transport, candidates, d.server)
+		answer, err := findOut(ctx)
+		if t := answer.Permit; t != nil {
+			t.Clock, t.Line, t.LineKey = found.Clock, found.Line, found.LineKey
+		}
+		return answer, err
+	}, nil
 }
 
 // keepAdmittingReaders is for a replica of either side, which can fall behind at any time.
@@ -97,18 +121,19 @@ func (d duty) keepAdmittingReaders(ctx context.Context) error {
 	if err := leaseUntilUpdated(ctx, conn, history.AsReplica, byEtcd); err != nil {
 		return err
 	}
-	if d.role.SideOf(d.server.Cluster) == fleet.Standby {
-		return history.AnswerReaders(ctx, conn, withHead(byEtcd))
-	}
-	leader := upstream{duty: d}
+	leader := &upstream{duty: d, own: conn}
 	defer leader.close()
-	return history.AnswerReaders(ctx, conn, func(ctx context.Context) (history.Answer, error) {
-		r, err := readReplayed(ctx, conn)
-		if err != nil {
-			return history.Answer{}, err
-		}
-		return leader.ask(ctx, r.life)
-	})
+	if err := conn.QueryRow(ctx, `SELECT tidemark.incarnation()`).Scan(&leader.replica); err != nil {
+		return err
+	}
+	findOut := leader.answerOnPrimary
+	if d.role.SideOf(d.server.Cluster) == fleet.Standby {
+		findOut = leader.answerOnStandby
+	}
+	if findOut, err = d.timedByPartner(ctx, conn, findOut); err != nil {
+		return err
+	}
+	return history.AnswerReaders(ctx, conn, findOut)
 }
 
 func leaseUntilUpdated(ctx context.Context, conn *pgx.Conn, as history.Standing, mustReach func(context.Context) (fleet.Timestamp, error)) error {
@@ -124,50 +149,6 @@ func leaseUntilUpdated(ctx context.Context, conn *pgx.Conn, as history.Standing,
 			return err
 		}
 	}
-}
-
-// upstream is how the agent of a primary's replica reaches its node's leader.
-type upstream struct {
-	duty
-	conn *pgx.Conn
-	life string // of the leader, as etcd had it when conn was opened
-}
-
-func (u *upstream) close() {
-	if u.conn != nil {
-		database.Close(u.conn)
-	}
-	u.conn, u.life = nil, ""
-}
-
-// ask gives the end of the log of the leader that a replica has replayed, if that one's partner says that it still leads. Every commit
-// that the node has acknowledged lies before that. etcd only says where to ask.
-func (u *upstream) ask(ctx context.Context, life string) (history.Answer, error) {
-	ctx, cancel := context.WithTimeout(ctx, u.role.Lease)
-	defer cancel()
-	if u.conn == nil || u.life != life {
-		u.close()
-		leader, err := u.store.Leader(ctx, u.server.Cluster, u.server.Node)
-		if err != nil || leader.Server == "" || leader.Incarnation != life {
-			return history.Answer{Head: history.Unreachable}, err
-		}
-		server, err := u.config.Server(leader.Server)
-		if err != nil {
-			return history.Answer{}, err
-		}
-		if u.conn, err = database.Connect(ctx, server, "readers"); err != nil {
-			return history.Answer{}, err
-		}
-		u.life = life
-	}
-	var end *fleet.LSN
-	err := u.conn.QueryRow(ctx, `
-		SELECT CASE WHEN tidemark.incarnation()::text = $1 AND tidemark.current_epoch() IS NOT NULL THEN (pg_current_wal_flush_lsn() - '0/0')::bigint END`,
-		life).Scan(&end)
-	if err != nil || end == nil {
-		return history.Answer{Head: history.Unreachable}, err
-	}
-	return history.Answer{LogEnd: *end}, nil
 }
 
 // replayed is what a replica has learnt of its node from the log.

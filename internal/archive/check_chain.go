@@ -71,7 +71,7 @@ func (v *View) followOnward(ctx context.Context, itineraries []*Itinerary) error
 	if err != nil || len(later) == 0 || later[0].U > v.Horizon() {
 		return err // within retention all segments are expected anyway, and the newest may be yet to come
 	}
-	_, err = v.Intervals(ctx, itineraries, later[0])
+	_, _, err = v.Intervals(ctx, itineraries, later[0])
 	if problem.Has(err, problem.Refused) {
 		return nil // see Inexact: the ledger itself has no commits for that time, so none has been lost
 	}

@@ -38,7 +38,7 @@ func (c *Catalog) Surplus(horizon fleet.Timestamp, holds []Hold) (bases []Base, 
 		}
 	}
 	for _, s := range c.Segments {
-		if slices.ContainsFunc(holds, func(h Hold) bool { return h.Onward && s.From.Number <= h.Point.Number && h.Point.Number < s.To.Number }) {
+		if slices.ContainsFunc(holds, func(h Hold) bool { return h.Onward && c.leadsOn(s, h.Point.Number) }) {
 			continue
 		}
 		if s.To.Number <= oldest && !slices.ContainsFunc(held, func(r Run) bool { return s.To.Number > r.From.Number && s.From.Number < r.To.Number }) {
@@ -46,6 +46,14 @@ func (c *Catalog) Surplus(horizon fleet.Timestamp, holds []Hold) (bases []Base, 
 		}
 	}
 	return bases, segments
+}
+
+// leadsOn reports whether the instants just after a sync point need a segment. They need the first of a node that the next one adds.
+func (c *Catalog) leadsOn(s Segment, number uint64) bool {
+	if s.From.Number == number+1 {
+		return !slices.ContainsFunc(c.Segments, func(before Segment) bool { return before.To == s.From })
+	}
+	return s.From.Number <= number && number < s.To.Number
 }
 
 // oldestKept is the sync point of the newest base at or below the horizon, or 0.

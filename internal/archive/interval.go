@@ -4,9 +4,8 @@ import (
 	"context"
 	"io"
 	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/checksum"
@@ -27,6 +26,9 @@ type Interval struct {
 	LastIDs fleet.Digest
 
 	FirstInDoubt, LastInDoubt bool // of the two links; see history.Batch
+
+	// Left says that the node was retired in between. It was sealed before the earlier sync point, so it has no commits.
+	Left bool
 }
 
 // Inexact refuses a time between two sync points.
@@ -43,53 +45,50 @@ const (
 )
 
 // Intervals gives the interval after each of the itineraries that Fleet has given, and proves that they end at the next marker.
-func (v *View) Intervals(ctx context.Context, itineraries []*Itinerary, next fleet.Marker) ([]*Interval, error) {
-	switch m := itineraries[0].Marker; {
+// joined are the nodes that only that marker covers. They had no part in any transaction across nodes up to it, and only their end is known.
+func (v *View) Intervals(ctx context.Context, itineraries []*Itinerary, next fleet.Marker) (intervals, joined []*Interval, err error) {
+	m := itineraries[0].Marker
+	switch {
 	case !next.Follows(m):
-		return nil, Forged("its sync point %d does not follow its %d", next.Number, m.Number)
+		return nil, nil, Forged("its sync point %d does not follow its %d", next.Number, m.Number)
 	case next.BackTo != 0:
-		return nil, Inexact(m, next, GivenUp)
+		return nil, nil, Inexact(m, next, GivenUp)
 	case next.Commits == fleet.Digest{}:
-		return nil, Inexact(m, next, "They are from before the upgrade to format 2, when the archive kept no commits.")
-	case next.Nodes != m.Nodes:
-		return nil, Inexact(m, next, "A node was added or retired in between, and its commits of that time are not kept.")
+		return nil, nil, Inexact(m, next, "They are from before the upgrade to format 2, when the archive kept no commits.")
 	}
-	v, err := v.BackTo(ctx, itineraries[0].Point)
-	if err != nil {
-		return nil, err
+	if v, err = v.BackTo(ctx, m.Number); err != nil {
+		return nil, nil, err
 	}
-	intervals := make([]*Interval, len(itineraries))
-	group, ctx := errgroup.WithContext(ctx)
+	intervals = make([]*Interval, len(itineraries))
+	failures := make([]error, len(itineraries))
+	var reading sync.WaitGroup
 	for i, it := range itineraries {
-		group.Go(func() (err error) {
-			c := &Catalog{Node: it.Base.Node}
-			if j := slices.IndexFunc(v.Catalogs, func(listed *Catalog) bool { return listed.Node == c.Node }); j >= 0 {
-				c = v.Catalogs[j]
-			}
-			intervals[i], err = v.interval(ctx, c, it.Marker, next)
-			return err
-		})
+		reading.Go(func() { intervals[i], failures[i] = v.interval(ctx, v.catalogOf(it.Base.Node), m, next) })
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
+	reading.Wait()
+	if joined, err = v.changeOfMembers(ctx, itineraries, intervals, failures, next); err != nil {
+		return nil, nil, err
 	}
+	ends := slices.DeleteFunc(slices.Concat(intervals, joined), func(in *Interval) bool { return in.Left })
 	var digests []checksum.Part
 	var chains []checksum.NodeChain
-	for _, in := range intervals {
+	for _, in := range ends {
 		digests = append(digests, checksum.Part{Name: string(in.Node), Digest: in.Contents.Digest()})
 		chains = append(chains, checksum.NodeChain{Node: in.Node, Link: in.LastLink, IDs: checksum.TableIDs(in.Contents.Definitions)})
 	}
 	rowsFit := checksum.RollUp(checksum.Fleet, digests) == next.Checksum
 	linksFit, coversIDs := checksum.FitChains(chains, next.Commits)
-	for i := 0; coversIDs && i < len(intervals); i++ {
-		intervals[i].LastIDs = chains[i].IDs
+	for i := 0; coversIDs && i < len(ends); i++ {
+		ends[i].LastIDs = chains[i].IDs
 	}
-	if i := slices.IndexFunc(intervals, func(in *Interval) bool { return in.LastInDoubt }); rowsFit && !linksFit && i >= 0 {
-		return nil, Inexact(itineraries[0].Marker, next, Unvouched, intervals[i].Node)
+	if i := slices.IndexFunc(ends, func(in *Interval) bool { return in.LastInDoubt }); rowsFit && !linksFit && i >= 0 {
+		return nil, nil, Inexact(m, next, Unvouched, ends[i].Node)
 	} else if !rowsFit || !linksFit {
-		return nil, Forged("its nodes do not add up to sync point %d", next.Number)
+		return nil, nil, Forged("its nodes do not add up to sync point %d", next.Number)
+	} else if len(joined) > 0 && !coversIDs {
+		return nil, nil, Inexact(m, next, "A node was added in between, before the upgrade to format 4. Its commits of that time are not kept.")
 	}
-	return intervals, nil
+	return intervals, joined, nil
 }
 
 // Forged is for objects that each pass their own checks, and contradict each other.
@@ -144,7 +143,7 @@ func (a *Archive) interval(ctx context.Context, c *Catalog, m, next fleet.Marker
 		case u == m.U:
 			in.FirstLink, in.FirstInDoubt = fleet.DigestFrom(b.Link), b.LinkInDoubt
 		case u > m.U && !b.HasCommits:
-			return nil, Inexact(m, next, "Node %q has not kept its commits of that time: it was repaired, or there was no archive yet.", c.Node)
+			return nil, Inexact(m, next, "Node %q has not kept its commits of that time: it was repaired, or an earlier release had no archive.", c.Node)
 		case u == next.U:
 			in.LastLink, in.LastInDoubt = fleet.DigestFrom(b.Link), b.LinkInDoubt
 			in.Contents, err = a.addUp(s.label(), batches[:i+1])
@@ -162,6 +161,9 @@ func (a *Archive) batches(ctx context.Context, s Segment) ([]*wire.ArchivedBatch
 
 // EachKept visits the records of an interval's commits. It is for the caller to check them against the links.
 func (a *Archive) EachKept(ctx context.Context, in *Interval, visit func(*change.Kept) error) error {
+	if in.Left {
+		return nil
+	}
 	p, err := a.readPages(ctx, in.Segment)
 	if err != nil {
 		return err

@@ -15,6 +15,8 @@ const (
 	MergeFan = 32
 	// maxMergedBytes ends an object of level 2 early, so that one that is interrupted costs minutes and not hours.
 	maxMergedBytes = 16 << 30
+	// wholeLookEvery is how soon segments are merged that arrive late, behind what has been merged.
+	wholeLookEvery = 24 * time.Hour
 )
 
 // Merger turns runs of one node's segments into merged objects. It belongs to one goroutine.
@@ -46,6 +48,10 @@ type pile struct {
 	from    uint64 // where the rest begins
 	planned bool
 	backlog []merge
+	// A store with versioning keeps a marker for each deleted object, which a listing must step over. So once there is no backlog, the
+	// listing starts at floor, before which nothing was left to merge. wholeAt is the newest U when it last started at the beginning.
+	floor   uint64
+	wholeAt fleet.Timestamp
 }
 
 // merge is objects that follow each other exactly, and the level that they are to have.
@@ -96,14 +102,23 @@ func (m *Merger) work(ctx context.Context, p *pile) error {
 	if len(p.backlog) == 0 {
 		p.from = 0
 	}
-	objects, end, err := m.survey(ctx, p.like, p.from, Newest)
+	if m.newest.Sub(p.wholeAt) >= wholeLookEvery {
+		p.floor = 0
+	}
+	objects, end, err := m.survey(ctx, p.like, max(p.from, p.floor), Newest)
 	if err != nil {
 		return err
+	}
+	if p.floor == 0 {
+		p.wholeAt = m.newest
 	}
 	for _, due := range m.plan(objects, end) {
 		if err := m.merge(ctx, due); err != nil {
 			return err
 		}
+	}
+	if p.from == 0 {
+		p.floor = max(p.floor, m.firstOpen(objects, end))
 	}
 	if last := len(p.backlog) - 1; last >= 0 {
 		if err := m.merge(ctx, p.backlog[last]); err != nil {
@@ -182,6 +197,16 @@ func (m *Merger) plan(objects []Segment, end uint64) (merges []merge) {
 		}
 	}
 	return merges
+}
+
+// firstOpen gives the end of the first object that plan may not have dealt with for good, or 0.
+func (m *Merger) firstOpen(objects []Segment, end uint64) uint64 {
+	for _, run := range exactRuns(objects) {
+		if last := run[len(run)-1].To; last.Number >= end || m.newest.Sub(last.U) < m.After {
+			return run[0].To.Number
+		}
+	}
+	return 0
 }
 
 // fillTop counts the first objects of a run that fill one of the top level. It is 0 if they all do not.

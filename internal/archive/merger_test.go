@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -497,4 +498,35 @@ func TestMergingChangesNobodysSignature(t *testing.T) {
 	}
 	s.revoke(agentOfN1)
 	requireRestorable(t, s.open(nil), 10, 21)
+}
+
+// listingsFrom notes where the listings of plain segments start.
+type listingsFrom struct {
+	*shelf
+	after *string
+}
+
+func (l listingsFrom) ListBetween(ctx context.Context, folder, after, before string) ([]bucket.Entry, error) {
+	if strings.HasSuffix(folder, "/segments") {
+		*l.after = after
+	}
+	return l.shelf.ListBetween(ctx, folder, after, before)
+}
+
+// In a bucket with versioning, a listing pays for every object that was deleted after its start.
+func TestMergingDoesNotListWhatItHasMergedAgainAndAgain(t *testing.T) {
+	s, a := unmergedShelf(t, 3)
+	var after string
+	a.bucket = listingsFrom{s, &after}
+	m := newMerger(a)
+	for last := 5; last < lastOfLedger; last += 2 {
+		storeSegments(t, a, last-2, last)
+		must(t, m.finish())
+		if from, _ := strconv.Atoi(after); last-from > 2*(testFan*testFan+2) {
+			t.Fatalf("at sync point %d it lists from %q", last, after)
+		}
+	}
+	if levels := levelsOf(t, a); levels[0] > testFan || levels[1] >= testFan {
+		t.Errorf("the levels have %v objects", levels)
+	}
 }

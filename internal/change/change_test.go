@@ -2,7 +2,9 @@ package change
 
 import (
 	"bytes"
+	"slices"
 	"testing"
+	"testing/iotest"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 )
@@ -27,7 +29,9 @@ func TestARowOutsideATransactionIsRefused(t *testing.T) {
 func FuzzParsers(f *testing.F) {
 	var seed []byte
 	for _, r := range []Record{
-		{Kind: KindBegin, Commit: Commit{1, 2, 3}},
+		{Kind: KindBegin, Commit: Commit{1, 2, 3, Home{}}},
+		{Kind: KindBegin, Commit: Commit{1, 2, 4, Home{Known: true}}},
+		{Kind: KindBegin, Commit: Commit{1, 2, 5, Home{true, "n1"}}},
 		{Kind: KindRow, Table: 7, Row: Pair{Old: Image("\x01\x01a"), New: Image("\x01\x01b")}},
 		{Kind: KindSchema, Schema: []byte(`{"defined":[{"id":"7"}]}`)},
 		{Kind: KindMark, Mark: fleet.Mark{Resolved: 4, LSN: 5}},
@@ -51,4 +55,24 @@ func FuzzParsers(f *testing.F) {
 		for range Image(input).Columns() {
 		}
 	})
+}
+
+func TestKeptCommitsOfBothFormatsKeepTheirHomes(t *testing.T) {
+	homes := []Home{{}, {Known: true}, {true, "n1"}, {}}
+	var records []byte
+	for _, home := range homes {
+		records = Kept{Kind: KindBegin, At: 7, Home: home}.AppendTo(records)
+		records = Record{Kind: KindRow, Row: Pair{New: Image("H")}}.AppendTo(records)
+	}
+	records = Kept{Kind: KindBegin, At: 8}.AppendTo(records)
+	var got []Home
+	err := EachKept(iotest.OneByteReader(bytes.NewReader(records)), func(k *Kept) error {
+		if k.Kind == KindRow {
+			got = append(got, HomeNamed(k.Home.Name()))
+		}
+		return nil
+	})
+	if err != nil || !slices.Equal(got, homes) {
+		t.Fatalf("got %v, %v", got, err)
+	}
 }

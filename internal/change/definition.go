@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/release"
@@ -99,6 +100,8 @@ type SchemaChange struct {
 	UnloggedDrops map[TableID]map[ColumnID]bool
 	// Discarded are those of the dropped ids whose rows were not logged as deleted.
 	Discarded []Generation
+	// Builds has the numbers of the index builds and rewrites that were going on when it was logged, its own among them.
+	Builds []int64
 	// Truncates says that it has no statement to replay: it only discards rows.
 	Truncates bool
 	// Schemas are all that it has changed or copied definitions from. It is nil if they are not known, and empty for a change to roles.
@@ -156,6 +159,7 @@ func ParseSchemaChange(text []byte) (SchemaChange, error) {
 		Emptied []TableID              `json:"emptied"`
 
 		Discarded []Generation `json:"discarded"`
+		Builds    string       `json:"builds"`
 		Truncates bool         `json:"truncates,string"`
 		Schemas   []string     `json:"schemas"`
 		Renames   bool         `json:"renames,string"`
@@ -173,6 +177,13 @@ func ParseSchemaChange(text []byte) (SchemaChange, error) {
 	}
 	s := SchemaChange{SQL: raw.SQL, Dropped: raw.Dropped, Emptied: raw.Emptied, Discarded: raw.Discarded, Truncates: raw.Truncates}
 	s.Schemas, s.Renames = raw.Schemas, raw.Renames
+	for word := range strings.FieldsSeq(raw.Builds) {
+		number, err := strconv.ParseInt(word, 10, 64)
+		if err != nil {
+			return SchemaChange{}, malformed("schema change", len(text))
+		}
+		s.Builds = append(s.Builds, number)
+	}
 	s.ByHand, s.IsDump = raw.ByHand, raw.Dump != nil
 	for _, remedy := range raw.Remedies {
 		s.Remedies = append(s.Remedies, remedy)

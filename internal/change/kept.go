@@ -9,8 +9,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 )
 
-// A standby keeps each batch's commits for the archive, as the plugin's rows and schema changes. A kept B has only the timestamp, which is
-// all of it that the chain of commits covers.
+// A standby keeps each batch's commits for the archive, as the plugin's rows and schema changes. A kept B has the timestamp, which is
+// all of it that the chain of commits covers, and the home.
 
 // KindSample is a kept record with a sample of sequences.
 const KindSample Kind = 'Q'
@@ -22,6 +22,7 @@ const maxField = 1 << 31
 type Kept struct {
 	Kind  Kind
 	At    fleet.Timestamp // of the commit that it belongs to; for a sample, the cut before it
+	Home  Home            // of that commit
 	Table TableID
 	Row   Pair
 	Text  []byte // of a schema change or a sample
@@ -34,10 +35,10 @@ func (k Kept) AppendTo(b []byte) []byte {
 	if k.Kind != KindSchema {
 		b = binary.BigEndian.AppendUint64(b, uint64(k.At))
 	}
-	if k.Kind != KindBegin {
-		b = append(binary.AppendUvarint(b, uint64(len(k.Text))), k.Text...)
+	if k.Kind == KindBegin {
+		return k.Home.appendTo(b)
 	}
-	return b
+	return append(binary.AppendUvarint(b, uint64(len(k.Text))), k.Text...)
 }
 
 // EachKept calls visit for every record, until it fails. The record and its bytes are reused between calls.
@@ -55,6 +56,10 @@ func EachKept(records io.Reader, visit func(*Kept) error) error {
 		switch {
 		case k.Kind == KindBegin:
 			in.take(8)
+			if in.isNext(homeFollows) {
+				in.take(1)
+				in.take(in.uvarint())
+			}
 			inCommit = true
 		case k.Kind == KindSample:
 			in.take(8)
@@ -86,7 +91,7 @@ func (k *Kept) parse(raw []byte) {
 	k.Raw = raw
 	switch c := (cursor{rest: raw[1:]}); k.Kind {
 	case KindBegin:
-		k.At = fleet.Timestamp(c.uint64())
+		k.At, k.Home = fleet.Timestamp(c.uint64()), c.home()
 	case KindSample:
 		k.At, k.Text = fleet.Timestamp(c.uint64()), c.take(c.uvarint())
 	case KindSchema:
@@ -107,6 +112,15 @@ func (f *fields) ReadByte() (byte, error) {
 	b, err := f.in.ReadByte()
 	f.raw.WriteByte(b)
 	return b, err
+}
+
+// isNext looks ahead by a byte, where the records may also end.
+func (f *fields) isNext(b byte) bool {
+	next, err := f.in.Peek(1)
+	if f.err == nil && err != io.EOF {
+		f.err = err
+	}
+	return err == nil && next[0] == b
 }
 
 func (f *fields) uvarint() (n uint64) {

@@ -28,6 +28,7 @@ type Commit struct {
 	Timestamp fleet.Timestamp
 	LSN       fleet.LSN // where its commit record starts
 	XID       uint32
+	Home      Home
 }
 
 // Record is one entry of a message from the output plugin.
@@ -52,7 +53,7 @@ func EachRecord(message []byte, visit func(*Record) error) error {
 		valid := inCommit
 		switch r.Kind {
 		case KindBegin, KindCommit, KindAbort:
-			r.Commit = Commit{fleet.Timestamp(c.uint64()), fleet.LSN(c.uint64()), c.uint32()}
+			r.Commit = Commit{fleet.Timestamp(c.uint64()), fleet.LSN(c.uint64()), c.uint32(), c.home()}
 			inCommit, valid = r.Kind == KindBegin, true
 		case KindRow:
 			r.Table, r.Row = TableID(c.uint64()), c.pair()
@@ -85,6 +86,7 @@ func (r Record) AppendTo(b []byte) []byte {
 	switch r.Kind {
 	case KindBegin, KindCommit, KindAbort:
 		b = be.AppendUint32(be.AppendUint64(be.AppendUint64(b, uint64(r.Commit.Timestamp)), uint64(r.Commit.LSN)), r.Commit.XID)
+		b = r.Commit.Home.appendTo(b)
 	case KindRow:
 		b = Delta(be.AppendUint64(b, uint64(r.Table))).Append(r.Row)
 	case KindSchema:

@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/operate/metrics"
 	"github.com/tidemark-db/tidemark/internal/operate/probe"
+	"github.com/tidemark-db/tidemark/internal/operate/stalls"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/standby/second"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
@@ -31,7 +32,7 @@ func (d *deployment) showCoordinator(ctx context.Context, group *errgroup.Group,
 	var service *probe.Service
 	service = probe.New(d.transport, func(_ context.Context, status *wire.ProcessStatus) {
 		status.Publishing, status.Point = c.Publishing(), newest.Load()
-		status.SlowPoints = c.SlowPoints()
+		status.SlowPoints, status.LatePoints = c.SlowPoints(), c.LatePoints()
 		status.Silence, _ = json.Marshal(automatic.Leases.Silence()) // these hold only numbers and text
 		status.AutomaticFailover, _ = json.Marshal(automatic.State())
 		probe.DescribeTime(automatic.Clock, status)
@@ -45,7 +46,16 @@ func (d *deployment) showCoordinator(ctx context.Context, group *errgroup.Group,
 	pages := http.NewServeMux()
 	observe := metrics.MountCoordinator(pages, d.sources(), self, service)
 	c.OnPropose = service.NoteProposal
+	recorder := stalls.NewRecorder(d.sources(), c.Now, func() (head fleet.Marker) {
+		if service.Role().Standby == self.Cluster {
+			head = service.Overheard()
+		}
+		return head
+	}, log)
+	c.OnTurn = recorder.Begin
+	group.Go(func() error { return recorder.Run(ctx) })
 	c.OnPublish = func(previous, m fleet.Marker) {
+		recorder.Published(m)
 		newest.Store(wire.NewMarker(m))
 		observe(previous, m)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/archive/restore"
 	"github.com/tidemark-db/tidemark/internal/audit/proof"
+	"github.com/tidemark-db/tidemark/internal/commits"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
@@ -45,7 +46,7 @@ func exitCode(code problem.Code) int {
 		return 5
 	case problem.Diverged, problem.Corrupt, archive.Damaged, proof.Invalid:
 		return 6
-	case problem.NoSuchPoint, archive.Gap:
+	case problem.NoSuchPoint, archive.Gap, commits.NotOnRecord:
 		return 7
 	case store.NotInitialised, database.NotEnrolled:
 		return 8

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/maxloss"
@@ -466,4 +467,13 @@ func handoffsCommand(o *options) *cobra.Command {
 		return err
 	}
 	return cmd
+}
+
+// describeLeftBehind names the nodes of the configuration that are not members yet.
+func describeLeftBehind(w io.Writer, cfg *config.Config, role fleet.Role) {
+	for _, node := range cfg.Cluster(role.Primary).Nodes {
+		if role.Awaits(node.Name) {
+			fmt.Fprintf(w, "Node %s is not a member yet, so it has no part in this. Its server in %s is not fenced, and no report will list its commits.\n", node.Name, role.Primary)
+		}
+	}
 }

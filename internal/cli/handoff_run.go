@@ -130,6 +130,7 @@ func (r *handoffRun) describe() {
 	}
 	if !r.plan.Unfit() {
 		describePlan(w, r.kind, r.plan, r.holdFor, now)
+		describeLeftBehind(w, r.d.config, r.plan.Role)
 	}
 	if r.wish.AcceptDamage {
 		for _, table := range r.facts.Damaged {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -26,13 +27,15 @@ import (
 
 func initCommand(o *options) *cobra.Command {
 	var primary string
-	var dryRun, wait, acceptDifferences bool
+	var dryRun, wait, joinNow, acceptDifferences bool
 	cmd := &cobra.Command{
 		Use:   "init",
 		Short: "Enrol the servers and start replication",
 		Long: `Create the extension and the slot on every node that is not a member yet, and record the nodes in etcd.
-The agents then copy the primary, which takes writes throughout. It is safe to repeat, and is also how a new pair of
-nodes is added. Run "tidemark doctor" first.`,
+The agents then copy the primary, which takes writes throughout. It is safe to repeat. Run "tidemark doctor" first.
+
+This is also how a new pair of nodes is added. That pair is copied while sync points go on without it, and the command
+waits to record it until it has caught up. If the command is interrupted, the copy goes on: run it again.`,
 		Example: "  tidemark init --primary east --dry-run\n  tidemark init --primary east --wait",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -51,7 +54,11 @@ nodes is added. Run "tidemark doctor" first.`,
 			if err := enrol.CheckClocks(ctx, d.config, d.store, d.transport, fleet.ClusterName(primary)); err != nil {
 				return err
 			}
-			role, added, err := enrol.Deployment(ctx, d.config, d.store, fleet.ClusterName(primary), acceptDifferences)
+			awaitCopies := d.awaitCaughtUp
+			if joinNow {
+				awaitCopies = nil
+			}
+			role, added, err := enrol.Deployment(ctx, d.config, d.store, fleet.ClusterName(primary), acceptDifferences, awaitCopies)
 			if err != nil {
 				return err
 			}
@@ -66,12 +73,18 @@ nodes is added. Run "tidemark doctor" first.`,
 			if err := enrol.AwaitFences(ctx, d.config, added); err != nil {
 				return err
 			}
+			if err := enrol.AwaitJoined(ctx, d.config, role); err != nil {
+				return err
+			}
 			return o.print(result, func(w io.Writer) { fmt.Fprintf(w, "Every node is in sync point %d.\n", result["point"]) })
 		},
 	}
 	cmd.Flags().StringVar(&primary, "primary", "", "the `CLUSTER` that holds the data (default: the first in the configuration)")
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "check, say what would happen, and change nothing")
 	cmd.Flags().BoolVar(&wait, "wait", false, "show the copy's progress until a sync point covers every node")
+	// This gains no speed. It is off because all sync points then wait for the new node's copy. Pass it if the node's twin cannot catch
+	// up, and the node must be a member all the same. See journal/a-node-joins-once-it-has-caught-up.md.
+	cmd.Flags().BoolVar(&joinNow, "join-now", false, "record a new node before it is copied, and let sync points wait for it")
 	// This enrols a database whose extension was changed by hand; there is no gain to measure. It is off because the standby would
 	// lack that change. Pass it once you know that the change does not matter. See
 	// journal/bugs/N44b-an-extension-that-was-changed-before-init.md.
@@ -97,6 +110,35 @@ func (o *options) rehearseInit(ctx context.Context, d *deployment, primary fleet
 		}
 		fmt.Fprintln(w, "Nothing was changed.")
 	})
+}
+
+// awaitCaughtUp returns once some nodes that are being added would not hold a sync point back, or once they cannot join in this reign.
+func (d *deployment) awaitCaughtUp(ctx context.Context, role fleet.Role, nodes []fleet.NodeName) error {
+	over := errors.New("over")
+	shownAt := time.Now()
+	err := supervise.Every(ctx, 250*time.Millisecond, func(ctx context.Context) error {
+		survey := status.Take(ctx, d.sources(), status.Patience)
+		if survey.EtcdErr != nil {
+			return nil
+		}
+		if survey.Role.Phase == fleet.Revoked && survey.Role.Reign == role.Reign {
+			return nil // the handoff may yet be given up, and no node is listed meanwhile
+		}
+		joining := status.Diagnose(survey).Joining
+		behind := slices.IndexFunc(joining, func(j status.Joining) bool { return !j.CaughtUp && slices.Contains(nodes, j.Node) })
+		if behind < 0 || survey.Role.Reign != role.Reign {
+			return over
+		}
+		if time.Since(shownAt) > 5*time.Second {
+			shownAt = time.Now()
+			fmt.Fprintln(os.Stderr, joining[behind])
+		}
+		return nil
+	})
+	if err == over {
+		return nil
+	}
+	return err
 }
 
 // awaitCopy returns the first sync point that it sees with every node in it. The copy goes on without it.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"os"
 	"path/filepath"
-	"runtime"
 	"syscall"
 	"time"
 
@@ -137,10 +136,7 @@ func coordinatorCommand(o *options) *cobra.Command {
 		}
 		defer d.close()
 		o.restartOnRebuild(ctx, d.store)
-		// Its work is many tiny wake-ups. With more threads than this, they mostly spin in search of the next.
-		if os.Getenv("GOMAXPROCS") == "" {
-			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2))
-		}
+		go supervise.FitThreads(ctx, 2)
 		c := coordinator.New(self, d.store, o.log)
 		clock := truetime.New(cfg, d.transport)
 		c.Keys = d.transport.Keyring()

@@ -77,17 +77,9 @@ func (o *options) archiveChoice() (c restore.Choice, done func(), err error) {
 	return c, d.close, nil
 }
 
-// parseTime takes RFC 3339, what psql prints, or a U. A time must name its zone, since a guess could be wrong by hours.
 func parseTime(text string) (time.Time, error) {
-	for _, separator := range []string{"T", " "} {
-		for _, zone := range []string{"Z07:00", "Z0700", "Z07", " UTC"} {
-			if t, err := time.Parse("2006-01-02"+separator+"15:04:05"+zone, text); err == nil {
-				return t, nil
-			}
-		}
-	}
-	if u := fleet.Timestamp(0); u.UnmarshalText([]byte(text)) == nil && u > 1e15 {
-		return u.Time(), nil
+	if t, ok := fleet.ParseTime(text); ok {
+		return t, nil
 	}
 	return time.Time{}, problem.New(problem.BadConfig, "cannot tell which sync point is meant by %q", text).
 		WithHint("Give --point with a number from 1 up, or --at with a time and its zone, such as 2027-01-31T23:59:59Z.")
@@ -105,7 +97,7 @@ type targetFlags struct {
 func (t *targetFlags) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&t.into, "into", "", "the `FILE` that describes the target")
 	cmd.Flags().IntVarP(&t.jobs, "jobs", "j", 4, "connections to each node")
-	cmd.Flags().Int64Var(&t.memoryMiB, "memory", 2048, "`MiB` for rows that changed since the base snapshot; with less, the archive is read more often")
+	cmd.Flags().Int64Var(&t.memoryMiB, "memory", 2048, "`MiB` for rows that changed since the base snapshot; the rest goes into TMPDIR")
 	cmd.Flags().BoolVar(&t.withoutSecrets, "without-secrets", false, "leave the secrets out, even if tls.dir has the keys")
 	cmd.Flags().BoolVar(&t.acceptDifferences, "accept-schema-differences", false, "go on although the dump does not rebuild some object as it was")
 	_ = cmd.MarkFlagRequired("into")
@@ -140,7 +132,7 @@ func (t *targetFlags) options(o *options) (r restore.Options, cfg *config.Config
 func restoreCommand(o *options) *cobra.Command {
 	var point pointFlags
 	var target targetFlags
-	var shard string
+	var shard, node string
 	var format0 formatFlag
 	cmd := &cobra.Command{
 		Use:   "restore",
@@ -165,7 +157,7 @@ ca.key, or in the file of one of its agents.`,
 			if err != nil {
 				return err
 			}
-			r.Shard = shard
+			r.Shard, r.Node = shard, fleet.NodeName(node)
 			var done func()
 			if r.Choice, done, err = point.choice(o); err != nil {
 				return err
@@ -183,6 +175,8 @@ ca.key, or in the file of one of its agents.`,
 	target.addFlags(cmd)
 	format0.add(cmd)
 	cmd.Flags().StringVar(&shard, "shard", "", "only this shard, with its node's schemas that are no shards")
+	cmd.Flags().StringVar(&node, "node", "", "only this node, so that each can be restored from its own machine")
+	cmd.MarkFlagsMutuallyExclusive("shard", "node")
 	cmd.MarkFlagsOneRequired("point", "at")
 	return cmd
 }
@@ -245,6 +239,8 @@ func printRestored(w io.Writer, r restore.Result) {
 	}
 	if r.Shard != "" {
 		what = r.Shard + " at " + what
+	} else if r.Node != "" {
+		what = fmt.Sprintf("node %s at %s", r.Node, what)
 	}
 	if r.NodesDoneBefore == r.Nodes {
 		fmt.Fprintf(w, "The target already had a finished restore of %s. Nothing was changed or checked.\n", what)
@@ -253,6 +249,9 @@ func printRestored(w io.Writer, r restore.Result) {
 	fmt.Fprintf(w, "Restored %s (%s): %s\nHashed %s rows (%s) of %d tables on %d nodes; it took %v\n",
 		what, when, verdict, humanize.Comma(r.Rows), humanize.IBytes(uint64(r.Bytes)), r.Tables,
 		r.Nodes-r.NodesDoneBefore, time.Duration(r.ElapsedMS)*time.Millisecond)
+	if len(r.AddedLater) > 0 {
+		fmt.Fprintf(w, "The rows of %s are left out. It was being added, and its first sync point is %d.\n", handoff.NameNodes(r.AddedLater), r.NextPoint)
+	}
 	for _, object := range r.SchemaDifferences {
 		fmt.Fprintf(w, "The %s is not as it was, and may give other answers. Create it again.\n", object)
 	}

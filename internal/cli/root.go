@@ -100,7 +100,7 @@ func newRoot(o *options) *cobra.Command {
 			root.AddCommand(cmd)
 		}
 	}
-	group("Looking", statusCommand(o), consoleCommand(o), pointsCommand(o), handoffsCommand(o))
+	group("Looking", statusCommand(o), stallsCommand(o), consoleCommand(o), pointsCommand(o), feedCommand(o), handoffsCommand(o))
 	group("Handing over", switchoverCommand(o), withForce(o, failoverCommand(o)), rejoinCommand(o), unappliedCommand(o), lostWritesCommand(o))
 	group("After a disaster", rebuildCommand(o), unfenceCommand(o), maxLossCommand(o))
 	group("Proving and mending", verifyCommand(o), repairCommand(o), replaceCommand(o), recopyCommand(o), proofCommand(o))

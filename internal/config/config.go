@@ -38,6 +38,9 @@ type Config struct {
 	Etcd           []EtcdMember  `yaml:"etcd"`
 	Clusters       []Cluster     `yaml:"clusters"`
 
+	// Slots gives the output plugin of each logical slot that a new primary makes before it opens.
+	Slots map[string]string `yaml:"slots,omitempty"`
+
 	// Process names the agent or coordinator that runs with this. It is empty in a command.
 	Process string `yaml:"-"`
 	// Path is the file that this was read from.

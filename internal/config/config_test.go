@@ -99,6 +99,8 @@ func TestMistakesAreNamed(t *testing.T) {
 		{"deployment: d", "deployment: d\nlease_ms: 5", "field lease_ms not found"},
 		{"deployment: d", "deployment: a/b", `deployment "a/b" needs a name`},
 		{"deployment: d", "deployment: d\nlease: 10ms", "lease must be at least 1s"},
+		{"deployment: d", "deployment: d\nslots: {a_1: pgoutput}", "ends with a letter"},
+		{"deployment: d", "deployment: d\nslots: {a: tidemark}", "an output plugin"},
 		{"deployment: d", "deployment: d\ninterval: 1500us", "whole milliseconds"},
 		{"deployment: d", "deployment: d\nfailover: {automatic: true, after: 2s}", "at least the lease of 6s"},
 		{"deployment: d", "deployment: d\nlease: 10s\nfailover: {automatic: true}", "at least the lease of 10s"},

@@ -169,6 +169,7 @@ func (c *Config) check() error {
 	k.require(c.Verify.Every >= time.Second && c.Verify.RateMiB >= 1, "verify.every must be at least 1s, and verify.rate_mib at least 1")
 	k.require(c.Hooks.Timeout > 0, "hooks.timeout must be above 0")
 	c.checkWaivers(&k)
+	c.checkSlots(&k)
 	c.checkFailover(&k)
 	c.checkSites(&k)
 	k.require(len(c.Etcd) > 0, "etcd lists no members")

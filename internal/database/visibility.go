@@ -14,7 +14,11 @@ import (
 type Snapshot struct {
 	next    uint32
 	running []uint32
+	blind   bool
 }
+
+// BlindSnapshot is the text of a snapshot that saw no transaction, however far their ids have come since.
+const BlindSnapshot = "0:0:"
 
 // ParseSnapshot reads the text of a pg_snapshot.
 func ParseSnapshot(text string) (*Snapshot, error) {
@@ -30,12 +34,12 @@ func ParseSnapshot(text string) (*Snapshot, error) {
 	if len(xids) < 2 {
 		return nil, bad
 	}
-	return &Snapshot{next: xids[1], running: xids[2:]}, nil
+	return &Snapshot{next: xids[1], running: xids[2:], blind: text == BlindSnapshot}, nil
 }
 
 // Saw reports whether a transaction that committed was visible.
 func (s *Snapshot) Saw(xid uint32) bool {
-	return int32(xid-s.next) < 0 && !slices.Contains(s.running, xid)
+	return !s.blind && int32(xid-s.next) < 0 && !slices.Contains(s.running, xid)
 }
 
 // AwaitRunning returns once every transaction that has written in this database so far has ended. A snapshot taken

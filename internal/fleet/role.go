@@ -142,6 +142,11 @@ func (r Role) Covering() []NodeName {
 	return slices.DeleteFunc(slices.Clone(r.Nodes), func(n NodeName) bool { return slices.Contains(r.Aim.Without, n) })
 }
 
+// Awaits reports whether a node that is no member may be copied under this record, ahead of its joining.
+func (r Role) Awaits(node NodeName) bool {
+	return r.Upgraded() && len(r.Nodes) > 0 && r.Phase != Revoked && !slices.Contains(r.Nodes, node) && !slices.Contains(r.Retired, node)
+}
+
 // NoteJoining gives the record with the clocks of nodes that it adds.
 func (r Role) NoteJoining(nodes []NodeName, clocks []Timestamp) Role {
 	at := map[NodeName]Timestamp{}

@@ -37,14 +37,15 @@ func (r Runs) Encode() (text []byte) {
 	return text
 }
 
-// With adds a run, or extends the one that began where it does.
+// With adds a run, and joins it with those of its life that it touches.
 func (r Runs) With(run Run) Runs {
-	for i, known := range slices.Backward(r) {
-		if known.Life == run.Life && known.From == run.From {
-			r[i].Through = max(known.Through, run.Through)
-			return r
+	r = slices.DeleteFunc(r, func(known Run) bool {
+		touches := known.Life == run.Life && known.From <= run.Through && run.From <= known.Through
+		if touches {
+			run.From, run.Through = min(run.From, known.From), max(run.Through, known.Through)
 		}
-	}
+		return touches
+	})
 	return append(r, run)
 }
 

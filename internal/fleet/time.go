@@ -35,6 +35,21 @@ func (t *Timestamp) UnmarshalText(text []byte) error {
 	return err
 }
 
+// ParseTime takes RFC 3339, what psql prints, or a U. A time must name its zone, since a guess could be wrong by hours.
+func ParseTime(text string) (t time.Time, ok bool) {
+	for _, separator := range []string{"T", " "} {
+		for _, zone := range []string{"Z07:00", "Z0700", "Z07", " UTC"} {
+			if t, err := time.Parse("2006-01-02"+separator+"15:04:05"+zone, text); err == nil {
+				return t, true
+			}
+		}
+	}
+	if u := Timestamp(0); u.UnmarshalText([]byte(text)) == nil && u > 1e15 {
+		return u.Time(), true
+	}
+	return time.Time{}, false
+}
+
 // Grid cuts time into intervals of this length. Every U is a line of the grid. An interval is named by its upper
 // line, which it includes.
 type Grid time.Duration

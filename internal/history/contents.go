@@ -111,9 +111,18 @@ func (c Contents) FullSummary() []byte {
 	return encode(s)
 }
 
-// PartialSummary encodes only these tables and sequences.
-func (c Contents) PartialSummary(tables, sequences []change.TableID) []byte {
-	return encode(c.summary(tables, sequences))
+// PartialSummary encodes only these tables and sequences. From format 4 on, its batch may also have defined and dropped some ids.
+func (c Contents) PartialSummary(tables, sequences, defined, dropped []change.TableID) []byte {
+	s := c.summary(tables, sequences)
+	for _, id := range defined {
+		if d, exists := c.Definitions[id]; exists {
+			s.Definitions = append(s.Definitions, d.JSON)
+		}
+	}
+	for _, id := range dropped {
+		s.Dropped = append(s.Dropped, int64(id))
+	}
+	return encode(s)
 }
 
 func (c Contents) summary(tables, sequences []change.TableID) *wire.Summary {
@@ -151,6 +160,10 @@ func (c Contents) Advance(b Batch) error {
 		clear(c.Definitions)
 		clear(c.Tables)
 		clear(c.Sequences)
+	}
+	for _, id := range s.Dropped {
+		delete(c.Definitions, change.TableID(id))
+		delete(c.Sequences, change.TableID(id))
 	}
 	for _, text := range s.Definitions {
 		d, err := change.ParseDefinition(text)

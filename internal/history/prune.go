@@ -31,9 +31,16 @@ func Prune(ctx context.Context, q database.Querier, term Term, limit fleet.Times
 		return err
 	}
 	statements := term.Statements()
+	// No sync point covers a copy below its ready_at. Its first base snapshot will need the batch that opens the books, and all schema
+	// changes since the copy. So those stay, and the oldest batch takes the place of the first.
+	const isUncovered = `EXISTS (SELECT FROM tidemark.copy WHERE ready_at > $1)`
+	statements.Queue(`
+		UPDATE tidemark.batches b SET opens = true, based = earliest.based
+		FROM (SELECT opens, based FROM tidemark.batches WHERE u < $1 ORDER BY u LIMIT 1) earliest
+		WHERE b.u = $1 AND earliest.opens AND `+isUncovered, oldest)
 	statements.Queue(`DELETE FROM tidemark.batches WHERE u < $1`, oldest)
-	statements.Queue(`DELETE FROM tidemark.history WHERE u <= $1`, oldest)
-	statements.Queue(`DELETE FROM tidemark.commits WHERE u <= $1`, oldest)
+	statements.Queue(`DELETE FROM tidemark.history WHERE u BETWEEN 0 AND $1 AND NOT (table_id = 0 AND `+isUncovered+`)`, oldest) // see Staged
+	statements.Queue(`DELETE FROM tidemark.commits WHERE u BETWEEN 0 AND $1`, oldest)
 	statements.Queue(`DELETE FROM tidemark.turns WHERE u <= $1`, oldest)
 	// A prepared batch may have updated one.
 	statements.Queue(`

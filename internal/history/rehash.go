@@ -15,6 +15,20 @@ import (
 
 // HashRows reads a table once, and adds its rows to each of the sums. It hashes on so many goroutines.
 func HashRows(ctx context.Context, q database.Querier, table change.TableID, hashers int, sums ...*checksum.Table) error {
+	return hashImages(ctx, q, hashers, sums, `tidemark.images($1)`, int64(table))
+}
+
+// HashPages is HashRows for so many of the table's pages.
+func HashPages(ctx context.Context, q database.Querier, table change.TableID, first, pages int64, hashers int, sum *checksum.Table) error {
+	return hashImages(ctx, q, hashers, []*checksum.Table{sum}, `tidemark.page_images($1, $2, $3)`, int64(table), first, pages)
+}
+
+// HashShadow is HashRows for a table's shadow.
+func HashShadow(ctx context.Context, q database.Querier, table change.TableID, shadow uint32, hashers int, sum *checksum.Table) error {
+	return hashImages(ctx, q, hashers, []*checksum.Table{sum}, `tidemark.shadow_images($1, $2)`, int64(table), shadow)
+}
+
+func hashImages(ctx context.Context, q database.Querier, hashers int, sums []*checksum.Table, call string, args ...any) error {
 	var mu sync.Mutex
 	// hash passes the delta through each of the sums, because a long one can be read only once.
 	var hash func(delta change.Flow, sums []*checksum.Table) error
@@ -34,7 +48,7 @@ func HashRows(ctx context.Context, q database.Querier, table change.TableID, has
 	}
 	var group errgroup.Group
 	group.SetLimit(hashers)
-	rows, _ := q.Query(ctx, `SELECT tidemark.pieces(delta) FROM (SELECT tidemark.images($1) delta) deltas`, int64(table))
+	rows, _ := q.Query(ctx, `SELECT tidemark.pieces(delta) FROM (SELECT `+call+` delta) deltas`, args...)
 	err := database.EachDelta(rows, nil, func(delta change.Flow) error {
 		if delta.Rest != nil {
 			return hash(delta, sums)

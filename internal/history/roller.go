@@ -11,7 +11,7 @@ import (
 )
 
 // Roller gives the same digest as Contents.Digest, but works only on the schemas that have changed. A node seals fifty
-// batches a second, and may have ten thousand tables. It is good until a definition changes.
+// batches a second, and may have ten thousand tables.
 type Roller struct {
 	contents Contents
 	schemas  []*rolledSchema // by name
@@ -38,21 +38,44 @@ type namedTable struct {
 // NewRoller follows contents, which the caller goes on changing. Every table with rows must have a definition.
 func NewRoller(contents Contents) *Roller {
 	r := &Roller{contents: contents, schemaOf: map[change.TableID]*rolledSchema{}}
-	byName := map[string]*rolledSchema{}
-	for id, d := range contents.Definitions {
-		s := byName[d.Schema]
-		if s == nil {
-			s = &rolledSchema{name: d.Schema, stale: true}
-			byName[d.Schema] = s
-		}
-		s.tables = append(s.tables, namedTable{id: id, name: d.Name, heading: checksum.NewHeading(d)})
-		r.schemaOf[id] = s
-	}
-	for _, name := range slices.Sorted(maps.Keys(byName)) {
-		slices.SortFunc(byName[name].tables, func(a, b namedTable) int { return cmp.Compare(a.name, b.name) })
-		r.schemas = append(r.schemas, byName[name])
-	}
+	r.Redefine(slices.Collect(maps.Keys(contents.Definitions)))
 	return r
+}
+
+// Redefine must be told of every id whose definition has come, changed or gone since the last call.
+func (r *Roller) Redefine(ids []change.TableID) {
+	listed := map[change.TableID]bool{}
+	touched := map[*rolledSchema]bool{}
+	for _, id := range ids {
+		listed[id] = true
+		if s := r.schemaOf[id]; s != nil {
+			touched[s] = true
+			delete(r.schemaOf, id)
+		}
+	}
+	for s := range touched {
+		s.tables = slices.DeleteFunc(s.tables, func(t namedTable) bool { return listed[t.id] })
+	}
+	for id := range listed {
+		if d, exists := r.contents.Definitions[id]; exists {
+			s := r.schema(d.Schema)
+			s.tables = append(s.tables, namedTable{id: id, name: d.Name, heading: checksum.NewHeading(d)})
+			r.schemaOf[id], touched[s] = s, true
+		}
+	}
+	for s := range touched {
+		s.stale = true
+		slices.SortFunc(s.tables, func(a, b namedTable) int { return cmp.Compare(a.name, b.name) })
+	}
+	r.schemas = slices.DeleteFunc(r.schemas, func(s *rolledSchema) bool { return len(s.tables) == 0 })
+}
+
+func (r *Roller) schema(name string) *rolledSchema {
+	i, found := slices.BinarySearchFunc(r.schemas, name, func(s *rolledSchema, name string) int { return cmp.Compare(s.name, name) })
+	if !found {
+		r.schemas = slices.Insert(r.schemas, i, &rolledSchema{name: name})
+	}
+	return r.schemas[i]
 }
 
 // Digest must be told of every table that has changed since the last call.

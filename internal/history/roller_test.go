@@ -18,15 +18,27 @@ func emptyTables(schemas, each int) Contents {
 	return c
 }
 
-func TestARollerAgreesWithTheContentsAsTablesFillAndEmpty(t *testing.T) {
+func TestARollerAgreesWithTheContentsAsTablesChange(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c := emptyTables(rapid.IntRange(1, 12).Draw(t, "schemas"), rapid.IntRange(1, 3).Draw(t, "tables"))
-		roller := NewRoller(c)
+		roller, ids := NewRoller(c), rapid.SliceOf(rapid.IntRange(1, len(c.Definitions)+3))
 		t.Repeat(map[string]func(*rapid.T){"batch": func(t *rapid.T) {
-			var changed []change.TableID
-			for _, n := range rapid.SliceOf(rapid.IntRange(1, len(c.Definitions))).Draw(t, "changed") {
+			var changed, redefined []change.TableID
+			for _, n := range ids.Draw(t, "redefined") {
 				id := change.TableID(n)
-				if changed = append(changed, id); rapid.Bool().Draw(t, "emptied") {
+				if redefined = append(redefined, id); rapid.Bool().Draw(t, "dropped") {
+					delete(c.Definitions, id)
+					delete(c.Tables, id)
+				} else {
+					place := rapid.IntRange(0, 14).Draw(t, "place")
+					c.Definitions[id] = change.Definition{ID: id, Schema: fmt.Sprint("shard_", place), Name: fmt.Sprint(place%4, "_", n)}
+				}
+			}
+			roller.Redefine(redefined)
+			for _, n := range ids.Draw(t, "changed") {
+				id := change.TableID(n)
+				_, exists := c.Definitions[id]
+				if changed = append(changed, id); !exists || rapid.Bool().Draw(t, "emptied") {
 					delete(c.Tables, id)
 				} else {
 					c.Tables[id] = Table{Rows: 1, Digest: [32]byte{rapid.Byte().Draw(t, "rows")}}

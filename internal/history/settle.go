@@ -48,6 +48,10 @@ func (t Term) Statements() *pgx.Batch {
 // HeldName is the identifier under which batch u is prepared, if it changes the schema.
 func HeldName(u fleet.Timestamp) string { return fmt.Sprintf("tidemark-apply:%d", u) }
 
+// Staged is the U under which history and commits wait for the transaction of batch u to take them in. Nothing reads them there, and
+// Settle removes them.
+func Staged(u fleet.Timestamp) fleet.Timestamp { return -u }
+
 // Settle returns the tables to the newest sealed batch at or below u, and gives that batch. If there is none it changes
 // no rows. Nothing above u may be published, now or later. Settle can be interrupted and repeated.
 func Settle(ctx context.Context, conn *pgx.Conn, term Term, u fleet.Timestamp) (b Batch, found bool, err error) {
@@ -56,6 +60,7 @@ func Settle(ctx context.Context, conn *pgx.Conn, term Term, u fleet.Timestamp) (
 	}
 	statements := term.Statements()
 	statements.Queue(`SELECT tidemark.finish_interrupted_changes()`)
+	statements.Queue(`WITH pages AS (DELETE FROM tidemark.commits WHERE u < 0) DELETE FROM tidemark.history WHERE u < 0`)
 	if err := conn.SendBatch(ctx, statements).Close(); err != nil {
 		return b, false, fmt.Errorf("could not clear away interrupted schema changes: %w", err)
 	}

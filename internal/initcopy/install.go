@@ -14,12 +14,13 @@ import (
 
 // This file lets a restore load a schema in the stages of a copy, so that it can go on after an interruption.
 
-// CopiedSchema gives the schema that the node was copied with, if it still has all its history since. Else it is nil.
+// CopiedSchema gives the schema that the node was copied with, if it still has all its schema changes since. Else it is nil.
 func CopiedSchema(ctx context.Context, q database.Querier) (*wire.CopySchema, error) {
 	var stored []byte
 	err := q.QueryRow(ctx, `
 		SELECT schema FROM tidemark.copy
-		WHERE stage = $1 AND schema IS NOT NULL AND ARRAY(SELECT u FROM tidemark.batches WHERE opens) IN ('{0}', ARRAY[`+RewoundTo+`])`, stageDone).Scan(&stored)
+		WHERE stage = $1 AND schema IS NOT NULL
+		  AND ARRAY(SELECT CASE WHEN u < ready_at THEN 0 ELSE u END FROM tidemark.batches WHERE opens) IN ('{0}', ARRAY[`+RewoundTo+`])`, stageDone).Scan(&stored)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil, nil
 	} else if err != nil {

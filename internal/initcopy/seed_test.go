@@ -283,7 +283,7 @@ func TestTheSnapshotWaitsForACommitThatIsLoggedButNotYetVisible(t *testing.T) {
 		var event string
 		pgtest.Eventually(t, "the writer waits", func() bool {
 			pgtest.Must(t, admin.QueryRow(ctx, `SELECT coalesce(wait_event, '') FROM pg_stat_activity WHERE pid = $1`, pid).Scan(&event))
-			return event == "SyncRep" || event == "Extension"
+			return event == "SyncRep" || event == "Extension" || strings.HasPrefix(event, "Tidemark")
 		})
 		if event == "SyncRep" {
 			break

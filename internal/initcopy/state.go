@@ -176,6 +176,9 @@ func (c *copier) openBooks(ctx context.Context) error {
 		if err := books.Advance(history.Batch{Full: true, Summary: stored}); err != nil {
 			return err
 		}
+		if err := keepAheadIfJoining(ctx, tx); err != nil {
+			return err
+		}
 		var id change.TableID
 		var isLast bool
 		rows, _ := tx.Query(ctx, `

@@ -84,6 +84,9 @@ func Admit(ctx context.Context, env Env, conn *pgx.Conn, role fleet.Role) (store
 			if confirmed, incumbent.Dismissed, err = requireLastWord(ctx, env, conn, role, candidate, incumbent); err != nil {
 				return store.Leader{}, err
 			}
+			if incumbent.EndsAt, err = endOfRivalsLog(ctx, env, conn, role, candidate, incumbent); err != nil {
+				return store.Leader{}, err
+			}
 		}
 		leader, err := env.Store.Replace(ctx, role, server.Cluster, server.Node, incumbent, candidate.Leader)
 		if err != nil {
@@ -205,7 +208,7 @@ func mayReplace(ctx context.Context, env Env, q database.Querier, role fleet.Rol
 
 func oldDisk(server fleet.ServerName) *problem.Error {
 	return problem.New(OldDisk, "cannot admit server %q: it may lack commits that its node acknowledged", server).
-		WithHint(`Bring back the node's own disk, or promote its synchronous replica. If both are lost, run "tidemark failover".`)
+		WithHint(`Bring back the node's own disk, or promote its synchronous replica and make this server anew from a base backup. If both are lost, run "tidemark failover".`)
 }
 
 // judge holds the rules that need only etcd's records. standing is false if the incumbent's server is known to lead no more.

@@ -29,6 +29,18 @@ func (n oneNode) promote(server string) {
 	})
 }
 
+// detach makes a replica leave its leader.
+func (n oneNode) detach(replica string) {
+	n.exec(replica, "ALTER SYSTEM SET primary_conninfo = ''", "SELECT pg_reload_conf()")
+	pgtest.Eventually(n.t, "a replica has left", func() bool { return n.is(replica, "NOT EXISTS (SELECT FROM pg_stat_wal_receiver)") })
+}
+
+// attach makes it the synchronous replica of another.
+func (n oneNode) attach(replica, leader string) {
+	n.exec(replica, "ALTER SYSTEM SET primary_conninfo = '"+n.conninfo(leader)+"'", "ALTER SYSTEM SET primary_slot_name = ''", "SELECT pg_reload_conf()")
+	n.exec(leader, "SET tidemark.internal = on", "ALTER SYSTEM SET synchronous_standby_names = '*'", "SELECT pg_reload_conf()")
+}
+
 func (n oneNode) awaitPartner() {
 	pgtest.Eventually(n.t, "a coordinator of east is the partner", func() bool { return n.is(primary, "partner LIKE 'east-c%' FROM tidemark.hearing()") })
 }
@@ -191,11 +203,9 @@ func TestASuccessorOpensBesideADismissedRivalThatNobodyCanRead(t *testing.T) {
 		n.exec(primary, "CREATE TABLE public.t (id int PRIMARY KEY)", "INSERT INTO public.t VALUES (1)")
 		pgtest.Must(t, n.Start(t.Context(), "agent:"+follower))
 		n.awaitRows(follower, 1)
-		n.exec(heirsReplica, "ALTER SYSTEM SET primary_conninfo = ''", "SELECT pg_reload_conf()")
-		pgtest.Eventually(t, "a replica has left", func() bool { return n.is(heirsReplica, "NOT EXISTS (SELECT FROM pg_stat_wal_receiver)") })
+		n.detach(heirsReplica)
 	})
-	n.exec(heirsReplica, "ALTER SYSTEM SET primary_conninfo = '"+n.conninfo(heir)+"'", "ALTER SYSTEM SET primary_slot_name = ''", "SELECT pg_reload_conf()")
-	n.exec(heir, "SET tidemark.internal = on", "ALTER SYSTEM SET synchronous_standby_names = '*'", "SELECT pg_reload_conf()")
+	n.attach(heirsReplica, heir)
 	pgtest.Eventually(t, "the successor takes a write", func() bool {
 		return trial.Exec(t.Context(), n.conninfo(heir), "DELETE FROM public.t") == nil
 	})

@@ -1,10 +1,15 @@
 package lease_test
 
 import (
+	"fmt"
 	"strings"
+	"syscall"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/rig"
 	"github.com/tidemark-db/tidemark/lab/trial"
 )
 
@@ -128,4 +133,52 @@ func TestNoServerShowsOlderRowsThanItsNodeHasConfirmed(t *testing.T) {
 		n.exec(replica, "SELECT pg_wal_replay_resume()")
 		n.awaitRows(replica, 1)
 	}
+}
+
+// A reader keeps each replica's permit alive, while the node goes on with its other replica.
+func TestAReplicaThatIsCutOffAmidItsPermitShowsNoOlderRows(t *testing.T) {
+	n := startWith(t, rig.Options{Replicas: 2, Settings: []string{"tidemark.clock_freezes = never"}})
+	n.exec(primary, "CREATE TABLE public.t (id int PRIMARY KEY)")
+	for rows, replica := range []string{"east-n0-b", "west-n0-b"} {
+		n.awaitRows(replica, rows)
+		reader, err := pgx.Connect(t.Context(), n.conninfo(replica)+" statement_timeout=300")
+		pgtest.Must(t, err)
+		defer reader.Close(t.Context())
+		count := func() (shown int, err error) {
+			err = reader.QueryRow(t.Context(), "SELECT count(*) FROM public.t").Scan(&shown)
+			return shown, err
+		}
+		receiver, err := trial.Ask[int](t.Context(), n.conninfo(replica), "SELECT pid FROM pg_stat_wal_receiver")
+		pgtest.Must(t, err)
+		for range 100 {
+			_, _ = count()
+		}
+		pgtest.Must(t, syscall.Kill(receiver, syscall.SIGSTOP))
+		defer syscall.Kill(receiver, syscall.SIGCONT)
+		n.exec(primary, fmt.Sprintf("INSERT INTO public.t VALUES (%d)", rows))
+		if replica == "west-n0-b" {
+			n.awaitPoint(primary)
+		}
+		if shown, err := count(); err == nil {
+			t.Errorf("%s shows %d rows of %d", replica, shown, rows+1)
+		}
+		pgtest.Must(t, syscall.Kill(receiver, syscall.SIGCONT))
+		n.awaitRows(replica, rows+1)
+	}
+}
+
+func TestAReplicaOfThePrimaryIsReadWhileItsLeaderIsDown(t *testing.T) {
+	const replica = "east-n0-b"
+	n := startOneNode(t, 1)
+	n.exec(primary, "CREATE TABLE public.t (id int PRIMARY KEY)")
+	n.awaitRows(replica, 0)
+	n.exec(replica, "SELECT pg_wal_replay_pause()")
+	pgtest.Eventually(t, "replay has paused", func() bool { return n.is(replica, "pg_get_wal_replay_pause_state() = 'paused'") })
+	n.exec(primary, "INSERT INTO public.t VALUES (1)")
+	pgtest.Must(t, n.Kill(t.Context(), "server:"+primary, "agent:"+primary))
+	if rows, err := trial.Ask[int](t.Context(), n.conninfo(replica)+" statement_timeout=1000", "SELECT count(*) FROM public.t"); err == nil {
+		t.Errorf("it shows %d rows before it has replayed the last commit", rows)
+	}
+	n.exec(replica, "SELECT pg_wal_replay_resume()")
+	n.awaitRows(replica, 1)
 }

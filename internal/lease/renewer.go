@@ -62,9 +62,11 @@ type renewer struct {
 	// rival is another server that may still hold the lease, until rivalEnds.
 	rival     store.Holder
 	rivalEnds time.Time
-	// dismissed says that its partners answer it no more, and followed is the last life that the twin has turned to, or nil.
-	dismissed bool
-	followed  *string
+	// dismissed says that its partners answer it no more, so that it and its replicas are read only until rivalsPermitEnds.
+	dismissed        bool
+	rivalsPermitEnds time.Time
+	// followed is the last life that the twin has turned to, or nil.
+	followed *string
 	// seen is the last renewal of its own node that this process has timed, or nil.
 	seen *sight
 }
@@ -107,7 +109,7 @@ func (r *renewer) ask(now time.Time, o Observation) (store.Renewal, error) {
 		return withhold("its first write has not reached its replica")
 	case o.BootCeiling != 0 && o.Clock.Sub(o.BootCeiling) < clockRunsOn:
 		return withhold("its clock is still ahead after its start")
-	case r.rival.Revision != 0 && now.Before(r.rivalEnds) && !r.rivalIsSilent(o):
+	case r.rival.Revision != 0 && now.Before(r.rivalEnds) && !r.rivalIsSilent(now, o):
 		return withhold("the lease of %q may not have ended", r.rival.Server)
 	}
 	if err := checkRole(o, r.role); err != nil {
@@ -150,6 +152,7 @@ func (r *renewer) hear(now time.Time, o Observation, asked store.Renewal, v stor
 	case !v.Leader.Is(o.Leader):
 		return claim, nil
 	case v.Holder.Revision != 0 && !v.Holder.Is(o.Leader) && v.Holder != asked.Holder:
+		r.rivalsPermitEnds = now.Add(readersPermit)
 		r.rival, r.dismissed, r.rivalEnds = v.Holder, v.Dismissed, endOfRivalsLease(now, o, v, r.role.Lease, r.seen)
 		return askAnew, nil
 	case v.Holder != asked.Holder:

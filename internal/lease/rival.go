@@ -3,6 +3,7 @@ package lease
 import (
 	"context"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/database"
@@ -51,10 +52,14 @@ func endOfRivalsLease(now time.Time, o Observation, v store.Verdict, lease time.
 // NoteFollowed records that the twin has opened a stream from a life of this agent's server. It has then left any earlier leader's.
 func (m *Memory) NoteFollowed(life string) { m.followed.Store(&life) }
 
-// rivalIsSilent reports whether the rival's lease no longer matters. Its partners' dismissal ends its answers to clients. But with a replica
-// of its own it goes on logging marks, and a twin that took those would let a sync point pass commits of the observed server.
-func (r *renewer) rivalIsSilent(o Observation) bool {
-	return r.dismissed && r.followed != nil && *r.followed == o.Leader.Incarnation
+// readersPermit is TM_PRIMARYS_PERMIT_US: for how long a leader and its replicas may be read after the partner's last answer.
+const readersPermit = 100 * time.Millisecond
+
+// rivalIsSilent reports whether the rival's lease no longer matters. Its partners' dismissal ends its answers to clients within readersPermit.
+// With a replica of its own it goes on logging marks. store.Takeovers keeps those out of sync points, but a rebuild of etcd forgets that record.
+// So while the twin may not have heard of the observed server, that takes no writes early.
+func (r *renewer) rivalIsSilent(now time.Time, o Observation) bool {
+	return r.dismissed && !now.Before(r.rivalsPermitEnds) && r.followed != nil && *r.followed == o.Leader.Incarnation
 }
 
 // handedBack reports whether the server's disk shows that a life gave its lease back, after its last commit.
@@ -68,13 +73,31 @@ func rivalMayGoOn(candidate Observation, incumbent store.Incumbent) bool {
 	return last.Server != "" && last.Server != candidate.Leader.Server && !handedBack(candidate, last)
 }
 
+// endOfRivalsLog gives the last of the incumbent's marks that the candidate has, or nil if the incumbent is known to log no more.
+// See store.Takeovers.
+func endOfRivalsLog(ctx context.Context, env Env, q database.Querier, role fleet.Role, candidate Observation, incumbent store.Incumbent) (*fleet.Timestamp, error) {
+	if !role.Upgraded() || incumbent.Incarnation == "" || incumbent.Server == candidate.Leader.Server || handedBack(candidate, incumbent.Leader) {
+		return nil, nil
+	}
+	end, found, err := lastMarkOf(ctx, q, incumbent.Leader)
+	if err != nil || found && incumbent.Ceiling != 0 {
+		return &end, err // lacksShipped has compared it with the watermark
+	}
+	if !found { // it has still shipped the marks of earlier lives, which lie below every commit of the candidate
+		end = candidate.BootCeiling
+	}
+	secured, err := env.Store.Secured(ctx)
+	end = max(end, secured.Through)
+	return &end, err
+}
+
 // requireLastWord is requireAllHeard for a candidate that is about to replace the incumbent in etcd.
 //
 // A rival's lease outlasts that step, and with a replica of its own it can go on committing. But each reply needs the partner, or a renewal.
 // So the partners are told to answer the rival no more, and the disk is judged by what they had heard until then. Only a renewal gives
 // the rival a partner again. One that comes before the replacement makes that fail, and etcd allows none after it.
 //
-// From format 4 on, the rival's reads and those of its replicas need the partner too. So if all partners are known to have dismissed it, the
+// From format 4 on, the rival's reads and those of its replicas rest on the partner too. So if all partners are known to have dismissed it, the
 // candidate need not wait for the end of its lease: see rivalIsSilent.
 func requireLastWord(ctx context.Context, env Env, q database.Querier, role fleet.Role, candidate Observation, incumbent store.Incumbent) (confirmed, dismissed bool, err error) {
 	// A candidate that is refused keeps trying, and must not hold up the true leader's commits.
@@ -87,12 +110,34 @@ func requireLastWord(ctx context.Context, env Env, q database.Querier, role flee
 	defer cancel()
 	said = partner.Dismiss(asking, env.Config, env.Transport, role, env.Server, said)
 	confirmed, err = requireAllHeard(ctx, env, q, role, candidate, incumbent, said)
-	return confirmed, role.Upgraded() && allHaveDismissed(incumbent, said), err
+	return confirmed, role.Upgraded() && allHaveAnswered(incumbent, said), err
 }
 
-// allHaveDismissed reports whether every partner that the incumbent's lease may have has answered a dismissal. One that has lost its notes
+// HeardThrough gives a position beyond every commit that a life had acknowledged before the call, without asking its server. It gives 0 if
+// that life no longer leads, or if one who may have heard more is away.
+func HeardThrough(ctx context.Context, env Env, role fleet.Role, life string) (fleet.LSN, error) {
+	incumbent, err := env.Store.Incumbent(ctx, role, env.Server.Cluster, env.Server.Node)
+	if err != nil || incumbent.Incarnation != life || incumbent.Heard.Life != life {
+		return 0, err
+	}
+	said := recall(ctx, env, role, incumbent.Heard)
+	if !allHaveAnswered(incumbent, said) {
+		return 0, nil
+	}
+	through := max(incumbent.Heard.Through, 1)
+	for _, partner := range said {
+		for _, note := range partner.Notes {
+			if strconv.FormatInt(note.Life, 10) == life {
+				through = max(through, fleet.LSN(note.Through), fleet.LSN(note.Ahead.Position()))
+			}
+		}
+	}
+	return through, nil
+}
+
+// allHaveAnswered reports whether every partner that the incumbent's lease may have has answered. One that has lost its notes
 // may be another process of the same name. A lease of which etcd has no such record may have no listeners at all.
-func allHaveDismissed(incumbent store.Incumbent, said []partner.Recollection) bool {
+func allHaveAnswered(incumbent store.Incumbent, said []partner.Recollection) bool {
 	heard := incumbent.Heard
 	unasked := func(name string) bool {
 		return !slices.ContainsFunc(said, func(r partner.Recollection) bool { return r.By == name })

@@ -58,7 +58,7 @@ func TestARivalIsSilencedOnlyIfEveryPartnerThatItMayHaveHasAnswered(t *testing.T
 		"etcd knows of no listeners":        {store.Heard{}, nil, false},
 		"or only of an earlier life's":      {store.Heard{Life: "6"}, nil, false},
 	} {
-		if got := allHaveDismissed(store.Incumbent{Leased: store.Leader{Incarnation: "7"}, Heard: c.heard}, c.said); got != c.want {
+		if got := allHaveAnswered(store.Incumbent{Leased: store.Leader{Incarnation: "7"}, Heard: c.heard}, c.said); got != c.want {
 			t.Errorf("if %s: got %t", name, got)
 		}
 	}
@@ -75,7 +75,10 @@ func TestANewLeaderWaitsForADismissedRivalUntilTheTwinHasTurnedToIt(t *testing.T
 		}
 		for i, followed := range []*string{nil, new("5"), new("8")} {
 			r.followed = followed
-			if _, err := r.ask(now, o); (err == nil) != (dismissed && i == 2) {
+			if _, err := r.ask(now.Add(readersPermit-1), o); err == nil {
+				t.Errorf("dismissed %t, case %d: it does not wait for the rival's readers", dismissed, i)
+			}
+			if _, err := r.ask(now.Add(readersPermit), o); (err == nil) != (dismissed && i == 2) {
 				t.Errorf("dismissed %t, case %d: %v", dismissed, i, err)
 			}
 		}

@@ -89,7 +89,16 @@ func (f *Finder) inOrder(candidates []Candidate) []Candidate {
 
 // Find gives the first candidate that agrees to attend the server for a span of time. It gives none if all fail, or ctx ends.
 func (f *Finder) Find(ctx context.Context, t *transport.Transport, candidates []Candidate, server config.Server, span time.Duration) Found {
-	request := &wire.AttendRequest{Server: string(server.Name), ForMs: span.Milliseconds()}
+	return f.find(ctx, t, candidates, &wire.AttendRequest{Server: string(server.Name), ForMs: span.Milliseconds()})
+}
+
+// FindClock gives the clock of the first near candidate that answers, and the line on which the server's readers can ask for it again.
+func (f *Finder) FindClock(ctx context.Context, t *transport.Transport, candidates []Candidate, server config.Server) Found {
+	near := slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool { return c.Far })
+	return f.find(ctx, t, near, &wire.AttendRequest{Server: string(server.Name), OnlyClock: true})
+}
+
+func (f *Finder) find(ctx context.Context, t *transport.Transport, candidates []Candidate, request *wire.AttendRequest) Found {
 	var reached sync.Map // the address of each candidate that has answered
 	found := f.first(ctx, candidates, func(ctx context.Context, c Candidate) (*wire.Attendance, error) {
 		conn, err := t.Shared(c.Address)

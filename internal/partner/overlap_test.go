@@ -25,11 +25,19 @@ type overlapped struct {
 	admin  *pgx.Conn
 	notes  *notebook
 	secret int64
+
+	service *Service
+	port    int
 }
+
+var overlappedSettings = []string{"tidemark.stall_timeout = 2min", "tidemark.order_delay = 0", "wal_sender_timeout = 0", "wal_keep_size = 128MB"}
 
 func startOverlapped(t *testing.T) overlapped {
 	t.Parallel()
-	leader := pgtest.Start(t, "tidemark.stall_timeout = 2min", "tidemark.order_delay = 0", "wal_sender_timeout = 0", "wal_keep_size = 128MB")
+	return attendLeader(t, pgtest.Start(t, overlappedSettings...))
+}
+
+func attendLeader(t *testing.T, leader *pgtest.Server) overlapped {
 	leader.Exec(`CREATE TABLE t (a int)`)
 	leader.Exec(`SELECT tidemark.enrol('d', 'east', 'n0', 'primary', 1, 'shard_*', '{}')`)
 	s := NewService(&config.Config{StateDir: t.TempDir()}, "partner", "", slog.Default())
@@ -40,7 +48,7 @@ func startOverlapped(t *testing.T) overlapped {
 	pgtest.Must(t, err)
 	leader.Exec(`SELECT tidemark.grant_lease(token, 1, 600000, 20000)
 		FROM tidemark.begin_lease() token, tidemark.listen(token, 'partner', $1, $2, 600000, '127.0.0.1', $3, $4)`, a.secret, clock(), port, a.key)
-	o := overlapped{t, leader, leader.Connect("postgres"), a.notes, a.secret}
+	o := overlapped{t, leader, leader.Connect("postgres"), a.notes, a.secret, s, port}
 	// The clock's ceiling is not raised while the replicas are paused, and a commit that met it would not begin.
 	leader.Exec(`SET tidemark.internal = on; UPDATE tidemark.clock_ceiling SET ceiling = tidemark.clock() + 3600000000`)
 	pgtest.Eventually(t, "the ceiling is far ahead", func() bool { return o.number(`SELECT ceiling - clock FROM tidemark.state()`) > 600e6 })
@@ -137,7 +145,7 @@ func TestABackendThatIsStoppedWhileItReadsAnswersKeepsThemFromNobody(t *testing.
 	pgtest.Eventually(t, "a datagram is enough", byDatagram)
 	o.notes.writing.Lock()
 	reply := o.commit()
-	const waiting = `SELECT coalesce(max(pid), 0) FROM pg_stat_activity WHERE query ^@ 'INSERT' AND state = 'active' AND wait_event = 'Extension' AND now() > query_start + '50 ms'`
+	const waiting = `SELECT coalesce(max(pid), 0) FROM pg_stat_activity WHERE query ^@ 'INSERT' AND state = 'active' AND wait_event ~ '^(Extension|Tidemark(?!Pace))' AND now() > query_start + '50 ms'`
 	var pid int64
 	pgtest.Eventually(t, "the commit waits for the partner", func() bool { pid = o.number(waiting); return pid != 0 })
 	pgtest.Must(t, syscall.Kill(int(pid), syscall.SIGSTOP))
@@ -232,9 +240,7 @@ func TestAReplicaLosesItsLifeWhenItsHypervisorRestoresASnapshot(t *testing.T) {
 	if excluded(whole) {
 		t.Error("the note does not name the replica's life")
 	}
-	var atPageEnd bool
-	pgtest.Must(t, conn.QueryRow(t.Context(), `SELECT (pg_last_wal_receive_lsn() - '0/0') % 8192 = 0`).Scan(&atPageEnd))
-	if !atPageEnd && !excluded(cutShort) {
+	if !excluded(cutShort) {
 		t.Error("a replica that has replayed less than it confirmed is taken for sound")
 	}
 	setGeneration(8)

@@ -45,6 +45,8 @@ type Service struct {
 
 	mu    sync.Mutex
 	wards map[fleet.ServerName]*ward
+	// clockLines has the line of each server whose readers ask for this process's clock.
+	clockLines map[fleet.ServerName]*line
 }
 
 // ward is a server that this process has been asked to attend.
@@ -78,7 +80,8 @@ type attendance struct {
 
 // NewService prepares the process of this name, which logs in to other machines' servers with login.
 func NewService(cfg *config.Config, name, login string, log *slog.Logger) *Service {
-	s := &Service{config: cfg, folder: filepath.Join(cfg.StateDir, name, "partner"), login: login, log: log, wards: map[fleet.ServerName]*ward{}}
+	s := &Service{config: cfg, folder: filepath.Join(cfg.StateDir, name, "partner"), login: login, log: log, wards: map[fleet.ServerName]*ward{},
+		clockLines: map[fleet.ServerName]*line{}}
 	s.life, s.end = context.WithCancel(context.Background())
 	return s
 }
@@ -117,6 +120,9 @@ func (s *Service) Attend(ctx context.Context, request *wire.AttendRequest) (*wir
 	if err := transport.RequireRenewerOf(ctx, server.Cluster, server.Node); err != nil {
 		return nil, err
 	}
+	if request.OnlyClock {
+		return &wire.Attendance{Clock: clock(), LineKey: s.clockLineOf(server.Name).key}, nil
+	}
 	span := time.Duration(min(request.ForMs, longestAttendance.Milliseconds())) * time.Millisecond
 	a, err := s.prolong(server, span)
 	if err != nil {
@@ -128,6 +134,15 @@ func (s *Service) Attend(ctx context.Context, request *wire.AttendRequest) (*wir
 	case <-a.settled:
 		return &wire.Attendance{Secret: a.secret, Clock: clock(), Edition: a.notes.synced.Load(), LineKey: a.key, Serial: a.notes.newest().Serial.bytes()}, a.err
 	}
+}
+
+func (s *Service) clockLineOf(server fleet.ServerName) *line {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.clockLines[server] == nil {
+		s.clockLines[server] = s.board.connect(nil)
+	}
+	return s.clockLines[server]
 }
 
 // prolong has the server attended for a span from now, and starts on that if need be.

@@ -34,8 +34,10 @@ func dropScript(ctx context.Context, q database.Querier, wantPublic bool) ([]str
 	if err := RequireNoLocalData(ctx, q); err != nil {
 		return nil, err
 	}
-	rows, _ := q.Query(ctx, `SELECT format('SELECT tidemark.drop_set_aside(%s, true)', id) FROM tidemark.set_aside_tables`)
-	script, err := pgx.AppendRows([]string{RetirePublications, `DELETE FROM tidemark.discarded_tables`}, rows, pgx.RowTo[string])
+	rows, _ := q.Query(ctx, `SELECT format('SELECT tidemark.drop_set_aside(%s, true)', id) FROM tidemark.set_aside_tables
+		UNION ALL SELECT format('SELECT tidemark.drop_holder(%s, true)', oid) FROM pg_class
+		WHERE relnamespace = 'tidemark'::regnamespace AND relname ~ '^set_aside_\d' AND oid NOT IN (SELECT relid FROM tidemark.set_aside_tables)`)
+	script, err := pgx.AppendRows([]string{RetirePublications, `SELECT tidemark.retire_spares()`, `DELETE FROM tidemark.discarded_tables`}, rows, pgx.RowTo[string])
 	if err != nil {
 		return nil, err
 	}

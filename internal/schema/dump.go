@@ -132,8 +132,9 @@ func plainScript(ctx context.Context, server config.Server, q database.Querier, 
 	return split, err
 }
 
-// rightsOnSetAside names the entries that a GRANT on all our tables leaves for those in which only this server has set rows aside.
-var rightsOnSetAside = regexp.MustCompile(`^tidemark\.(TABLE|COLUMN) set_aside_\d`)
+// rightsOnSetAside names the entries that a GRANT on all our tables leaves for those in which only this server has set rows aside,
+// or has a shadow.
+var rightsOnSetAside = regexp.MustCompile(`^tidemark\.(TABLE|COLUMN) (set_aside|shadow)_\d`)
 
 // withoutProgress leaves out what a verbose pg_dump has said before it failed.
 func withoutProgress(complaints string) string {

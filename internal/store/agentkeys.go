@@ -40,6 +40,8 @@ func agentKeys() []agentKey {
 		{pattern: "epochs/{epoch}/leased/{cluster}/{node}", side: fleet.Primary, valid: namesOwnServer},
 		{pattern: "epochs/{epoch}/heard/{cluster}/{node}", side: fleet.Primary, valid: parses[Heard]},
 		{pattern: "epochs/{epoch}/dismissed/{cluster}/{node}", side: fleet.Primary, valid: parses[string]},
+		{pattern: "epochs/{epoch}/ended/{node}", side: fleet.Primary, valid: parses[fleet.Ended]},
+		{pattern: "epochs/{epoch}/takeovers", side: fleet.Primary, valid: parses[Takeovers]},
 		{pattern: "epochs/{epoch}/alive/{cluster}/{node}", side: fleet.Primary, valid: isEmpty},
 		{pattern: "epochs/{epoch}/holders/{node}", side: fleet.Primary, valid: parses[Holder]},
 		{pattern: "epochs/{epoch}/sealed/{node}", side: fleet.Primary, valid: parses[Report]},

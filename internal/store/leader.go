@@ -73,8 +73,12 @@ type Incumbent struct {
 	Heard  Heard
 	// Dismissed is set by a successor, once every partner in Heard has stopped answering Leased. Replace records it.
 	Dismissed bool
+	// EndsAt is set by a successor in a takeover: see Takeovers. It is the last of the incumbent's marks that the successor has.
+	EndsAt *fleet.Timestamp
 
+	ended           fleet.Ended
 	ceilingRevision int64
+	readAt          int64 // etcd's revision
 }
 
 // Incumbent reads a node's leader and what it showed at its last renewal, in one step.
@@ -84,6 +88,7 @@ func (s *Store) Incumbent(ctx context.Context, role fleet.Role, cluster fleet.Cl
 		clientv3.OpGet(s.ceilingKey(role.Reign, cluster, node)),
 		clientv3.OpGet(s.leasedKey(role.Reign, cluster, node)),
 		clientv3.OpGet(s.heardKey(role.Reign, cluster, node)),
+		clientv3.OpGet(s.endedKey(role.Reign, node)),
 	})
 	if err != nil {
 		return in, err
@@ -97,6 +102,10 @@ func (s *Store) Incumbent(ctx context.Context, role fleet.Role, cluster fleet.Cl
 	if _, err = decodeReply(reply, 3, &in.Heard); err != nil {
 		return in, err
 	}
+	if _, err = decodeReply(reply, 4, &in.ended); err != nil {
+		return in, err
+	}
+	in.readAt = reply.Header.Revision
 	in.ceilingRevision, err = decodeReply(reply, 1, &in.Ceiling)
 	return in, err
 }
@@ -141,6 +150,9 @@ func (s *Store) Replace(ctx context.Context, role fleet.Role, cluster fleet.Clus
 	writes := []clientv3.Op{put(key, next)}
 	if in.Dismissed {
 		writes = append(writes, put(s.dismissedKey(role.Reign, cluster, node), in.Leased.Incarnation))
+	}
+	if in.EndsAt != nil {
+		writes = []clientv3.Op{s.takeOver(role.Reign, node, in, next, writes)}
 	}
 	reply, err := s.txn(ctx,
 		[]clientv3.Cmp{unchanged(key, in.Term), unchanged(s.ceilingKey(role.Reign, cluster, node), in.ceilingRevision)},

@@ -35,6 +35,8 @@ type Authority struct {
 	Term int64
 	// Coordinator is the one that was elected in Term. A restored etcd may elect another at the same revision.
 	Coordinator string
+	// Takeovers is what the coordinator knows of them. After another one, its sync points and watermarks are refused.
+	Takeovers Takeovers
 }
 
 func (s *Store) holds(a Authority) []clientv3.Cmp {
@@ -48,7 +50,7 @@ func (s *Store) holds(a Authority) []clientv3.Cmp {
 
 func lapsed(a Authority) error {
 	return problem.New(problem.Superseded, "cannot go on under the coordinator of term %d in epoch %d", a.Term, a.Role.Epoch).
-		WithDetail("The role record has changed, or another coordinator was elected.").
+		WithDetail("The role record has changed, another coordinator was elected, or a node of the primary has a new leader.").
 		WithHint("Nothing needs doing: the work starts again under the new one.")
 }
 
@@ -81,7 +83,7 @@ func (s *Store) Append(ctx context.Context, a Authority, run ...fleet.Marker) er
 		writes = append(writes, put(s.markerKey(m.Number), m))
 		branches = clientv3.OpTxn(s.headIs(m.Predecessor()), writes, []clientv3.Op{branches})
 	}
-	reply, err := s.txnUnder(ctx, a, nil, []clientv3.Op{branches}, readLast)
+	reply, err := s.txnUnder(ctx, a, []clientv3.Cmp{s.noTakeoverSince(a)}, []clientv3.Op{branches}, readLast)
 	if err != nil {
 		return err
 	}

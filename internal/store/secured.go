@@ -89,7 +89,7 @@ func (s *Store) Secure(ctx context.Context, a Authority, last Secured, through f
 		record.RaisedUnder = a.Role.Revision
 	}
 	a.Role = s.Announced(a.Role)
-	now, err := s.standingAfter(ctx, 0, append(s.holds(a), unchanged(s.securedKey(), last.revision)),
+	now, err := s.standingAfter(ctx, 0, append(s.holds(a), s.noTakeoverSince(a), unchanged(s.securedKey(), last.revision)),
 		[]clientv3.Op{put(s.securedKey(), record)})
 	return now.Secured, err
 }
@@ -109,7 +109,7 @@ func (s *Store) SecureNext(a Authority, last Secured, through fleet.Timestamp) (
 		if a.Role.Phase == fleet.Revoked {
 			return false
 		}
-		reply, err := s.txnUnder(ctx, a, []clientv3.Cmp{follows}, []clientv3.Op{write})
+		reply, err := s.txnUnder(ctx, a, []clientv3.Cmp{follows, s.noTakeoverSince(a)}, []clientv3.Op{write})
 		return err == nil && reply.Succeeded
 	}
 }

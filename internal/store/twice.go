@@ -18,7 +18,7 @@ func (s *Store) twiceKey() string { return s.prefix + "twice" }
 // SecureTwice stores the second watermark, if the authority holds.
 func (s *Store) SecureTwice(ctx context.Context, a Authority, through fleet.Timestamp) error {
 	record := SecuredRecord{Reign: a.Role.Reign, Through: through, RaisedUnder: a.Role.Revision}
-	reply, err := s.txnUnder(ctx, a, nil, []clientv3.Op{put(s.twiceKey(), record)})
+	reply, err := s.txnUnder(ctx, a, []clientv3.Cmp{s.noTakeoverSince(a)}, []clientv3.Op{put(s.twiceKey(), record)})
 	if err == nil && !reply.Succeeded {
 		return lapsed(a)
 	}

@@ -43,10 +43,10 @@ func watchQueued[T any](ctx context.Context, s *Store, key string, few int, setR
 	return values
 }
 
-// namesAProcess reports whether a key says who coordinates a cluster or who leads a node. Its readers look for that process, and
+// namesAProcess reports whether a key says who coordinates a cluster, or who leads a node or has led it. Its readers go by that process, and
 // would wait for ever for one that a restored etcd does not name. Whoever acts on such a key compares it in a transaction.
 func (s *Store) namesAProcess(key string) bool {
-	return strings.HasPrefix(key, s.coordinatorKey("")) || strings.HasPrefix(key, s.leadersPrefix())
+	return strings.HasPrefix(key, s.coordinatorKey("")) || strings.HasPrefix(key, s.leadersPrefix()) || strings.Contains(key, "/ended/")
 }
 
 func (s *Store) watchMembers(ctx context.Context, key string, offer offerFunc) {

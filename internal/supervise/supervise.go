@@ -1,4 +1,4 @@
-// Package supervise keeps long-running work going: again after a failure, afresh when its input changes, or on a timer.
+// Package supervise keeps long-running work going: again after a failure, afresh when its input changes, or on a timer. It also fits a process's threads to that work.
 package supervise
 
 import (

@@ -34,7 +34,9 @@ type Secured struct {
 	// The part of "through" that would outlive the leader's machine. A partner leaves it out.
 	Twice int64 `protobuf:"varint,7,opt,name=twice,proto3" json:"twice,omitempty"`
 	// The lines that the twin has found sound, as fleet.Runs.
-	Sound         []byte `protobuf:"bytes,20,opt,name=sound,proto3" json:"sound,omitempty"`
+	Sound []byte `protobuf:"bytes,20,opt,name=sound,proto3" json:"sound,omitempty"`
+	// The revision of the node's fleet.Ended by which the spool goes.
+	Ended         int64 `protobuf:"varint,21,opt,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +127,13 @@ func (x *Secured) GetSound() []byte {
 	return nil
 }
 
+func (x *Secured) GetEnded() int64 {
+	if x != nil {
+		return x.Ended
+	}
+	return 0
+}
+
 type SecureReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -184,6 +193,8 @@ type Report struct {
 	NotesProposals bool `protobuf:"varint,40,opt,name=notes_proposals,json=notesProposals,proto3" json:"notes_proposals,omitempty"`
 	// In the first report: the node goes by a role record from before format 4, so its seals will not cover its tables' ids.
 	LacksIds bool `protobuf:"varint,60,opt,name=lacks_ids,json=lacksIds,proto3" json:"lacks_ids,omitempty"`
+	// In the first report: as in Secured.
+	Ended int64 `protobuf:"varint,61,opt,name=ended,proto3" json:"ended,omitempty"`
 	// The hash of the newest proposal that the node has stored durably, if that is news.
 	Noted []byte `protobuf:"bytes,41,opt,name=noted,proto3" json:"noted,omitempty"`
 	// The node has not stored the proposal of the ledger's head, as after it has lost its disk. It is given with earliest.
@@ -313,6 +324,13 @@ func (x *Report) GetLacksIds() bool {
 	return false
 }
 
+func (x *Report) GetEnded() int64 {
+	if x != nil {
+		return x.Ended
+	}
+	return 0
+}
+
 func (x *Report) GetNoted() []byte {
 	if x != nil {
 		return x.Noted
@@ -336,7 +354,9 @@ type Seal struct {
 	// The last link of the chain of the node's commits. From format 4 on it is hashed with the tables' ids.
 	Link []byte `protobuf:"bytes,4,opt,name=link,proto3" json:"link,omitempty"`
 	// It is the first after a repair or a copy.
-	Departs       bool `protobuf:"varint,5,opt,name=departs,proto3" json:"departs,omitempty"`
+	Departs bool `protobuf:"varint,5,opt,name=departs,proto3" json:"departs,omitempty"`
+	// How many changes to rows the batch had.
+	Rows          uint32 `protobuf:"varint,6,opt,name=rows,proto3" json:"rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,6 +426,13 @@ func (x *Seal) GetDeparts() bool {
 	return false
 }
 
+func (x *Seal) GetRows() uint32 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
 type Directive struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every node has its copy: stop advancing alone.
@@ -414,7 +441,9 @@ type Directive struct {
 	Targets   []int64   `protobuf:"varint,2,rep,packed,name=targets,proto3" json:"targets,omitempty"`
 	Published []*Marker `protobuf:"bytes,3,rep,name=published,proto3" json:"published,omitempty"`
 	// A marker that goes to the ledger once the node has stored it.
-	Proposal      *Marker `protobuf:"bytes,40,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	Proposal *Marker `protobuf:"bytes,40,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	// With targets: how far apart the twin's marks may be.
+	SpacingUs     int64 `protobuf:"varint,4,opt,name=spacing_us,json=spacingUs,proto3" json:"spacing_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -475,6 +504,13 @@ func (x *Directive) GetProposal() *Marker {
 		return x.Proposal
 	}
 	return nil
+}
+
+func (x *Directive) GetSpacingUs() int64 {
+	if x != nil {
+		return x.SpacingUs
+	}
+	return 0
 }
 
 // Marker is fleet.Marker.
@@ -622,7 +658,7 @@ var File_internal_wire_barrier_proto protoreflect.FileDescriptor
 
 const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/barrier.proto\x12\vtidemark.v1\x1a\x18internal/wire/feed.proto\"\xd9\x01\n" +
+	"\x1binternal/wire/barrier.proto\x12\vtidemark.v1\x1a\x18internal/wire/feed.proto\"\xef\x01\n" +
 	"\aSecured\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05reign\x18\x02 \x01(\x04R\x05reign\x12\x1a\n" +
@@ -631,8 +667,9 @@ const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\tstands_in\x18\x05 \x01(\bR\bstandsIn\x12%\n" +
 	"\x04word\x18\x06 \x01(\v2\x11.tidemark.v1.WordR\x04word\x12\x14\n" +
 	"\x05twice\x18\a \x01(\x03R\x05twice\x12\x14\n" +
-	"\x05sound\x18\x14 \x01(\fR\x05sound\"\r\n" +
-	"\vSecureReply\"\xaf\x03\n" +
+	"\x05sound\x18\x14 \x01(\fR\x05sound\x12\x14\n" +
+	"\x05ended\x18\x15 \x01(\x03R\x05ended\"\r\n" +
+	"\vSecureReply\"\xc5\x03\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x03R\x04term\x12\x1a\n" +
@@ -647,20 +684,24 @@ const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\rstored_marker\x18\b \x01(\x04R\fstoredMarker\x12'\n" +
 	"\x0fnotes_proposals\x18( \x01(\bR\x0enotesProposals\x12\x1b\n" +
 	"\tlacks_ids\x18< \x01(\bR\blacksIds\x12\x14\n" +
+	"\x05ended\x18= \x01(\x03R\x05ended\x12\x14\n" +
 	"\x05noted\x18) \x01(\fR\x05noted\x12\x1d\n" +
 	"\n" +
-	"lacks_head\x18* \x01(\bR\tlacksHead\"\x81\x01\n" +
+	"lacks_head\x18* \x01(\bR\tlacksHead\"\x95\x01\n" +
 	"\x04Seal\x12\f\n" +
 	"\x01u\x18\x01 \x01(\x03R\x01u\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12%\n" +
 	"\x04word\x18\x03 \x01(\v2\x11.tidemark.v1.WordR\x04word\x12\x12\n" +
 	"\x04link\x18\x04 \x01(\fR\x04link\x12\x18\n" +
-	"\adeparts\x18\x05 \x01(\bR\adeparts\"\xa1\x01\n" +
+	"\adeparts\x18\x05 \x01(\bR\adeparts\x12\x12\n" +
+	"\x04rows\x18\x06 \x01(\rR\x04rows\"\xc0\x01\n" +
 	"\tDirective\x12\x16\n" +
 	"\x06gather\x18\x01 \x01(\bR\x06gather\x12\x18\n" +
 	"\atargets\x18\x02 \x03(\x03R\atargets\x121\n" +
 	"\tpublished\x18\x03 \x03(\v2\x13.tidemark.v1.MarkerR\tpublished\x12/\n" +
-	"\bproposal\x18( \x01(\v2\x13.tidemark.v1.MarkerR\bproposal\"\xbf\x02\n" +
+	"\bproposal\x18( \x01(\v2\x13.tidemark.v1.MarkerR\bproposal\x12\x1d\n" +
+	"\n" +
+	"spacing_us\x18\x04 \x01(\x03R\tspacingUs\"\xbf\x02\n" +
 	"\x06Marker\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\f\n" +

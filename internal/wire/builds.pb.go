@@ -151,7 +151,9 @@ type BuildList struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Builds []*Build               `protobuf:"bytes,1,rep,name=builds,proto3" json:"builds,omitempty"`
 	// The node's clock afterwards. A build that was in an earlier list and is not in this one has committed by then, or never will.
-	Clock         int64 `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
+	Clock int64 `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
+	// The node's publications, now and then: see package subscribers.
+	Publications  []byte `protobuf:"bytes,9,opt,name=publications,proto3" json:"publications,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +200,13 @@ func (x *BuildList) GetClock() int64 {
 		return x.Clock
 	}
 	return 0
+}
+
+func (x *BuildList) GetPublications() []byte {
+	if x != nil {
+		return x.Publications
+	}
+	return nil
 }
 
 type Build struct {
@@ -274,10 +283,11 @@ const file_internal_wire_builds_proto_rawDesc = "" +
 	"\aBacklog\x12\x1b\n" +
 	"\tis_behind\x18\x01 \x01(\bR\bisBehind\x12\x12\n" +
 	"\x04xids\x18\x02 \x03(\x03R\x04xids\x12\x16\n" +
-	"\x06builds\x18\x03 \x03(\x03R\x06builds\"M\n" +
+	"\x06builds\x18\x03 \x03(\x03R\x06builds\"q\n" +
 	"\tBuildList\x12*\n" +
 	"\x06builds\x18\x01 \x03(\v2\x12.tidemark.v1.BuildR\x06builds\x12\x14\n" +
-	"\x05clock\x18\x02 \x01(\x03R\x05clock\"U\n" +
+	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\"\n" +
+	"\fpublications\x18\t \x01(\fR\fpublications\"U\n" +
 	"\x05Build\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x03R\x06number\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x03R\x05table\x12\x1e\n" +

@@ -72,6 +72,7 @@ type ShipRequest struct {
 	//
 	//	*ShipRequest_Open
 	//	*ShipRequest_Confirm
+	//	*ShipRequest_SpacingUs
 	Request       isShipRequest_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -132,6 +133,15 @@ func (x *ShipRequest) GetConfirm() uint64 {
 	return 0
 }
 
+func (x *ShipRequest) GetSpacingUs() int64 {
+	if x != nil {
+		if x, ok := x.Request.(*ShipRequest_SpacingUs); ok {
+			return x.SpacingUs
+		}
+	}
+	return 0
+}
+
 type isShipRequest_Request interface {
 	isShipRequest_Request()
 }
@@ -145,9 +155,16 @@ type ShipRequest_Confirm struct {
 	Confirm uint64 `protobuf:"varint,2,opt,name=confirm,proto3,oneof"`
 }
 
+type ShipRequest_SpacingUs struct {
+	// From now on the marks may be this far apart.
+	SpacingUs int64 `protobuf:"varint,3,opt,name=spacing_us,json=spacingUs,proto3,oneof"`
+}
+
 func (*ShipRequest_Open) isShipRequest_Request() {}
 
 func (*ShipRequest_Confirm) isShipRequest_Request() {}
+
+func (*ShipRequest_SpacingUs) isShipRequest_Request() {}
 
 // Twin says whom the caller means to reach. A server that is anyone else refuses.
 type Twin struct {
@@ -548,7 +565,9 @@ type Frame struct {
 	// It has a frame to itself, whose low and high are its timestamp.
 	Outcome *Outcome `protobuf:"bytes,13,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// On every frame but a heartbeat. It is outside the checksum, being its own.
-	Word          *Word `protobuf:"bytes,15,opt,name=word,proto3" json:"word,omitempty"`
+	Word *Word `protobuf:"bytes,15,opt,name=word,proto3" json:"word,omitempty"`
+	// On a frame with cuts: the incarnation of the server that has shipped it. Like schema_changes, it is outside the checksum.
+	Life          int64 `protobuf:"fixed64,14,opt,name=life,proto3" json:"life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -681,6 +700,13 @@ func (x *Frame) GetWord() *Word {
 	return nil
 }
 
+func (x *Frame) GetLife() int64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
 // Piece says where a frame belongs in a transaction that is sent while it runs.
 type Piece struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -746,7 +772,9 @@ type Outcome struct {
 	Xid       uint32 `protobuf:"varint,4,opt,name=xid,proto3" json:"xid,omitempty"`
 	Pieces    uint64 `protobuf:"varint,5,opt,name=pieces,proto3" json:"pieces,omitempty"`
 	// What savepoints took back: pairs of a first and a last LSN, in rising order.
-	RolledBack    []uint64 `protobuf:"varint,6,rep,packed,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
+	RolledBack []uint64 `protobuf:"varint,6,rep,packed,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
+	// A change.Home, from format 4 on.
+	Home          []byte `protobuf:"bytes,7,opt,name=home,proto3,oneof" json:"home,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -819,6 +847,13 @@ func (x *Outcome) GetPieces() uint64 {
 func (x *Outcome) GetRolledBack() []uint64 {
 	if x != nil {
 		return x.RolledBack
+	}
+	return nil
+}
+
+func (x *Outcome) GetHome() []byte {
+	if x != nil {
+		return x.Home
 	}
 	return nil
 }
@@ -1203,10 +1238,12 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"\x18internal/wire/feed.proto\x12\vtidemark.v1\" \n" +
 	"\n" +
 	"SoundLines\x12\x12\n" +
-	"\x04runs\x18\x01 \x01(\fR\x04runs\"a\n" +
+	"\x04runs\x18\x01 \x01(\fR\x04runs\"\x82\x01\n" +
 	"\vShipRequest\x12+\n" +
 	"\x04open\x18\x01 \x01(\v2\x15.tidemark.v1.ShipOpenH\x00R\x04open\x12\x1a\n" +
-	"\aconfirm\x18\x02 \x01(\x04H\x00R\aconfirmB\t\n" +
+	"\aconfirm\x18\x02 \x01(\x04H\x00R\aconfirm\x12\x1f\n" +
+	"\n" +
+	"spacing_us\x18\x03 \x01(\x03H\x00R\tspacingUsB\t\n" +
 	"\arequest\"j\n" +
 	"\x04Twin\x12\x1e\n" +
 	"\n" +
@@ -1234,7 +1271,7 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"\tsnapshots\x18\x02 \x03(\v2\x19.tidemark.v1.CopySnapshotR\tsnapshots\"B\n" +
 	"\fCopySnapshot\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x16\n" +
-	"\x06tables\x18\x02 \x03(\x03R\x06tables\"\xed\x03\n" +
+	"\x06tables\x18\x02 \x03(\x03R\x06tables\"\x81\x04\n" +
 	"\x05Frame\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12!\n" +
@@ -1251,10 +1288,11 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"slot_limit\x18\v \x01(\x03R\tslotLimit\x12(\n" +
 	"\x05piece\x18\f \x01(\v2\x12.tidemark.v1.PieceR\x05piece\x12.\n" +
 	"\aoutcome\x18\r \x01(\v2\x14.tidemark.v1.OutcomeR\aoutcome\x12%\n" +
-	"\x04word\x18\x0f \x01(\v2\x11.tidemark.v1.WordR\x04word\"A\n" +
+	"\x04word\x18\x0f \x01(\v2\x11.tidemark.v1.WordR\x04word\x12\x12\n" +
+	"\x04life\x18\x0e \x01(\x10R\x04life\"A\n" +
 	"\x05Piece\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x06R\vtransaction\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"\xa6\x01\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xc8\x01\n" +
 	"\aOutcome\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x06R\vtransaction\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12\x10\n" +
@@ -1262,7 +1300,9 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"\x03xid\x18\x04 \x01(\rR\x03xid\x12\x16\n" +
 	"\x06pieces\x18\x05 \x01(\x04R\x06pieces\x12\x1f\n" +
 	"\vrolled_back\x18\x06 \x03(\x04R\n" +
-	"rolledBack\"_\n" +
+	"rolledBack\x12\x17\n" +
+	"\x04home\x18\a \x01(\fH\x00R\x04home\x88\x01\x01B\a\n" +
+	"\x05_home\"_\n" +
 	"\fSignedSample\x12(\n" +
 	"\x06sample\x18\x01 \x01(\v2\x10.tidemark.v1.CutR\x06sample\x12%\n" +
 	"\x04word\x18\x02 \x01(\v2\x11.tidemark.v1.WordR\x04word\"\xeb\x02\n" +
@@ -1369,7 +1409,9 @@ func file_internal_wire_feed_proto_init() {
 	file_internal_wire_feed_proto_msgTypes[1].OneofWrappers = []any{
 		(*ShipRequest_Open)(nil),
 		(*ShipRequest_Confirm)(nil),
+		(*ShipRequest_SpacingUs)(nil),
 	}
+	file_internal_wire_feed_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

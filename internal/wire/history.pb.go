@@ -26,8 +26,10 @@ type Summary struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Tables    []*TableSummary        `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
 	Sequences []*SequenceSummary     `protobuf:"bytes,2,rep,name=sequences,proto3" json:"sequences,omitempty"`
-	// Only in a full summary: the JSON of every definition.
-	Definitions   [][]byte `protobuf:"bytes,3,rep,name=definitions,proto3" json:"definitions,omitempty"`
+	// The JSON of every definition in a full summary. From format 4 on, a partial one has those that its batch has made or changed.
+	Definitions [][]byte `protobuf:"bytes,3,rep,name=definitions,proto3" json:"definitions,omitempty"`
+	// From format 4 on: the ids that a partial summary's batch has dropped. They go before the other fields are read.
+	Dropped       []int64 `protobuf:"fixed64,4,rep,packed,name=dropped,proto3" json:"dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -79,6 +81,13 @@ func (x *Summary) GetSequences() []*SequenceSummary {
 func (x *Summary) GetDefinitions() [][]byte {
 	if x != nil {
 		return x.Definitions
+	}
+	return nil
+}
+
+func (x *Summary) GetDropped() []int64 {
+	if x != nil {
+		return x.Dropped
 	}
 	return nil
 }
@@ -283,11 +292,12 @@ var File_internal_wire_history_proto protoreflect.FileDescriptor
 
 const file_internal_wire_history_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/history.proto\x12\vtidemark.v1\"\x9a\x01\n" +
+	"\x1binternal/wire/history.proto\x12\vtidemark.v1\"\xb4\x01\n" +
 	"\aSummary\x121\n" +
 	"\x06tables\x18\x01 \x03(\v2\x19.tidemark.v1.TableSummaryR\x06tables\x12:\n" +
 	"\tsequences\x18\x02 \x03(\v2\x1c.tidemark.v1.SequenceSummaryR\tsequences\x12 \n" +
-	"\vdefinitions\x18\x03 \x03(\fR\vdefinitions\"J\n" +
+	"\vdefinitions\x18\x03 \x03(\fR\vdefinitions\x12\x18\n" +
+	"\adropped\x18\x04 \x03(\x10R\adropped\"J\n" +
 	"\fTableSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x10R\x02id\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x03R\x04rows\x12\x16\n" +

@@ -22,9 +22,11 @@ const (
 )
 
 type AttendRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Server        string                 `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
-	ForMs         int64                  `protobuf:"varint,2,opt,name=for_ms,json=forMs,proto3" json:"for_ms,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Server string                 `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
+	ForMs  int64                  `protobuf:"varint,2,opt,name=for_ms,json=forMs,proto3" json:"for_ms,omitempty"`
+	// The server's readers only want to ask this process for its clock. The answer then has that, and the key. From format 4 on.
+	OnlyClock     bool `protobuf:"varint,3,opt,name=only_clock,json=onlyClock,proto3" json:"only_clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -71,6 +73,13 @@ func (x *AttendRequest) GetForMs() int64 {
 		return x.ForMs
 	}
 	return 0
+}
+
+func (x *AttendRequest) GetOnlyClock() bool {
+	if x != nil {
+		return x.OnlyClock
+	}
+	return false
 }
 
 type Attendance struct {
@@ -376,10 +385,12 @@ var File_internal_wire_partner_proto protoreflect.FileDescriptor
 
 const file_internal_wire_partner_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/partner.proto\x12\vtidemark.v1\">\n" +
+	"\x1binternal/wire/partner.proto\x12\vtidemark.v1\"]\n" +
 	"\rAttendRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x15\n" +
-	"\x06for_ms\x18\x02 \x01(\x03R\x05forMs\"\x87\x01\n" +
+	"\x06for_ms\x18\x02 \x01(\x03R\x05forMs\x12\x1d\n" +
+	"\n" +
+	"only_clock\x18\x03 \x01(\bR\tonlyClock\"\x87\x01\n" +
 	"\n" +
 	"Attendance\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\x10R\x06secret\x12\x14\n" +

@@ -27,7 +27,7 @@ func (f *Frame) CommitOf(begin change.Commit) change.Commit {
 
 // Commit identifies the transaction.
 func (o *Outcome) Commit() change.Commit {
-	return change.Commit{Timestamp: fleet.Timestamp(o.Timestamp), LSN: fleet.LSN(o.Lsn), XID: o.Xid}
+	return change.Commit{Timestamp: fleet.Timestamp(o.Timestamp), LSN: fleet.LSN(o.Lsn), XID: o.Xid, Home: change.HomeNamed(o.Home)}
 }
 
 // WritePieceFields gives a hash the frame's piece and outcome, and nothing if it has neither.

@@ -115,6 +115,8 @@ type ProcessStatus struct {
 	Publishing bool `protobuf:"varint,13,opt,name=publishing,proto3" json:"publishing,omitempty"`
 	// The slowest 1% of the sync points that it has lately published, the slowest first.
 	SlowPoints []*SlowPoint `protobuf:"bytes,170,rep,name=slow_points,json=slowPoints,proto3" json:"slow_points,omitempty"`
+	// Likewise, all of the last few seconds that have ended an age of over a second.
+	LatePoints []*SlowPoint `protobuf:"bytes,171,rep,name=late_points,json=latePoints,proto3" json:"late_points,omitempty"`
 	// The JSON of what it has seen since the primary last renewed a lease: lease.Silence.
 	Silence []byte `protobuf:"bytes,187,opt,name=silence,proto3" json:"silence,omitempty"`
 	// The JSON of its settings for the automatic failover, and of why it withholds one: handoff.AutomaticState.
@@ -355,6 +357,13 @@ func (x *ProcessStatus) GetPublishing() bool {
 func (x *ProcessStatus) GetSlowPoints() []*SlowPoint {
 	if x != nil {
 		return x.SlowPoints
+	}
+	return nil
+}
+
+func (x *ProcessStatus) GetLatePoints() []*SlowPoint {
+	if x != nil {
+		return x.LatePoints
 	}
 	return nil
 }
@@ -1106,12 +1115,14 @@ func (x *Pins) GetLedIdentityAt() int64 {
 
 // Hold is something in the database that is in the way.
 type Hold struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	AgeMs         int64                  `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	Shards        []string               `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
-	Table         string                 `protobuf:"bytes,4,opt,name=table,proto3" json:"table,omitempty"`
-	Pid           int32                  `protobuf:"varint,5,opt,name=pid,proto3" json:"pid,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	AgeMs  int64                  `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	Shards []string               `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	Table  string                 `protobuf:"bytes,4,opt,name=table,proto3" json:"table,omitempty"`
+	Pid    int32                  `protobuf:"varint,5,opt,name=pid,proto3" json:"pid,omitempty"`
+	// What the session runs, or has last run.
+	Statement     string `protobuf:"bytes,6,opt,name=statement,proto3" json:"statement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1179,6 +1190,13 @@ func (x *Hold) GetPid() int32 {
 		return x.Pid
 	}
 	return 0
+}
+
+func (x *Hold) GetStatement() string {
+	if x != nil {
+		return x.Statement
+	}
+	return ""
 }
 
 // Shipping is ship.Progress.
@@ -1301,6 +1319,7 @@ type Applying struct {
 	RepeatedFailure string `protobuf:"bytes,110,opt,name=repeated_failure,json=repeatedFailure,proto3" json:"repeated_failure,omitempty"`
 	// The lines in the spool that the twin has found sound, as fleet.Runs.
 	Sound         []byte `protobuf:"bytes,210,opt,name=sound,proto3" json:"sound,omitempty"`
+	Work          *Work  `protobuf:"bytes,220,opt,name=work,proto3" json:"work,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1489,6 +1508,74 @@ func (x *Applying) GetSound() []byte {
 	return nil
 }
 
+func (x *Applying) GetWork() *Work {
+	if x != nil {
+		return x.Work
+	}
+	return nil
+}
+
+// Work is apply.Work. ended_ms is how long ago it ended, or 0 while it goes on.
+type Work struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Statement     string                 `protobuf:"bytes,2,opt,name=statement,proto3" json:"statement,omitempty"`
+	EndedMs       int64                  `protobuf:"varint,3,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Work) Reset() {
+	*x = Work{}
+	mi := &file_internal_wire_status_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Work) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Work) ProtoMessage() {}
+
+func (x *Work) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_status_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Work.ProtoReflect.Descriptor instead.
+func (*Work) Descriptor() ([]byte, []int) {
+	return file_internal_wire_status_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Work) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *Work) GetStatement() string {
+	if x != nil {
+		return x.Statement
+	}
+	return ""
+}
+
+func (x *Work) GetEndedMs() int64 {
+	if x != nil {
+		return x.EndedMs
+	}
+	return 0
+}
+
 // Copy is seed.Progress.
 type Copy struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1508,7 +1595,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_wire_status_proto_msgTypes[11]
+	mi := &file_internal_wire_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1607,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_status_proto_msgTypes[11]
+	mi := &file_internal_wire_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1620,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_wire_status_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Copy) GetStage() string {
@@ -1605,7 +1692,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/status.proto\x12\vtidemark.v1\x1a\x1binternal/wire/barrier.proto\x1a\x1ainternal/wire/second.proto\x1a\x19internal/wire/trace.proto\"=\n" +
 	"\rStatusRequest\x12,\n" +
-	"\x12with_recent_points\x18\x01 \x01(\bR\x10withRecentPoints\"\xc1\f\n" +
+	"\x12with_recent_points\x18\x01 \x01(\bR\x10withRecentPoints\"\xfb\f\n" +
 	"\rProcessStatus\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x17\n" +
 	"\x06format\x18\xac\x02 \x01(\x05R\x06format\x120\n" +
@@ -1641,7 +1728,9 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"publishing\x18\r \x01(\bR\n" +
 	"publishing\x128\n" +
 	"\vslow_points\x18\xaa\x01 \x03(\v2\x16.tidemark.v1.SlowPointR\n" +
-	"slowPoints\x12\x19\n" +
+	"slowPoints\x128\n" +
+	"\vlate_points\x18\xab\x01 \x03(\v2\x16.tidemark.v1.SlowPointR\n" +
+	"latePoints\x12\x19\n" +
 	"\asilence\x18\xbb\x01 \x01(\fR\asilence\x12.\n" +
 	"\x12automatic_failover\x18\xf0\x01 \x01(\fR\x11automaticFailover\x128\n" +
 	"\rrecent_points\x18< \x03(\v2\x13.tidemark.v1.MarkerR\frecentPoints\x12<\n" +
@@ -1723,13 +1812,14 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\fetcd_cluster\x18\x06 \x01(\tR\vetcdCluster\x12\x14\n" +
 	"\x05point\x18\a \x01(\x04R\x05point\x12\x1b\n" +
 	"\tled_reign\x18\b \x01(\x04R\bledReign\x12&\n" +
-	"\x0fled_identity_at\x18\t \x01(\x03R\rledIdentityAt\"q\n" +
+	"\x0fled_identity_at\x18\t \x01(\x03R\rledIdentityAt\"\x8f\x01\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\tR\x06shards\x12\x14\n" +
 	"\x05table\x18\x04 \x01(\tR\x05table\x12\x10\n" +
-	"\x03pid\x18\x05 \x01(\x05R\x03pid\"\xed\x01\n" +
+	"\x03pid\x18\x05 \x01(\x05R\x03pid\x12\x1c\n" +
+	"\tstatement\x18\x06 \x01(\tR\tstatement\"\xed\x01\n" +
 	"\bShipping\x12\x1c\n" +
 	"\tconnected\x18\x01 \x01(\bR\tconnected\x12\x18\n" +
 	"\ashipped\x18\x02 \x01(\x03R\ashipped\x12#\n" +
@@ -1738,7 +1828,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"sent_bytes\x18\x04 \x01(\x03R\tsentBytes\x125\n" +
 	"\n" +
 	"late_marks\x18\xaa\x01 \x03(\v2\x15.tidemark.v1.LateMarkR\tlateMarks\x12.\n" +
-	"\afailure\x18( \x01(\v2\x14.tidemark.v1.FailureR\afailure\"\x99\x06\n" +
+	"\afailure\x18( \x01(\v2\x14.tidemark.v1.FailureR\afailure\"\xc1\x06\n" +
 	"\bApplying\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12.\n" +
 	"\afailure\x18\x02 \x01(\v2\x14.tidemark.v1.FailureR\afailure\x12%\n" +
@@ -1764,10 +1854,15 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\vcatch_up_ms\x18  \x01(\x03R\tcatchUpMs\x12#\n" +
 	"\rsecured_alone\x18! \x01(\tR\fsecuredAlone\x12)\n" +
 	"\x10repeated_failure\x18n \x01(\tR\x0frepeatedFailure\x12\x15\n" +
-	"\x05sound\x18\xd2\x01 \x01(\fR\x05sound\x1a:\n" +
+	"\x05sound\x18\xd2\x01 \x01(\fR\x05sound\x12&\n" +
+	"\x04work\x18\xdc\x01 \x01(\v2\x11.tidemark.v1.WorkR\x04work\x1a:\n" +
 	"\fChangesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xfa\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"U\n" +
+	"\x04Work\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
+	"\tstatement\x18\x02 \x01(\tR\tstatement\x12\x19\n" +
+	"\bended_ms\x18\x03 \x01(\x03R\aendedMs\"\xfa\x01\n" +
 	"\x04Copy\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x03R\x04done\x12\x14\n" +
@@ -1793,7 +1888,7 @@ func file_internal_wire_status_proto_rawDescGZIP() []byte {
 	return file_internal_wire_status_proto_rawDescData
 }
 
-var file_internal_wire_status_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_wire_status_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_wire_status_proto_goTypes = []any{
 	(*StatusRequest)(nil), // 0: tidemark.v1.StatusRequest
 	(*ProcessStatus)(nil), // 1: tidemark.v1.ProcessStatus
@@ -1806,18 +1901,19 @@ var file_internal_wire_status_proto_goTypes = []any{
 	(*Hold)(nil),          // 8: tidemark.v1.Hold
 	(*Shipping)(nil),      // 9: tidemark.v1.Shipping
 	(*Applying)(nil),      // 10: tidemark.v1.Applying
-	(*Copy)(nil),          // 11: tidemark.v1.Copy
-	nil,                   // 12: tidemark.v1.ProcessStatus.WrongClocksMsEntry
-	nil,                   // 13: tidemark.v1.Applying.ChangesEntry
-	(*Marker)(nil),        // 14: tidemark.v1.Marker
-	(*Kept)(nil),          // 15: tidemark.v1.Kept
-	(*SlowPoint)(nil),     // 16: tidemark.v1.SlowPoint
-	(*LateMark)(nil),      // 17: tidemark.v1.LateMark
+	(*Work)(nil),          // 11: tidemark.v1.Work
+	(*Copy)(nil),          // 12: tidemark.v1.Copy
+	nil,                   // 13: tidemark.v1.ProcessStatus.WrongClocksMsEntry
+	nil,                   // 14: tidemark.v1.Applying.ChangesEntry
+	(*Marker)(nil),        // 15: tidemark.v1.Marker
+	(*Kept)(nil),          // 16: tidemark.v1.Kept
+	(*SlowPoint)(nil),     // 17: tidemark.v1.SlowPoint
+	(*LateMark)(nil),      // 18: tidemark.v1.LateMark
 }
 var file_internal_wire_status_proto_depIdxs = []int32{
-	14, // 0: tidemark.v1.ProcessStatus.point:type_name -> tidemark.v1.Marker
-	12, // 1: tidemark.v1.ProcessStatus.wrong_clocks_ms:type_name -> tidemark.v1.ProcessStatus.WrongClocksMsEntry
-	15, // 2: tidemark.v1.ProcessStatus.second_spools:type_name -> tidemark.v1.Kept
+	15, // 0: tidemark.v1.ProcessStatus.point:type_name -> tidemark.v1.Marker
+	13, // 1: tidemark.v1.ProcessStatus.wrong_clocks_ms:type_name -> tidemark.v1.ProcessStatus.WrongClocksMsEntry
+	16, // 2: tidemark.v1.ProcessStatus.second_spools:type_name -> tidemark.v1.Kept
 	5,  // 3: tidemark.v1.ProcessStatus.database:type_name -> tidemark.v1.Database
 	2,  // 4: tidemark.v1.ProcessStatus.duty_failure:type_name -> tidemark.v1.Failure
 	9,  // 5: tidemark.v1.ProcessStatus.shipping:type_name -> tidemark.v1.Shipping
@@ -1826,31 +1922,33 @@ var file_internal_wire_status_proto_depIdxs = []int32{
 	3,  // 8: tidemark.v1.ProcessStatus.state_disk:type_name -> tidemark.v1.Disk
 	4,  // 9: tidemark.v1.ProcessStatus.chores:type_name -> tidemark.v1.Chore
 	2,  // 10: tidemark.v1.ProcessStatus.lease_failure:type_name -> tidemark.v1.Failure
-	16, // 11: tidemark.v1.ProcessStatus.slow_points:type_name -> tidemark.v1.SlowPoint
-	14, // 12: tidemark.v1.ProcessStatus.recent_points:type_name -> tidemark.v1.Marker
-	14, // 13: tidemark.v1.ProcessStatus.proposed_points:type_name -> tidemark.v1.Marker
-	14, // 14: tidemark.v1.ProcessStatus.overheard_point:type_name -> tidemark.v1.Marker
-	2,  // 15: tidemark.v1.Chore.failure:type_name -> tidemark.v1.Failure
-	2,  // 16: tidemark.v1.Database.failure:type_name -> tidemark.v1.Failure
-	8,  // 17: tidemark.v1.Database.prepared:type_name -> tidemark.v1.Hold
-	8,  // 18: tidemark.v1.Database.blocker:type_name -> tidemark.v1.Hold
-	8,  // 19: tidemark.v1.Database.applier:type_name -> tidemark.v1.Hold
-	8,  // 20: tidemark.v1.Database.oldest_writer:type_name -> tidemark.v1.Hold
-	7,  // 21: tidemark.v1.Database.pins:type_name -> tidemark.v1.Pins
-	6,  // 22: tidemark.v1.Database.max_loss:type_name -> tidemark.v1.MaxLoss
-	17, // 23: tidemark.v1.Shipping.late_marks:type_name -> tidemark.v1.LateMark
-	2,  // 24: tidemark.v1.Shipping.failure:type_name -> tidemark.v1.Failure
-	2,  // 25: tidemark.v1.Applying.failure:type_name -> tidemark.v1.Failure
-	11, // 26: tidemark.v1.Applying.copy:type_name -> tidemark.v1.Copy
-	13, // 27: tidemark.v1.Applying.changes:type_name -> tidemark.v1.Applying.ChangesEntry
-	2,  // 28: tidemark.v1.Copy.last_failure:type_name -> tidemark.v1.Failure
-	0,  // 29: tidemark.v1.Status.Describe:input_type -> tidemark.v1.StatusRequest
-	1,  // 30: tidemark.v1.Status.Describe:output_type -> tidemark.v1.ProcessStatus
-	30, // [30:31] is the sub-list for method output_type
-	29, // [29:30] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	17, // 11: tidemark.v1.ProcessStatus.slow_points:type_name -> tidemark.v1.SlowPoint
+	17, // 12: tidemark.v1.ProcessStatus.late_points:type_name -> tidemark.v1.SlowPoint
+	15, // 13: tidemark.v1.ProcessStatus.recent_points:type_name -> tidemark.v1.Marker
+	15, // 14: tidemark.v1.ProcessStatus.proposed_points:type_name -> tidemark.v1.Marker
+	15, // 15: tidemark.v1.ProcessStatus.overheard_point:type_name -> tidemark.v1.Marker
+	2,  // 16: tidemark.v1.Chore.failure:type_name -> tidemark.v1.Failure
+	2,  // 17: tidemark.v1.Database.failure:type_name -> tidemark.v1.Failure
+	8,  // 18: tidemark.v1.Database.prepared:type_name -> tidemark.v1.Hold
+	8,  // 19: tidemark.v1.Database.blocker:type_name -> tidemark.v1.Hold
+	8,  // 20: tidemark.v1.Database.applier:type_name -> tidemark.v1.Hold
+	8,  // 21: tidemark.v1.Database.oldest_writer:type_name -> tidemark.v1.Hold
+	7,  // 22: tidemark.v1.Database.pins:type_name -> tidemark.v1.Pins
+	6,  // 23: tidemark.v1.Database.max_loss:type_name -> tidemark.v1.MaxLoss
+	18, // 24: tidemark.v1.Shipping.late_marks:type_name -> tidemark.v1.LateMark
+	2,  // 25: tidemark.v1.Shipping.failure:type_name -> tidemark.v1.Failure
+	2,  // 26: tidemark.v1.Applying.failure:type_name -> tidemark.v1.Failure
+	12, // 27: tidemark.v1.Applying.copy:type_name -> tidemark.v1.Copy
+	14, // 28: tidemark.v1.Applying.changes:type_name -> tidemark.v1.Applying.ChangesEntry
+	11, // 29: tidemark.v1.Applying.work:type_name -> tidemark.v1.Work
+	2,  // 30: tidemark.v1.Copy.last_failure:type_name -> tidemark.v1.Failure
+	0,  // 31: tidemark.v1.Status.Describe:input_type -> tidemark.v1.StatusRequest
+	1,  // 32: tidemark.v1.Status.Describe:output_type -> tidemark.v1.ProcessStatus
+	32, // [32:33] is the sub-list for method output_type
+	31, // [31:32] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_status_proto_init() }
@@ -1868,7 +1966,7 @@ func file_internal_wire_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_status_proto_rawDesc), len(file_internal_wire_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

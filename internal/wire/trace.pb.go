@@ -27,6 +27,8 @@ const (
 	SlowPoint_ARRIVE  SlowPoint_Stage = 0
 	SlowPoint_APPLY   SlowPoint_Stage = 1
 	SlowPoint_PUBLISH SlowPoint_Stage = 2
+	// All had the changes, but no line was sound.
+	SlowPoint_VERDICT SlowPoint_Stage = 3
 )
 
 // Enum value maps for SlowPoint_Stage.
@@ -35,11 +37,13 @@ var (
 		0: "ARRIVE",
 		1: "APPLY",
 		2: "PUBLISH",
+		3: "VERDICT",
 	}
 	SlowPoint_Stage_value = map[string]int32{
 		"ARRIVE":  0,
 		"APPLY":   1,
 		"PUBLISH": 2,
+		"VERDICT": 3,
 	}
 )
 
@@ -214,18 +218,19 @@ var File_internal_wire_trace_proto protoreflect.FileDescriptor
 
 const file_internal_wire_trace_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/trace.proto\x12\vtidemark.v1\"\xca\x01\n" +
+	"\x19internal/wire/trace.proto\x12\vtidemark.v1\"\xd7\x01\n" +
 	"\tSlowPoint\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x122\n" +
 	"\x05stage\x18\x03 \x01(\x0e2\x1c.tidemark.v1.SlowPoint.StageR\x05stage\x12\x1b\n" +
 	"\texcess_ms\x18\x04 \x01(\x03R\bexcessMs\x12\x12\n" +
-	"\x04node\x18\x05 \x01(\tR\x04node\"+\n" +
+	"\x04node\x18\x05 \x01(\tR\x04node\"8\n" +
 	"\x05Stage\x12\n" +
 	"\n" +
 	"\x06ARRIVE\x10\x00\x12\t\n" +
 	"\x05APPLY\x10\x01\x12\v\n" +
-	"\aPUBLISH\x10\x02\"R\n" +
+	"\aPUBLISH\x10\x02\x12\v\n" +
+	"\aVERDICT\x10\x03\"R\n" +
 	"\bLateMark\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x17\n" +
 	"\aheld_ms\x18\x02 \x01(\x03R\x06heldMs\x12\x17\n" +

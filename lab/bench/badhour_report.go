@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/tidemark-db/tidemark/lab/measure"
 	"github.com/tidemark-db/tidemark/lab/payments"
@@ -36,9 +37,9 @@ type BadHourReport struct {
 	DataMiB        int64   `json:"data_mib"` // on the primary's leaders, at the end
 }
 
-func (r BadHourReport) String() string {
+func (r BadHourReport) eventTable() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "%v\n%-23s %16s %18s %16s %10s\n", r.WeekReport, "event", "age ms (goal)", "secured ms (goal)", "gap ms (goal)", "s over 1 s")
+	fmt.Fprintf(&b, "%-23s %16s %18s %16s %10s\n", "event", "age ms (goal)", "secured ms (goal)", "gap ms (goal)", "s over 1 s")
 	for _, e := range r.Events {
 		beside := func(figure, goal float64) string {
 			if goal == 0 {
@@ -52,12 +53,18 @@ func (r BadHourReport) String() string {
 		}
 		b.WriteString("\n")
 	}
+	return b.String()
+}
+
+func (r BadHourReport) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "%v\n%s", r.WeekReport, r.eventTable())
 	fmt.Fprintf(&b, "in force  replicas %v; the archive; %d MiB of data\n", r.Replicas, r.DataMiB)
 	fmt.Fprintf(&b, "stock     commit p99 %.2f ms, a planned move %.0f ms, the bulk update %.0f ms\n", r.Stock.CommitP99, r.Stock.Move, r.Stock.BulkUpdate)
 	fmt.Fprintf(&b, "outside   the events: age %v; commit p99 %.2f ms\n", r.Calm, r.CommitP99)
 	fmt.Fprintf(&b, "failover  not ready for %.1f s\n", r.UnreadySeconds)
 	fmt.Fprintf(&b, "bad hour  %.1f s over 1 s, of %d allowed", r.SecondsOver1, secondsAllowed)
-	if r.Seconds < ShortestBadHour.Seconds() || len(r.Events) <= len(events(r.Stock)) || len(r.Chores) == 0 {
+	if r.Seconds < (ShortestBadHour-time.Second).Seconds() || len(r.Events) <= len(events(r.Stock)) || len(r.Chores) == 0 {
 		b.WriteString("; but this window is short or lacks events, and so has no score")
 	}
 	return b.String()
@@ -73,6 +80,11 @@ func (h *badHour) addFigures(ctx context.Context, report *BadHourReport, window 
 	if err != nil {
 		return err
 	}
+	if h.Series != "" { // now, in case the run does not come to its end
+		if err := trial.WriteSeries(h.Series, ages); err != nil {
+			return err
+		}
+	}
 	report.Rows, report.Calm = h.rows, ages.Outside(window.Except)
 	report.addAges(ages, securedAges)
 	for i := range report.Events {
@@ -82,6 +94,7 @@ func (h *badHour) addFigures(ctx context.Context, report *BadHourReport, window 
 		e.Secured = securedAges.Between(e.span.From, e.span.To).Summary().Max
 		e.judge(pulses)
 	}
+	h.logf("not yet checked: age %v; outside the events %v\n%s", ages.Summary(), report.Calm, report.eventTable())
 	for node, server := range h.Lab.Leaders(h.Primary()) {
 		size, err := trial.Ask[int64](ctx, server.AdminConninfo, `SELECT pg_database_size(current_database())`)
 		if err != nil {

@@ -76,6 +76,10 @@ type Options struct {
 	Documents   int         // in each shard, as in payments.Layout
 	// Populate, if there is one, adds to the payments data before Tidemark is set up.
 	Populate func(context.Context, *rig.Lab) error
+	// Topology, if set, is a new deployment on other machines, on which BadHour plays in place of a lab of its own.
+	Topology *topology.Topology
+	// Obey, if set, carries out each order of its timetable in turn, so that nobody needs to watch the clock.
+	Obey func(Order) error
 
 	// switches says that either region may be the standby, so that both are watched.
 	switches bool
@@ -119,8 +123,12 @@ func start(ctx context.Context, o Options) (*run, error) {
 		}
 	}
 	var err error
-	r.Trial, err = trial.Start(ctx, lab, payments.Layout{Nodes: o.Nodes, Shards: o.Nodes * shardsPerNode, Accounts: o.Accounts, Seed: o.Seed, Documents: o.Documents,
-		SlowClients: o.SlowClients})
+	layout := payments.Layout{Nodes: o.Nodes, Shards: o.Nodes * shardsPerNode, Accounts: o.Accounts, Seed: o.Seed, Documents: o.Documents, SlowClients: o.SlowClients}
+	if o.Topology != nil {
+		r.Trial, err = enrol(ctx, lab, layout, o.Topology)
+	} else {
+		r.Trial, err = trial.Start(ctx, lab, layout)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/lab/oracle"
 	"github.com/tidemark-db/tidemark/lab/payments"
 	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/topology"
 	"github.com/tidemark-db/tidemark/lab/trial"
 )
 
@@ -31,6 +33,26 @@ type event struct {
 	play func(*badHour, context.Context) error
 }
 
+// harmsMachines reports whether the event acts through hands alone. The others need only SQL and Tidemark's commands.
+func (e event) harmsMachines() bool {
+	return !slices.Contains([]string{"reshard", "burst", bulkUpdateEvent, switchoverEvent}, e.name)
+}
+
+// hands harm and mend machines. The methods but Wait are those of rig.Lab.
+type hands interface {
+	MoveLeader(ctx context.Context, node string, move rig.Move) error
+	Kill(ctx context.Context, targets ...string) error
+	Start(ctx context.Context, targets ...string) error
+	Restart(ctx context.Context, targets ...string) error
+	EmptyDisk(ctx context.Context, targets ...string) error
+	Wait(context.Context, time.Duration) error
+}
+
+// ownHands act on a lab on this machine.
+type ownHands struct{ *rig.Lab }
+
+func (ownHands) Wait(ctx context.Context, d time.Duration) error { return trial.Sleep(ctx, d) }
+
 // events gives their goals too, some of which depend on the times of PostgreSQL alone.
 func events(stock StockTimes) []event {
 	moved := stock.Move + 1000
@@ -48,12 +70,13 @@ func events(stock StockTimes) []event {
 		{"reshard", Strain{1000, 1000, usualGap}, (*badHour).reshard},
 		{"burst", Strain{1000, 1000, usualGap}, (*badHour).burst},
 		{bulkUpdateEvent, Strain{2000 + stock.BulkUpdate/10, 1500, usualGap}, (*badHour).bulkUpdate},
-		{"switchover", Strain{1000, 1000, 1000}, (*badHour).switchover},
+		{switchoverEvent, Strain{1000, 1000, 1000}, (*badHour).switchover},
 	}
 }
 
 const (
 	bulkUpdateEvent = "bulk-update"
+	switchoverEvent = "switchover"
 	// unnoticed is how long a failover tool takes to promote a replica.
 	unnoticed = 2 * time.Second
 )
@@ -91,32 +114,35 @@ func (h *badHour) minute() time.Duration {
 	return min(time.Minute, h.For/(ShortestBadHour/time.Minute))
 }
 
+// briefly is how long a process stays dead.
+func (h *badHour) briefly() time.Duration { return h.minute() / 4 }
+
 func (h *badHour) killLeader(ctx context.Context, cluster string, replicas int) error {
-	return h.Lab.MoveLeader(ctx, h.drawNode(cluster, replicas), rig.Move{How: rig.Killed, Unnoticed: unnoticed, Away: max(0, h.minute()-unnoticed)})
+	return h.hands.MoveLeader(ctx, h.drawNode(cluster, replicas), rig.Move{How: rig.Killed, Unnoticed: unnoticed, Away: max(0, h.minute()-unnoticed)})
 }
 
 func (h *badHour) moveLeader(ctx context.Context, cluster string) error {
-	return h.Lab.MoveLeader(ctx, h.drawNode(cluster, 1), rig.Move{How: rig.Planned})
+	return h.hands.MoveLeader(ctx, h.drawNode(cluster, 1), rig.Move{How: rig.Planned})
 }
 
 func (h *badHour) killReplica(ctx context.Context) error {
 	machine := "replica:" + h.drawNode(h.Standby(), 1)
-	return errors.Join(h.Lab.Kill(ctx, machine), trial.Sleep(ctx, h.minute()), h.Lab.EmptyDisk(ctx, machine))
+	return errors.Join(h.hands.Kill(ctx, machine), h.hands.Wait(ctx, h.minute()), h.hands.EmptyDisk(ctx, machine))
 }
 
 func (h *badHour) restartAgent(ctx context.Context, cluster string) error {
-	return h.Lab.Restart(ctx, fmt.Sprintf("leader:agent:%s-n%d", cluster, h.random.IntN(h.Nodes)))
+	return h.hands.Restart(ctx, fmt.Sprintf("leader:agent:%s-n%d", cluster, h.random.IntN(h.Nodes)))
 }
 
 func (h *badHour) killBriefly(ctx context.Context, target string) error {
-	return errors.Join(h.Lab.Kill(ctx, target), trial.Sleep(ctx, h.minute()/4), h.Lab.Start(ctx, target))
+	return errors.Join(h.hands.Kill(ctx, target), h.hands.Wait(ctx, h.briefly()), h.hands.Start(ctx, target))
 }
 
 // killCoordinators kills one after the other, and so the acting one at least once.
-func (h *badHour) killCoordinators(ctx context.Context) error {
-	coordinators, err := h.Lab.Select("coordinator:" + h.Standby())
+func (h *badHour) killCoordinators(ctx context.Context) (err error) {
+	coordinators := h.Lab.Topology.Where(func(p topology.Process) bool { return p.Kind == topology.Coordinator && p.Site == h.Standby() })
 	for _, c := range coordinators {
-		err = errors.Join(err, h.killBriefly(ctx, c.Name), trial.Sleep(ctx, h.minute()/4))
+		err = errors.Join(err, h.killBriefly(ctx, c.Name), h.hands.Wait(ctx, h.briefly()))
 	}
 	return err
 }
@@ -136,7 +162,7 @@ func (h *badHour) reshard(ctx context.Context) error {
 func (h *badHour) burst(ctx context.Context) error {
 	nodes := h.random.Perm(h.Nodes)[:(h.Nodes+9)/10]
 	rate := 9 * h.Rate * int64(len(nodes)) / int64(h.Nodes)
-	load, err := h.StartLoad(ctx, payments.Load{Rate: rate, From: nodes, Workers: min(Workers(rate, len(nodes)), peakWorkers), Patience: time.Second})
+	load, err := h.StartLoad(ctx, payments.Load{Rate: rate, From: nodes, Workers: min(h.workers(rate, len(nodes)), peakWorkers), Patience: time.Second})
 	if err != nil {
 		return err
 	}

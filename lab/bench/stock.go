@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
@@ -26,6 +27,7 @@ type StockTimes struct {
 // timeStock measures them on a lab of its own.
 func (h badHour) timeStock(ctx context.Context, o Options) (stock StockTimes, err error) {
 	o.Peer, o.Dir = None, filepath.Join(o.Dir, "stock")
+	h.random = rand.New(rand.NewPCG(o.Seed, 2)) // so that the window's draws are the same without this
 	if h.run, err = start(ctx, o); err != nil {
 		return stock, err
 	}

@@ -19,19 +19,19 @@ func (h *badHour) loseRegion(ctx context.Context, window measure.Tally) (e Event
 	if err := (tidemark{Trial: h.Trial}).capturePoints(ctx, window.From, window.To); err != nil {
 		return e, err
 	}
-	load, err := h.StartLoad(ctx, payments.Load{Rate: h.Rate, Workers: Workers(h.Rate, h.Nodes), Warm: 4})
+	load, err := h.StartLoad(ctx, payments.Load{Rate: h.Rate, Workers: h.workers(h.Rate, h.Nodes), Warm: 4})
 	if err = errors.Join(err, trial.Sleep(ctx, h.Warmup)); err != nil {
 		return e, err
 	}
 	h.logf("event: %s", e.Name)
-	e.span.From = trial.Now()
-	if err := h.Lab.Kill(ctx, h.Primary()); err != nil {
+	var mend func() error
+	if e.span.From, mend, err = h.killRegion(ctx); err != nil {
 		return e, err
 	}
 	failover, _, err := h.AwaitTakeover(ctx, e.span.From)
 	err = errors.Join(err, trial.Sleep(ctx, aftermath))
 	e.span.To = trial.Now()
-	if err = errors.Join(err, load.Finish(), h.Lab.Mend(ctx)); err != nil {
+	if err = errors.Join(err, load.Finish(), mend()); err != nil {
 		return e, err
 	}
 	pulses, err := h.pulses(e.span)
@@ -40,4 +40,13 @@ func (h *badHour) loseRegion(ctx context.Context, window measure.Tally) (e Event
 		_, err = h.RejoinAfter(ctx, failover)
 	}
 	return e, err
+}
+
+// killRegion gives a time before the primary was lost, and a function that brings it back.
+func (h *badHour) killRegion(ctx context.Context) (before int64, mend func() error, err error) {
+	if h.Topology != nil {
+		return h.askForLoss(ctx)
+	}
+	before = trial.Now()
+	return before, func() error { return h.Lab.Mend(ctx) }, h.Lab.Kill(ctx, h.Primary())
 }

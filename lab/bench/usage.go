@@ -79,7 +79,7 @@ func readUsage(ctx context.Context, lab *rig.Lab) (usage, error) {
 		}
 		return err
 	})
-	if err != nil {
+	if err != nil || lab.Topology.Listen != topology.Loopback { // the rest is read from this machine's kernel
 		return u, err
 	}
 	if u.cpu, err = readCPU(lab, senders); err != nil {

@@ -31,6 +31,8 @@ const (
 	nodesPerLargeTable = 4
 	// choreCatchUp bounds the wait for the standby after one chore.
 	choreCatchUp = 15 * time.Minute
+	// caughtUp is a wait for a sync point that shows no backlog.
+	caughtUp = 500 * time.Millisecond
 )
 
 // WeekOptions are what the workload "week" adds to a run's options.
@@ -116,9 +118,9 @@ func Week(ctx context.Context, o Options, w WeekOptions) (report WeekReport, err
 
 // compressWeek makes each job that runs hourly or daily come round within the window. None is made lighter.
 func (o *Options) compressWeek(w WeekOptions) {
-	period := max(o.For/3, time.Second)
+	period := jobsEvery(o.For)
 	o.Documents = documentsPerShard
-	o.Settings = append([]string{fmt.Sprintf("checkpoint_timeout = %ds", int(max(period, 30*time.Second).Seconds()))}, o.Settings...)
+	o.Settings = append([]string{timedCheckpoints(o.For)}, o.Settings...)
 	tune := o.Tune
 	o.Tune = func(c *config.Config) {
 		if tune != nil {
@@ -136,6 +138,12 @@ func (o *Options) compressWeek(w WeekOptions) {
 			return trial.Exec(ctx, server.Conninfo, withRows(largeTable(), w.Rows)...)
 		})
 	}
+}
+
+func jobsEvery(window time.Duration) time.Duration { return max(window/3, time.Second) }
+
+func timedCheckpoints(window time.Duration) string {
+	return fmt.Sprintf("checkpoint_timeout = %ds", int(max(jobsEvery(window), 30*time.Second).Seconds()))
 }
 
 func withLargeTable(leaders []rig.Server) (some []rig.Server) {
@@ -258,7 +266,14 @@ func (r *run) doChore(ctx context.Context, c chore, rows int) (report ChoreRepor
 	if err != nil {
 		return report, err
 	}
-	return report, trial.Until(ctx, choreCatchUp, r.replicator.catchUp)
+	// The first sync point that has the chore may be old by then. The backlog behind it is this chore's too, and not the next one's.
+	return report, trial.Until(ctx, choreCatchUp, func(ctx context.Context) error {
+		began := time.Now()
+		if err := r.replicator.catchUp(ctx); err != nil || time.Since(began) < caughtUp {
+			return err
+		}
+		return r.replicator.catchUp(ctx)
+	})
 }
 
 func timeChore(ctx context.Context, server rig.Server, sql []string, copies int) (ChoreCost, error) {

@@ -34,12 +34,14 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	for _, kept := range []struct {
 		bug, scenario string
 		seed          uint64
+		flags         []string
 	}{
-		{"M101", "migrations-any-fault", 3888918338},
+		{"M101", "migrations-any-fault", 3888918338, nil},
+		{"V1900", "restored-etcd", 19105, []string{"--replicas", "1", "--rate", "50"}},
 	} {
 		t.Run(kept.bug, func(t *testing.T) {
 			t.Parallel()
-			playShortForm(t, kept.scenario, kept.seed)
+			playShortForm(t, kept.scenario, kept.seed, kept.flags...)
 		})
 	}
 }

@@ -20,7 +20,7 @@ func pairScenarios() []Scenario {
 			s.Layout.Shards = 8
 			s.Load.Rate = 300
 			s.Lab.FakeClocks = true
-			s.Audit = true
+			s.Audit, s.Feed = true, true
 		},
 		Play: playPairs,
 	}}

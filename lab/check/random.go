@@ -13,7 +13,7 @@ func randomScenarios() []Scenario {
 		Name: "random", Summary: "every kind of fault, drawn from the seed, up to three at once, amid random migrations",
 		Full: Extent{For: 2 * time.Minute}, Short: Extent{Faults: 8},
 		Setup: func(s *Setup) {
-			s.Layout.Nodes, s.Layout.Shards, s.Lab.Reserve, s.Lab.FakeClocks, s.Audit = 3, 60, 2, true, true
+			s.Layout.Nodes, s.Layout.Shards, s.Lab.Reserve, s.Lab.FakeClocks, s.Audit, s.Feed = 3, 60, 2, true, true, true
 		},
 		Play: withProtectedLoad(drawAmidMigrations(slices.Concat(withForetoldLoss(Faults()), leaderFaults(), soloFaults(), holdFaults(), diskFaults(), partnerFaults(), successionFaults(), reshardFaults(), strainFaults(), ticketFaults(), settingFaults(), keyFaults(), slownessFaults(), overflowFaults()))),
 	}}

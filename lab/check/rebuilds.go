@@ -233,7 +233,7 @@ func (r *Run) noticeAndRebuild(ctx context.Context) error {
 	if err := errors.Join(r.expectRefusals(ctx), r.expectFenced(ctx, r.Standby(), 2*time.Second)); err != nil {
 		return err
 	}
-	stored, err := trial.Ask[int64](ctx, r.pickLeader(r.Standby()).AdminConninfo, `SELECT max(number) FROM tidemark.sync_points`)
+	stored, err := trial.Ask[int64](ctx, trial.Stale(r.pickLeader(r.Standby()).AdminConninfo), `SELECT max(number) FROM tidemark.sync_points`)
 	if err != nil {
 		return err
 	}
@@ -380,7 +380,7 @@ func (r *Run) rebuildIfGapHoldsPoints(ctx context.Context, gap oracle.Rebuild, m
 	var most int64
 	for _, server := range r.Lab.Leaders(r.Standby()) {
 		if err := trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
-			inGap, err := trial.Ask[int64](ctx, server.AdminConninfo, query)
+			inGap, err := trial.Ask[int64](ctx, trial.Stale(server.AdminConninfo), query)
 			most = max(most, inGap)
 			return err
 		}); err != nil {

@@ -182,7 +182,7 @@ func failoverWhileAdding(ctx context.Context, r *Run) error {
 	adding, giveUp := context.WithCancel(ctx)
 	var add errgroup.Group
 	add.Go(func() error {
-		_, err := r.AddNode(adding)
+		_, err := r.AddNode(adding, "--join-now")
 		return err
 	})
 	err := trial.Until(ctx, trial.Patience, func(ctx context.Context) error {

@@ -119,8 +119,14 @@ func Play(ctx context.Context, scenario Scenario, options Options) (report Repor
 	r.Follow(ctx, topology.Clusters()...)
 	peakMemory := trial.WatchAgentMemory(r.Lab)
 	defer peakMemory()
-	if _, err := r.AwaitFresh(ctx); err != nil {
+	first, err := r.AwaitFresh(ctx)
+	if err != nil {
 		return report, err
+	}
+	var feed *trial.Feed
+	if setup.Feed {
+		feed = r.FollowFeed(ctx, first.Point)
+		defer feed.Stop()
 	}
 	if r.Load, err = r.StartLoad(ctx, setup.Load); err != nil {
 		return report, err
@@ -132,6 +138,12 @@ func Play(ctx context.Context, scenario Scenario, options Options) (report Repor
 	var unverified error
 	if failure == nil {
 		failure = errors.Join(r.Conclude(ctx), r.sampler.reread(ctx))
+	}
+	if feed != nil {
+		if failure == nil {
+			failure = feed.Await(ctx, r.Points.Newest().Number)
+		}
+		feed.Stop()
 	}
 	if failure == nil {
 		unverified = r.Verify(ctx, "--deep")

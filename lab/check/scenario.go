@@ -45,7 +45,9 @@ type Setup struct {
 	Layout payments.Layout
 	Load   payments.Load
 	// Audit adds the probes, the landings and the checksums. The scenario must then never need a cluster to be quiet.
-	Audit  bool
+	Audit bool
+	// Feed has the change feed followed throughout, and judged.
+	Feed   bool
 	Extent Extent // that will be played
 }
 

@@ -24,7 +24,7 @@ const sparesGoWithin = time.Minute
 
 func spareScenarios() []Scenario {
 	return []Scenario{{
-		Name: "spares", Summary: "concurrent index builds on the load's tables, and plain ones beside them, without pause, amid every kind of fault",
+		Name: "spares", Summary: "concurrent index builds on the load's tables, and plain ones and rewrites beside them, without pause, amid every kind of fault",
 		Full: Extent{For: 4 * time.Minute}, Short: Extent{Faults: 1},
 		Setup: func(s *Setup) { s.Layout.Shards, s.Load.Rate = 4, 300 },
 		Play:  playSpares,
@@ -95,6 +95,10 @@ func (r *Run) buildStep(random *rand.Rand) func(context.Context, *pgx.Conn) erro
 			return err
 		}
 		r.count("plain_builds", 1)
+		if err := rewrite(ctx, conn, random); err != nil {
+			return err
+		}
+		r.count("rewrites", 1)
 		return nil
 	}
 }
@@ -117,17 +121,36 @@ func buildPlainly(ctx context.Context, conn *pgx.Conn, random *rand.Rand) error 
 	return nil
 }
 
+// rewrite changes a type, with or without sending the rows. Its transaction ends before, while or after the standby fills the shadow.
+func rewrite(ctx context.Context, conn *pgx.Conn, random *rand.Rand) error {
+	const write = "UPDATE {s}.wide SET n = n + 1 WHERE random() < 0.01; "
+	one := func(of ...string) string { return of[random.IntN(len(of))] }
+	for _, sql := range []string{
+		`CREATE TABLE IF NOT EXISTS {s}.wide AS SELECT i AS id, i AS n, repeat(md5(i::text), 8) AS doc FROM generate_series(1, 6000) i;
+			CREATE UNIQUE INDEX IF NOT EXISTS wide_id ON {s}.wide (id, n)`,
+		fmt.Sprintf("BEGIN; %sALTER TABLE {s}.wide ALTER n TYPE %s; SELECT pg_sleep(%f); %s%s", one(write, "", "", ""),
+			one("int", "bigint", "numeric(9, 2)", "bigint USING n + 1"), 0.8*random.Float64(), one(write, ""), one("COMMIT", "COMMIT", "COMMIT", "ROLLBACK")),
+		write,
+	} {
+		if _, err := conn.Exec(ctx, strings.ReplaceAll(sql, "{s}", migrationPrefix+"plain")); err != nil {
+			return migrate.Judge(sql, err)
+		}
+	}
+	return nil
+}
+
 // awaitNoSpares also counts the indexes that have a spare's file, which are the ones that the standby keeps from older snapshots.
 func (r *Run) awaitNoSpares(ctx context.Context) error {
 	deadline := time.Now().Add(sparesGoWithin)
 	for _, server := range slices.Concat(r.Lab.Leaders(r.Primary()), r.Lab.Leaders(r.Standby())) {
 		for {
-			left, err := trial.Ask[int64](ctx, server.AdminConninfo, `SELECT count(*) FROM tidemark.spares()`)
+			left, err := trial.Ask[int64](ctx, server.AdminConninfo, `SELECT count(*) + (SELECT count(*) FROM pg_class
+				WHERE relnamespace = 'tidemark'::regnamespace AND relname ~ '^shadow_') FROM tidemark.spares()`)
 			if err == nil && left == 0 {
 				break
 			}
 			if time.Now().After(deadline) || trial.Sleep(ctx, choreRest) != nil {
-				return errors.Join(fmt.Errorf("%s still has %d spares", server.Name, left), err)
+				return errors.Join(fmt.Errorf("%s still has %d spares or shadows", server.Name, left), err)
 			}
 		}
 		adopted, err := trial.Ask[int64](ctx, server.AdminConninfo, `SELECT count(*) FROM pg_index WHERE indcheckxmin AND indisvalid`)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/lab/bench"
+	"github.com/tidemark-db/tidemark/lab/topology"
 )
 
 func benchCommand() *cobra.Command {
@@ -19,8 +21,8 @@ func benchCommand() *cobra.Command {
 	var o bench.Options
 	var week bench.WeekOptions
 	var events []string
-	var workload string
-	var drain, cost, audit, growth, maxLoss bool
+	var workload, file string
+	var drain, cost, audit, growth, maxLoss, timetable bool
 	var backlog, memoryMiB int64
 	var cores, rounds int
 	cmd := &cobra.Command{
@@ -46,8 +48,8 @@ func benchCommand() *cobra.Command {
 			if o.PrimaryDir != "" && !cost {
 				return problem.New(problem.BadConfig, "cannot use --primary-dir without --cost").WithHint("Use --dir.")
 			}
-			if len(events) > 0 && workload != bench.BadHourWorkload {
-				return problem.New(problem.BadConfig, "cannot use --events with the workload %s", workload).WithHint("Add --workload bad-hour.")
+			if (len(events) > 0 || file != "") && workload != bench.BadHourWorkload {
+				return problem.New(problem.BadConfig, "cannot use --events or --topology with the workload %s", workload).WithHint("Add --workload bad-hour.")
 			}
 			if workload == bench.BadHourWorkload {
 				if drain || cost || audit || growth || o.Name == bench.LargeSize || o.Peer != bench.Tidemark || o.Replicas > 0 {
@@ -67,6 +69,14 @@ func benchCommand() *cobra.Command {
 				}
 			} else if o.Hot, err = isHot(workload); err != nil {
 				return err
+			}
+			if file != "" {
+				if o.Topology, err = topology.Load(file); err != nil {
+					return err
+				}
+			}
+			if timetable {
+				return printTimetable(cmd, o, judged.seed, events)
 			}
 			o.Commit, o.Log = cmd.Root().Annotations["commit"], cmd.ErrOrStderr()
 			return judged.run(cmd, func(dir string) (fmt.Stringer, int, error) {
@@ -112,6 +122,8 @@ func benchCommand() *cobra.Command {
 	workloadFlag(cmd, &workload)
 	flags.Lookup("workload").Usage += "; week, which adds documents, slow clients and a DBA's chores; or bad-hour, which adds failing machines too"
 	flags.StringSliceVar(&events, "events", nil, "with --workload bad-hour: only these of "+strings.Join(bench.EventNames(), ", "))
+	flags.StringVar(&file, "topology", "", `with --workload bad-hour: play on the new deployment that "host" starts from this file, while you carry out the timetable`)
+	flags.BoolVar(&timetable, "timetable", false, "with --topology and --seed: only print what is to be done to which hosts, and when")
 	flags.IntVar(&o.Replicas, "replicas", 0, "synchronous replicas of each node")
 	regionFlags(cmd, &o.LocalRTT, &o.Flush)
 	flags.IntVar(&week.Rows, "rows", 5_000_000, "with --workload week or bad-hour: rows in the large table")
@@ -138,7 +150,23 @@ func benchCommand() *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("workload", "max-loss")
 	cmd.MarkFlagsMutuallyExclusive("drain", "cost", "audit", "growth", "max-loss")
 	cmd.MarkFlagsMutuallyExclusive("peer", "audit", "growth", "max-loss")
+	cmd.MarkFlagsMutuallyExclusive("topology", "nodes")
+	cmd.MarkFlagsMutuallyExclusive("topology", "set")
+	cmd.MarkFlagsMutuallyExclusive("topology", "interval")
 	return cmd
+}
+
+// printTimetable prints one order a line.
+func printTimetable(cmd *cobra.Command, o bench.Options, seed uint64, events []string) error {
+	if o.Topology == nil || !cmd.Flags().Changed("seed") {
+		return problem.New(problem.BadConfig, "cannot print a timetable without --topology and --seed").WithHint("Give those that the run will have.")
+	}
+	o.Seed = seed
+	orders, err := bench.Timetable(o, events)
+	for _, order := range orders {
+		err = errors.Join(err, printJSON(cmd, order))
+	}
+	return err
 }
 
 // completeBench fills in what the flags left to the size.

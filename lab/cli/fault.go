@@ -183,8 +183,13 @@ func (f *faults) addReshards() {
 		func(lab *rig.Lab, ctx context.Context, args ...string) error {
 			return f.printName(trial.SplitShard(ctx, lab, args[0], append(args, "")[1]))
 		})
+	var joinNow bool
 	f.add("add-node", "Add a node of the reserve to both clusters, and print its name", cobra.NoArgs,
-		func(lab *rig.Lab, ctx context.Context, _ ...string) error { return f.printName(lab.AddNode(ctx)) })
+		func(lab *rig.Lab, ctx context.Context, _ ...string) error {
+			return f.printName(lab.AddNode(ctx, fmt.Sprint("--join-now=", joinNow)))
+		}).Flags().BoolVar(&joinNow, "join-now", false, "make it a member before it is copied")
+	f.add("start-node", "Start a node of the reserve without adding it, and print its name", cobra.NoArgs,
+		func(lab *rig.Lab, ctx context.Context, _ ...string) error { return f.printName(lab.StartNode(ctx)) })
 	f.add("retire-node NODE", "Retire a node such as n1, which must hold no shard", cobra.ExactArgs(1),
 		func(lab *rig.Lab, ctx context.Context, nodes ...string) error { return lab.RetireNode(ctx, nodes[0]) })
 }

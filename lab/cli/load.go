@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/lab/bench"
+	"github.com/tidemark-db/tidemark/lab/measure"
 	"github.com/tidemark-db/tidemark/lab/payments"
 	"github.com/tidemark-db/tidemark/lab/rig"
 	"github.com/tidemark-db/tidemark/lab/trial"
@@ -20,7 +21,7 @@ func loadCommand() *cobra.Command {
 	var load payments.Load
 	var length, burstAt, burstFor time.Duration
 	var burst int64
-	var asJSON bool
+	var asJSON, peak bool
 	cmd := &cobra.Command{
 		Use:   "load",
 		Short: "Run the payments load against a lab",
@@ -43,12 +44,16 @@ func loadCommand() *cobra.Command {
 				return err
 			}
 			load.Seed, load.Workers = freshSeed(), cmp.Or(load.Workers, bench.Workers(load.Rate*burst, load.Layout.Nodes))
+			load.Unreplicated = lab.Mode() != rig.Replicated
+			if peak {
+				load.Rate = payments.Peak
+			}
 			// An interrupt ends the schedule, but lets transfers in flight get their outcome.
 			running, err := trial.StartLoad(context.WithoutCancel(cmd.Context()), lab, load, record)
 			if err != nil {
 				return err
 			}
-			began := time.Now()
+			began, steadyFrom := time.Now(), trial.Now()+settling.Microseconds()
 			if burst > 1 {
 				defer time.AfterFunc(burstAt, func() { running.SetRate(load.Rate * burst) }).Stop()
 				defer time.AfterFunc(burstAt+burstFor, func() { running.SetRate(load.Rate) }).Stop()
@@ -56,6 +61,7 @@ func loadCommand() *cobra.Command {
 			ctx, stop := context.WithTimeout(cmd.Context(), length)
 			defer stop()
 			tellLoad(ctx, progress(cmd), running)
+			ended := trial.Now()
 			if err := running.Finish(); err != nil {
 				return err
 			}
@@ -64,14 +70,22 @@ func loadCommand() *cobra.Command {
 				return fmt.Errorf("no transfer was acknowledged: %v", running.LastError())
 			}
 			committed := float64(counts.Acknowledged) / time.Since(began).Seconds() // working off a queue counts
+			steady, err := steadyTraffic(record, steadyFrom, ended)
+			if err != nil {
+				return err
+			}
 			if asJSON {
 				return printJSON(cmd, struct {
 					payments.Counts
-					Committed float64 `json:"committed_per_s"`
-				}{counts, committed})
+					Committed float64          `json:"committed_per_s"`
+					Steady    *measure.Traffic `json:"steady,omitempty"`
+				}{counts, committed, steady})
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%d transfers offered: %d acknowledged (%.0f a second), %d refused, %d unknown\n",
 				counts.Offered, counts.Acknowledged, committed, counts.Refused, counts.Unknown)
+			if err == nil && steady != nil {
+				_, err = fmt.Fprintf(cmd.OutOrStdout(), "after the first %v: %v\n", settling, steady)
+			}
 			return err
 		},
 	}
@@ -87,7 +101,23 @@ func loadCommand() *cobra.Command {
 	flags.DurationVar(&burstFor, "burst-for", time.Minute, "how long the burst lasts")
 	flags.StringVar(&record, "record", "", `write every transfer and its outcome to this file, for "merge"`)
 	flags.BoolVar(&asJSON, "json", false, "print the counts as JSON")
+	flags.BoolVar(&peak, "peak", false, "send transfers as fast as the servers take them; give --workers too")
+	cmd.MarkFlagsMutuallyExclusive("peak", "rate")
+	cmd.MarkFlagsMutuallyExclusive("peak", "burst")
 	return cmd
+}
+
+// settling is the time that a load gets to open its connections, before its rate and latency count.
+const settling = 5 * time.Second
+
+// steadyTraffic gives the rate and latency of the recorded transfers in a window, or nil if there is no record or no window.
+func steadyTraffic(record string, from, to int64) (*measure.Traffic, error) {
+	if record == "" || from >= to {
+		return nil, nil
+	}
+	window := measure.Tally{From: from, To: to}
+	err := payments.ReadRecords([]string{record}, window.Add)
+	return new(window.Traffic()), err
 }
 
 // tellLoad prints how the load is doing, until the context ends.

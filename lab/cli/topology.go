@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidemark-db/tidemark/lab/bench"
 	"github.com/tidemark-db/tidemark/lab/topology"
 )
 
@@ -14,7 +15,8 @@ func topologyCommand() *cobra.Command {
 	var east, west topology.Hosts
 	var witness, archive string
 	var firstPort int
-	var interval time.Duration
+	var interval, badHour time.Duration
+	var seed uint64
 	cmd := &cobra.Command{
 		Use:     "topology",
 		Short:   `Print a plan for a lab over several machines, for "host" and "enrol"`,
@@ -27,9 +29,15 @@ func topologyCommand() *cobra.Command {
 			if !cmd.Flags().Changed("shards") {
 				shape.Shards = shardsPerNode * shape.Nodes
 			}
+			if badHour > 0 {
+				shape.ReplicasOf = bench.BadHourReplicas(shape.Nodes, seed)
+			}
 			t, err := topology.Spread(shape, east, west, witness, firstPort)
 			if err != nil {
 				return err
+			}
+			if badHour > 0 {
+				bench.SetUpBadHour(t, badHour)
 			}
 			t.Archive, t.Interval = archive, interval
 			encoder := json.NewEncoder(cmd.OutOrStdout())
@@ -49,5 +57,8 @@ func topologyCommand() *cobra.Command {
 	flags.StringVar(&archive, "archive", "", "URL of an archive that every host can reach (default: no archive)")
 	flags.DurationVar(&interval, "interval", 0, "the grid of sync points (default: Tidemark's)")
 	flags.IntVar(&firstPort, "first-port", 7000, "the lowest port")
+	flags.DurationVar(&badHour, "bad-hour", 0, `plan the replicas and settings for a "bench --workload bad-hour" of this length`)
+	flags.Uint64Var(&seed, "seed", 0, "with --bad-hour: seed for which nodes have replicas")
+	cmd.MarkFlagsMutuallyExclusive("bad-hour", "replicas")
 	return cmd
 }

@@ -7,11 +7,13 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -280,11 +282,47 @@ func TestASocketIsTracedToItsProcess(t *testing.T) {
 	w.own(must(net.Dial("tcp", w.target.Addr().String())))
 	conn := w.accept()
 	socket := must(FarEnd(conn))
-	if !socket.HeldBy(os.Getpid()) || socket.HeldBy(os.Getppid()) {
-		t.Errorf("%+v is not traced to this process alone", socket)
+	own := Place{Node: "own"}
+	if place, found := NewSearch().Holder(socket, maps.All(map[Place]int{{Node: "parent"}: os.Getppid(), own: os.Getpid()})); !found || place != own {
+		t.Errorf("%+v is traced to %+v", socket, place)
+	}
+	if place, found := NewSearch().Holder(socket, maps.All(map[Place]int{{Node: "parent"}: os.Getppid()})); found {
+		t.Errorf("%+v is traced to %+v", socket, place)
 	}
 	if slow := must(farEndFromProc(conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr))); slow != socket {
 		t.Errorf("/proc gives %+v, and sock_diag %+v", slow, socket)
+	}
+}
+
+func TestCallersWhoComeTogetherShareOneSearch(t *testing.T) {
+	t.Parallel()
+	const callers = 50
+	w := newWire(t, conditions(0, 0))
+	search, own := NewSearch(), Place{Node: "own"}
+	var looks atomic.Int32
+	pids := func(yield func(Place, int) bool) {
+		looks.Add(1)
+		yield(own, os.Getpid())
+	}
+	search.turn <- struct{}{} // as if a pass were under way
+	var all sync.WaitGroup
+	for range callers {
+		w.own(must(net.Dial("tcp", w.target.Addr().String())))
+		socket := must(FarEnd(w.accept()))
+		all.Go(func() {
+			if place, _ := search.Holder(socket, pids); place != own {
+				t.Errorf("%+v is traced to %+v", socket, place)
+			}
+		})
+	}
+	for waiting := 0; waiting < callers; time.Sleep(time.Millisecond) {
+		search.mu.Lock()
+		waiting = len(search.waiting)
+		search.mu.Unlock()
+	}
+	<-search.turn
+	if all.Wait(); looks.Load() != 1 {
+		t.Errorf("the processes were searched %d times", looks.Load())
 	}
 }
 

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"net"
 	"os"
+	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -70,14 +73,68 @@ func farEndFromProc(far, near *net.TCPAddr) (Socket, error) {
 	return Socket{}, fmt.Errorf("could not find the socket at %v", far)
 }
 
-// HeldBy reports whether a process has the socket open.
-func (s Socket) HeldBy(pid int) bool {
-	dir, want := fmt.Sprintf("/proc/%d/fd/", pid), fmt.Sprintf("socket:[%d]", s.inode)
-	entries, _ := os.ReadDir(dir)
-	for _, entry := range entries {
-		if target, _ := os.Readlink(dir + entry.Name()); target == want {
-			return true
+// Search finds the holders of sockets among one set of processes. It is safe for concurrent use.
+//
+// That takes a look at each descriptor of each process. If every connection did so by itself, callers in a large lab would give up and call
+// again faster than they were found, and the link would carry nothing. So all that come during one pass share the next.
+type Search struct {
+	turn chan struct{} // holds a token during a pass
+
+	mu      sync.Mutex
+	waiting []question
+}
+
+type question struct {
+	link   string     // as /proc shows the socket
+	answer chan Place // is closed if nobody holds it
+}
+
+// NewSearch gives a Search that has no questions yet.
+func NewSearch() *Search { return &Search{turn: make(chan struct{}, 1)} }
+
+// Holder gives the place of the process that has a socket open. Every call must name the same places and pids, and does best to name the likeliest first.
+func (s *Search) Holder(socket Socket, pids iter.Seq2[Place, int]) (Place, bool) {
+	q := question{fmt.Sprintf("socket:[%d]", socket.inode), make(chan Place, 1)}
+	s.mu.Lock()
+	s.waiting = append(s.waiting, q)
+	s.mu.Unlock()
+	select {
+	case place, found := <-q.answer:
+		return place, found
+	case s.turn <- struct{}{}:
+	}
+	defer func() { <-s.turn }()
+	s.pass(pids) // an earlier one may have just answered, and then this is for others
+	place, found := <-q.answer
+	return place, found
+}
+
+// pass answers all the questions so far.
+func (s *Search) pass(pids iter.Seq2[Place, int]) {
+	s.mu.Lock()
+	open := s.waiting
+	s.waiting = nil
+	s.mu.Unlock()
+	if len(open) == 0 {
+		return
+	}
+	for place, pid := range pids {
+		dir := fmt.Sprintf("/proc/%d/fd/", pid)
+		entries, _ := os.ReadDir(dir)
+		for _, entry := range entries {
+			target, _ := os.Readlink(dir + entry.Name())
+			open = slices.DeleteFunc(open, func(q question) bool {
+				if q.link == target {
+					q.answer <- place
+				}
+				return q.link == target
+			})
+			if len(open) == 0 {
+				return
+			}
 		}
 	}
-	return false
+	for _, q := range open {
+		close(q.answer)
+	}
 }

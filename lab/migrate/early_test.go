@@ -61,7 +61,7 @@ func TestALargeTransactionIsAppliedWhileItRuns(t *testing.T) {
 	beside(`INSERT INTO shard_1.items VALUES (0, 0)`)
 	before := count(`SELECT max(d) FROM tidemark.sync_points`)
 	var xids []string
-	pgtest.Eventually(t, "every lane has begun", func() bool { xids = earlyXids(); return len(xids) == 4 })
+	pgtest.Eventually(t, "every lane has begun", func() bool { xids = earlyXids(); return len(xids) == 8 })
 	if n := count(`SELECT count(*) FROM shard_1.items`); n != 1 {
 		t.Fatalf("the standby shows %d rows before the commit", n)
 	}
@@ -128,7 +128,7 @@ func TestALargeTransactionIsAppliedWhileItRuns(t *testing.T) {
 
 	// A part of a transaction across nodes has the timestamp that its home decides on.
 	xids = begin(`UPDATE shard_1.items SET n = 5`)
-	run(`PREPARE TRANSACTION 'tidemark:n1:large'`)
+	run(`PREPARE TRANSACTION 'tidemark:n1:large'; SELECT tidemark.ticket()`) // marks pass a part until its ticket is out
 	decided, err := trial.Ask[int64](t.Context(), primary.Conninfo, `SELECT tidemark.clock() + 1`)
 	pgtest.Must(t, err)
 	beside(fmt.Sprintf(`COMMIT PREPARED 'tidemark:n1:large@%d'`, decided))

@@ -17,6 +17,7 @@ var gameTables = []string{"accounts", "payments", "events"}
 // rounds are played once each, in a random order, with a sync point after each.
 var rounds = []func(*game){
 	(*game).load, (*game).buildConcurrently, (*game).buildPlainly, (*game).outrunTwin, (*game).changeWithoutPause,
+	(*game).rewriteKeepingText, (*game).rewriteSendingRows,
 	func(g *game) { g.migration(g.table(), pick(g, alterations)) },
 	func(g *game) {
 		for _, table := range gameTables {
@@ -111,6 +112,38 @@ func (g *game) buildPlainly() {
 	pgtest.Eventually(g.t, "the spare is begun", func() bool {
 		return len(g.ask(g.reader, `SELECT index::text FROM tidemark.spares() WHERE index::text ~ '`+build+`'`)) > 0
 	})
+	if g.random.IntN(2) == 0 {
+		g.steps(table, 1)
+	}
+	g.run("COMMIT")
+}
+
+func (g *game) rewriteKeepingText() { g.rewrite("bigint") }
+
+func (g *game) rewriteSendingRows() { g.rewrite("numeric") }
+
+// rewrite leaves its transaction open until the standby has done what it will about a shadow, and does anything at all in the rest of
+// it. A table that has lost a column gets none, so mostly it takes a new one.
+func (g *game) rewrite(typeName string) {
+	table := g.table()
+	isNew := g.random.IntN(3) > 0
+	if isNew {
+		g.renew(table)
+		g.addColumn(table)
+	}
+	g.run("ALTER TABLE %s ALTER n TYPE int", table)
+	g.catchUp()
+	pgtest.Eventually(g.t, "no shadow is left", func() bool { return g.ask(g.reader, "SELECT ("+noShadows+")::text")[0] == "true" })
+	g.run("BEGIN; ALTER TABLE %s ALTER n TYPE %s", table, typeName)
+	if isNew {
+		pgtest.Eventually(g.t, "the shadow is begun", func() bool {
+			files := g.ask(g.reader, "SELECT unnest("+shadowFiles+")::text")
+			for _, file := range files {
+				g.files += " " + typeName + file + " "
+			}
+			return len(files) > 0
+		})
+	}
 	if g.random.IntN(2) == 0 {
 		g.steps(table, 1)
 	}

@@ -37,12 +37,19 @@ var shortcuts = []shortcut{
 	{"early apply", false, `EXISTS (SELECT FROM unnest(current_setting('test.lanes')::xid8[]) x WHERE pg_xact_status(x) = 'committed')`, (*game).load},
 	{"a spare index", false, `EXISTS (SELECT FROM pg_class WHERE relname ~ '^built' AND relfilenode < oid)`, (*game).buildConcurrently},
 	{"the spare of a plain build", false, `EXISTS (SELECT FROM pg_class WHERE relname ~ '^plain' AND relfilenode < oid)`, (*game).buildPlainly},
+	{"a shadow", false, tookShadow("bigint"), (*game).rewriteKeepingText},
+	{"a shadow beside the rows that were sent", false, tookShadow("numeric"), (*game).rewriteSendingRows},
 	{"a paced transaction", false, `current_setting('test.sleeps') ~ 'early apply'`, (*game).outrunTwin},
 	{"a paced schema change", false, `current_setting('test.sleeps') ~ 'backlog'`, (*game).changeWithoutPause},
 	{"a birth value", false, `EXISTS (SELECT FROM tidemark.tables WHERE births IS NOT NULL)`, nil},
 	{"files set aside", false, `EXISTS (TABLE tidemark.set_aside_tables)`, nil},
 	{"an unlogged drop", false, `EXISTS (TABLE tidemark.dropped_columns)`, nil},
 	{"a large value left out", false, `EXISTS (SELECT FROM tidemark.history WHERE table_id <> 0 AND position('\x004c04' IN delta) > 0)`, nil},
+}
+
+// tookShadow is a condition: one of the tables has the file of a shadow that was made for a change to this type.
+func tookShadow(typeName string) string {
+	return `EXISTS (SELECT FROM pg_class WHERE relnamespace = 'shard_1'::regnamespace AND current_setting('test.shadows') ~ (' ` + typeName + `' || relfilenode || ' '))`
 }
 
 const plannersRewrite = "the planner's rewrite of tidemark.at"
@@ -57,6 +64,7 @@ type game struct {
 	names  int       // how many have been made up
 	lanes  []string  // the ids of transactions that were applying early
 	sleeps string    // for whom the application's statements have slept
+	files  string    // of shadows, each after the type that it was for
 	taken  map[string]bool
 	points []point
 }
@@ -220,7 +228,7 @@ func (g *game) checkRestore(p point) {
 
 func (g *game) noteShortcuts() {
 	g.t.Helper()
-	g.exec(g.reader, `SET test.lanes = '{`+strings.Join(g.lanes, ",")+`}'; SET test.sleeps = $$`+g.sleeps+`$$`)
+	g.exec(g.reader, `SET test.lanes = '{`+strings.Join(g.lanes, ",")+`}'; SET test.sleeps = $$`+g.sleeps+`$$; SET test.shadows = '`+g.files+`'`)
 	for _, s := range shortcuts {
 		conn := g.reader
 		if s.onPrimary {

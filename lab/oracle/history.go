@@ -96,6 +96,7 @@ type History struct {
 	Stalls        []Stall         `json:"stalls,omitempty"`
 	Landings      []Landing       `json:"landings,omitempty"`
 	Losses        []LossReport    `json:"losses,omitempty"`
+	Feed          []FeedLine      `json:"feed,omitempty"`
 	Sightings     []Sighting      `json:"sightings,omitempty"`
 	Statuses      []Status        `json:"statuses,omitempty"`
 	Outages       []Outage        `json:"outages,omitempty"`
@@ -154,6 +155,7 @@ const (
 	LostProtected Rule = "lost-protected" // or lost a transfer that was acknowledged under tidemark.max_loss = 0
 
 	// What operators and auditors are told.
+	WrongFeed   Rule = "wrong-feed"   // the change feed lacks, repeats, splits or misplaces a published transfer, or has another
 	WrongStatus Rule = "wrong-status" // status said what was not so
 	WrongTime   Rule = "wrong-time"   // a timestamp is far from true time without cause, or its sync point does not say so
 )
@@ -242,5 +244,6 @@ func Judge(h History) (Verdict, error) {
 		}
 	}
 	v.PointsChecked = len(checked)
+	book.judgeFeed(h, points)
 	return v, nil
 }

@@ -27,6 +27,11 @@ func (l *Lab) disk(p topology.Process) string {
 
 func (l *Lab) snapshot(p topology.Process) string { return l.disk(p) + ".snapshot" }
 
+// oldDiskNote is a file that exists from when a server's disk is rolled back until it has become a replica.
+func (l *Lab) oldDiskNote(server topology.Process) string {
+	return l.path("run", server.Name+".old-disk")
+}
+
 // SnapshotDisk saves the targets' folders for RollBackDisk. They are paused meanwhile, so the copy is what a crash at one
 // instant would leave.
 func (l *Lab) SnapshotDisk(ctx context.Context, targets ...string) error {
@@ -59,6 +64,11 @@ func (l *Lab) RollBackDisk(ctx context.Context, targets ...string) error {
 		err := inParallel(ctx, processes, func(ctx context.Context, p topology.Process) error {
 			if err := copyFolder(ctx, l.snapshot(p), l.disk(p)); err != nil {
 				return err
+			}
+			if p.Kind == topology.Server {
+				if err := os.WriteFile(l.oldDiskNote(p), nil, 0o600); err != nil {
+					return err
+				}
 			}
 			// The snapshot names a postmaster whose pid may be another process's by now.
 			return os.RemoveAll(filepath.Join(l.disk(p), "postmaster.pid"))

@@ -32,14 +32,19 @@ func (l *Lab) Select(targets ...string) ([]topology.Process, error) {
 }
 
 func (l *Lab) matches(p topology.Process, target string) bool {
+	return l.runs(p) && Names(target, p, l.leads)
+}
+
+// Names reports whether a target takes in a process. leads tells whether a server or an agent is its node's leader.
+func Names(target string, p topology.Process, leads func(topology.Process) bool) bool {
 	words := strings.Split(target, ":")
 	kinds, place := words[:len(words)-1], words[len(words)-1]
-	if !l.runs(p) || !slices.Contains([]string{"all", p.Site, p.Place(), p.Name}, place) {
+	if !slices.Contains([]string{"all", p.Site, p.Place(), p.Name}, place) {
 		return false
 	}
 	for _, kind := range kinds {
 		if kind == "leader" || kind == "replica" {
-			if p.Node == "" || l.leads(p) != (kind == "leader") {
+			if p.Node == "" || leads(p) != (kind == "leader") {
 				return false
 			}
 		} else if kind != string(p.Kind) {

@@ -68,29 +68,36 @@ func (l *Lab) listMembers() error {
 			return err
 		}
 	}
-	return nil
+	return l.writeOwnConfigs()
 }
 
 // AddNode starts the next node of the reserve in both clusters, with no shards, and returns once a sync point covers it.
-func (l *Lab) AddNode(ctx context.Context) (node string, err error) {
+// The flags are for "tidemark init".
+func (l *Lab) AddNode(ctx context.Context, flags ...string) (node string, err error) {
+	if node, err = l.StartNode(ctx); err != nil {
+		return node, err
+	}
+	if _, err := l.Output(ctx, append([]string{"init", "--wait"}, flags...)...); err != nil {
+		return node, err
+	}
+	return node, inParallel(ctx, l.processesOf(node, topology.Server), l.awaitSlotCopy)
+}
+
+func (l *Lab) processesOf(node string, kind topology.Kind) []topology.Process {
+	return l.Topology.Where(func(p topology.Process) bool { return p.Kind == kind && p.Node == node })
+}
+
+// StartNode is the part of AddNode that comes before "tidemark init".
+func (l *Lab) StartNode(ctx context.Context) (node string, err error) {
 	reserve := l.Reserve()
 	if len(reserve) == 0 {
 		return "", problem.New(problem.Refused, "cannot add a node: this lab has none in reserve").WithHint("Start it with --reserve.")
 	}
 	node = reserve[0]
-	of := func(kind topology.Kind) []topology.Process {
-		return l.Topology.Where(func(p topology.Process) bool { return p.Kind == kind && p.Node == node })
-	}
-	if err := l.makeServers(ctx, of(topology.Server)); err != nil {
+	if err := l.makeServers(ctx, l.processesOf(node, topology.Server)); err != nil {
 		return node, err
 	}
-	if err := errors.Join(os.Remove(l.path("run", node+"."+reserved)), l.listMembers(), l.start(ctx, of(topology.Agent)), l.describe(ctx)); err != nil {
-		return node, err
-	}
-	if _, err := l.Output(ctx, "init", "--wait"); err != nil {
-		return node, err
-	}
-	return node, inParallel(ctx, of(topology.Server), l.awaitSlotCopy)
+	return node, errors.Join(os.Remove(l.path("run", node+"."+reserved)), l.listMembers(), l.start(ctx, l.processesOf(node, topology.Agent)), l.describe(ctx))
 }
 
 // RetireNode retires a node that holds no shard, and stops its agents. Its servers run on, for reads at earlier points.

@@ -53,9 +53,13 @@ type Move struct {
 // leader as a replica. It returns once the node could be moved again.
 //
 // Replication is strictly synchronous, so a node with one replica commits nothing until the old leader has rejoined.
+//
+// If the node's servers have a machine each, this plays only this machine's part, and must run on all of them at once.
 func (l *Lab) MoveLeader(ctx context.Context, node string, move Move) error {
 	members := l.Topology.Members(node)
-	if len(members) < 2 || slices.ContainsFunc(members, func(p topology.Process) bool { return !l.runs(p) }) {
+	here := slices.DeleteFunc(slices.Clone(members), func(p topology.Process) bool { return !l.runs(p) })
+	apart := len(here) == 1 && move.How != Frozen
+	if len(members) < 2 || len(here) < len(members) && !apart {
 		return problem.New(problem.Refused, "cannot move the leader of %q: it is not a node with replicas on this host", node).
 			WithHint("Name a node like east-n0, in a lab that was started with --replicas.")
 	}
@@ -66,6 +70,9 @@ func (l *Lab) MoveLeader(ctx context.Context, node string, move Move) error {
 		// A move that has begun is seen through, since half of one would leave two leaders or none.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), movePatience+move.Unnoticed+move.Away+move.Deluded)
 		defer cancel()
+		if apart {
+			return l.playPart(ctx, here[0], move)
+		}
 		return l.move(ctx, l.leader(node), slices.DeleteFunc(slices.Clone(members), l.leads), move)
 	})
 	if err = errors.Join(err, l.describe(ctx)); err != nil {
@@ -100,7 +107,7 @@ func (l *Lab) move(ctx context.Context, old topology.Process, replicas []topolog
 	if err != nil {
 		return err
 	}
-	next, err := l.promoteBest(ctx, old, replicas)
+	next, err := l.promoteBest(ctx, replicas)
 	if err != nil {
 		return err
 	}
@@ -161,7 +168,7 @@ func (l *Lab) depart(ctx context.Context, old topology.Process, machine []topolo
 
 // promoteBest promotes the replica that has the most WAL. All replicas leave the old leader first, so that it cannot
 // get another commit acknowledged.
-func (l *Lab) promoteBest(ctx context.Context, old topology.Process, replicas []topology.Process) (best topology.Process, err error) {
+func (l *Lab) promoteBest(ctx context.Context, replicas []topology.Process) (best topology.Process, err error) {
 	var most pglogrepl.LSN
 	for _, replica := range replicas {
 		position, err := l.detach(ctx, replica)
@@ -172,26 +179,37 @@ func (l *Lab) promoteBest(ctx context.Context, old topology.Process, replicas []
 			best, most = replica, position
 		}
 	}
-	for _, member := range l.Topology.Members(old.Place()) {
-		if member.Name != best.Name {
-			if err := l.reserveSlot(ctx, best, member); err != nil {
-				return best, err
+	return best, l.promote(ctx, best)
+}
+
+func (l *Lab) promote(ctx context.Context, replica topology.Process) error {
+	for _, member := range l.Topology.Members(replica.Place()) {
+		if member.Name != replica.Name {
+			if err := l.reserveSlot(ctx, replica, member); err != nil {
+				return err
 			}
 		}
 	}
-	if err := l.expect(ctx, best, "SELECT pg_promote(true, 600)"); err != nil {
-		return best, err
+	if err := l.expect(ctx, replica, "SELECT pg_promote(true, 600)"); err != nil {
+		return err
 	}
-	return best, l.setLeader(best)
+	return l.setLeader(replica)
 }
 
-// detach stops a replica's stream, and tells how much WAL it has.
-func (l *Lab) detach(ctx context.Context, replica topology.Process) (position pglogrepl.LSN, err error) {
+// leave stops a replica's stream.
+func (l *Lab) leave(ctx context.Context, replica topology.Process) error {
 	if err := l.configure(replica, nil); err != nil {
-		return 0, err
+		return err
 	}
-	if err := l.exec(ctx, replica, "SELECT pg_reload_conf()"); err != nil {
-		return 0, err
+	return l.exec(ctx, replica, "SELECT pg_reload_conf()")
+}
+
+// detach has a replica leave, or waits until its own machine has seen to that, and tells how much WAL it has.
+func (l *Lab) detach(ctx context.Context, replica topology.Process) (position pglogrepl.LSN, err error) {
+	if l.runs(replica) {
+		if err := l.leave(ctx, replica); err != nil {
+			return 0, err
+		}
 	}
 	err = until(ctx, replica.Name+" has left its leader", func() error {
 		return l.connected(ctx, replica, func(conn *pgx.Conn) error {

@@ -250,15 +250,19 @@ func (l *Lab) routes() ([]link.Route, error) {
 		routes = append(routes, link.Route{Listener: listener, Target: p.Address(target), To: placeOf(p), From: from})
 		return err
 	}
+	amongAgents, amongMembers := map[string]*link.Search{}, link.NewSearch()
 	for _, p := range l.Topology.Processes {
 		for site, port := range p.LinkPorts {
+			if amongAgents[site] == nil {
+				amongAgents[site] = link.NewSearch()
+			}
 			// The port tells the site. Which node is calling matters only for its own partitions; usually it is the twin.
 			agents := l.Topology.Where(func(q topology.Process) bool { return q.Kind == topology.Agent && q.Site == site })
 			if twin := slices.IndexFunc(agents, func(q topology.Process) bool { return q.Node == p.Node }); twin > 0 {
 				agents = slices.Concat(agents[twin:], agents[:twin])
 			}
 			err := add(p, port, p.Port, func(conn *net.TCPConn) (link.Place, bool) {
-				if place, found := l.caller(conn, agents); found {
+				if place, found := l.caller(conn, amongAgents[site], agents); found {
 					return place, true
 				}
 				return link.Place{Site: site}, true
@@ -269,7 +273,7 @@ func (l *Lab) routes() ([]link.Route, error) {
 		}
 		if p.LinkPeerPort != 0 {
 			members := l.local(topology.Etcd)
-			if err := add(p, p.LinkPeerPort, p.PeerPort, func(conn *net.TCPConn) (link.Place, bool) { return l.caller(conn, members) }); err != nil {
+			if err := add(p, p.LinkPeerPort, p.PeerPort, func(conn *net.TCPConn) (link.Place, bool) { return l.caller(conn, amongMembers, members) }); err != nil {
 				return nil, err
 			}
 		}
@@ -278,13 +282,16 @@ func (l *Lab) routes() ([]link.Route, error) {
 }
 
 // caller finds which of the candidates made a connection.
-func (l *Lab) caller(conn *net.TCPConn, candidates []topology.Process) (link.Place, bool) {
-	if socket, err := link.FarEnd(conn); err == nil {
+func (l *Lab) caller(conn *net.TCPConn, search *link.Search, candidates []topology.Process) (link.Place, bool) {
+	socket, err := link.FarEnd(conn)
+	if err != nil {
+		return link.Place{}, false
+	}
+	return search.Holder(socket, func(yield func(link.Place, int) bool) {
 		for _, p := range candidates {
-			if id, ok := l.table.Lookup(p.ID()); ok && socket.HeldBy(id.Pid) {
-				return placeOf(p), true
+			if id, ok := l.table.Lookup(p.ID()); ok && !yield(placeOf(p), id.Pid) {
+				return
 			}
 		}
-	}
-	return link.Place{}, false
+	})
 }

@@ -1,8 +1,10 @@
 package rig
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -73,4 +75,31 @@ func (l *Lab) ServeRegions(ctx context.Context, log *slog.Logger) error {
 func (l *Lab) fromReplica(upstream topology.Process) string {
 	upstream.Port = cmp.Or(upstream.NearPort, upstream.Port)
 	return l.Topology.Conninfo(upstream, pgserver.Superuser, "")
+}
+
+// configOf gives the configuration that a process runs with. Where a region has a round trip, each has its own.
+func (l *Lab) configOf(p topology.Process) string {
+	if p.NearPort == 0 {
+		return l.SiteConfigPath(p.Site)
+	}
+	return l.path("sites", p.Site+"."+string(p.Kind)+"."+p.Name+".yaml")
+}
+
+// writeOwnConfigs derives those from the sites'. An agent reaches its own server directly, and any other of its region over the round trip.
+func (l *Lab) writeOwnConfigs() error {
+	for _, p := range l.Topology.Where(func(p topology.Process) bool { return p.NearPort != 0 && p.Kind != topology.Server }) {
+		text, err := os.ReadFile(l.SiteConfigPath(p.Site))
+		if err != nil {
+			return err
+		}
+		for _, server := range l.Topology.Where(func(s topology.Process) bool { return s.Kind == topology.Server && s.Site == p.Site }) {
+			if p.Kind != topology.Agent || p.Name != server.Name {
+				text = bytes.ReplaceAll(text, fmt.Appendf(nil, " port=%d ", server.Port), fmt.Appendf(nil, " port=%d ", server.NearPort))
+			}
+		}
+		if err := replaceFile(l.configOf(p), text); err != nil {
+			return err
+		}
+	}
+	return nil
 }

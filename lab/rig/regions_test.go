@@ -16,7 +16,7 @@ func TestACommitPaysForTheRegionsRoundTripAndForEachFlush(t *testing.T) {
 		least time.Duration
 	}{
 		"its own flush, the way to its replica, and that one's flush": {rig.Options{Mode: rig.Plain, Replicas: 1}, 2*flush + rtt},
-		"its own flush and its partner's":                             {rig.Options{}, 2 * flush},
+		"its own flush, the way to its partner, and that one's flush": {rig.Options{}, 2*flush + rtt},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -3,8 +3,10 @@ package rig
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -47,7 +49,7 @@ func (l *Lab) follow(ctx context.Context, replica topology.Process) error {
 	if err := l.awaitStreaming(ctx, replica); err != nil {
 		return err
 	}
-	return l.awaitLevel(ctx, replica)
+	return errors.Join(l.awaitLevel(ctx, replica), os.RemoveAll(l.oldDiskNote(replica)))
 }
 
 // awaitLevel waits until a replica has all that its leader has flushed by now. One that reaches a new timeline fetches that timeline's
@@ -66,8 +68,23 @@ func (l *Lab) awaitLevel(ctx context.Context, replica topology.Process) error {
 	})
 }
 
+var errOtherLog = errors.New("its WAL is not its leader's")
+
+// hasOtherLog reports whether a server with an old disk has said so since it was last started. Any other must follow.
+func (l *Lab) hasOtherLog(server topology.Process) bool {
+	if _, err := os.Stat(l.oldDiskNote(server)); err != nil {
+		return false
+	}
+	log := l.LogTail(server.ID(), 64<<10)
+	log = log[max(0, strings.LastIndex(log, "starting PostgreSQL")):]
+	return strings.Contains(log, "refusing to follow a server whose WAL differs") || strings.Contains(log, "could not locate required checkpoint record")
+}
+
 func (l *Lab) awaitStreaming(ctx context.Context, replica topology.Process) error {
 	return until(ctx, replica.Name+" is a synchronous replica", func() error {
+		if l.hasOtherLog(replica) {
+			return hopeless{fmt.Errorf("%s cannot follow: %w", replica.Name, errOtherLog)}
+		}
 		if pid, _ := l.look(replica.ID()); pid == 0 && l.runs(replica) {
 			return hopeless{l.crash(replica.ID())}
 		}
@@ -86,11 +103,13 @@ func (l *Lab) rewind(ctx context.Context, server topology.Process) error {
 	l.dropReusedLock(server)
 	failure := l.postgres.Run("pg_rewind", "-D", l.dataDir(server), "--source-server", l.admin(leader), "--no-sync")
 	if failure == nil {
-		return l.follow(ctx, server)
+		if failure = l.follow(ctx, server); !errors.Is(failure, errOtherLog) {
+			return failure
+		}
 	}
-	// It needs WAL that may be gone. Then only a new copy will do.
+	// It needs WAL that may be gone. And it goes by timelines, so it takes the second log of an old disk for the first. Then only a new copy will do.
 	l.note(server, "taking a new base backup, because "+failure.Error())
-	if err := os.RemoveAll(l.dataDir(server)); err != nil {
+	if err := errors.Join(l.table.Kill(ctx, server.ID()), os.RemoveAll(l.dataDir(server))); err != nil {
 		return err
 	}
 	return l.makeReplica(ctx, server)

@@ -3,6 +3,7 @@ package rig
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,25 +28,34 @@ func (l *Lab) Promote(ctx context.Context, name string) error {
 			WithHint("Name a server like east-n0-b, on the machine that runs it.")
 	}
 	err := l.locked(ctx, replica.Place(), func() error {
-		_, err := l.promoteBest(ctx, l.leader(replica.Place()), []topology.Process{replica})
+		_, err := l.promoteBest(ctx, []topology.Process{replica})
 		return err
 	})
 	return errors.Join(err, l.describe(ctx))
 }
 
-// FindLeaders brings this folder's idea of every node's leader up to date.
-func (l *Lab) FindLeaders(ctx context.Context) error {
+// FindLeaders brings this folder's idea of these nodes' leaders up to date, or of every node's if none is named.
+func (l *Lab) FindLeaders(ctx context.Context, nodes ...string) error {
 	firsts := l.Topology.Where(func(p topology.Process) bool {
-		return p.Kind == topology.Server && l.Topology.Members(p.Place())[0].Name == p.Name
+		return p.Kind == topology.Server && l.Topology.Members(p.Place())[0].Name == p.Name && (nodes == nil || slices.Contains(nodes, p.Place()))
 	})
 	return inParallel(ctx, firsts, l.findLeader)
 }
 
-// findLeader takes the server on the highest timeline for the leader of this one's node. If none leads, nothing changes.
+// findLeader notes who leads this server's node. If none does, nothing changes.
 func (l *Lab) findLeader(ctx context.Context, server topology.Process) error {
+	leader, found := l.askWhoLeads(ctx, server.Place())
+	if !found || l.leads(leader) {
+		return nil
+	}
+	return l.locked(context.WithoutCancel(ctx), server.Place(), func() error { return l.setLeader(leader) })
+}
+
+// askWhoLeads gives the server of a node that writes on the highest timeline.
+func (l *Lab) askWhoLeads(ctx context.Context, node string) (leader topology.Process, found bool) {
 	ctx, cancel := context.WithTimeout(ctx, askPatience)
 	defer cancel()
-	members := l.Topology.Members(server.Place())
+	members := l.Topology.Members(node)
 	segments := make([]string, len(members)) // a segment's name starts with its timeline, and a replica refuses to give one
 	var asking sync.WaitGroup
 	for i, member := range members {
@@ -62,10 +72,7 @@ func (l *Lab) findLeader(ctx context.Context, server topology.Process) error {
 			best = i
 		}
 	}
-	if segments[best] == "" || l.leads(members[best]) {
-		return nil
-	}
-	return l.locked(context.WithoutCancel(ctx), server.Place(), func() error { return l.setLeader(members[best]) })
+	return members[best], segments[best] != ""
 }
 
 // reboot is what a machine needs after it went down, before its processes start. A leader that was replaced meanwhile

@@ -113,7 +113,7 @@ func (l *Lab) noteFormat() (err error) {
 			err = errors.Join(err, (&config.Config{Path: path}).NoteFormat())
 		}
 	}
-	return err
+	return errors.Join(err, l.writeOwnConfigs())
 }
 
 // restartServers shuts the leaders down first, so that their replicas get all of their logs. It turns page checksums on meanwhile,

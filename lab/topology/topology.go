@@ -76,7 +76,7 @@ func (p Process) Place() string {
 func (p Process) Address(port int) string { return net.JoinHostPort(p.Host, strconv.Itoa(port)) }
 
 // AddressFrom is where a process at the given site reaches this one. With no site, the address is the direct one.
-// So is a server's from its own site, since an agent shares its server's machine, and its configuration with the whole site.
+// So is a server's from its own site, since an agent shares its server's machine. The lab writes a configuration for each process if that matters.
 func (p Process) AddressFrom(site string) string {
 	if port, ok := p.LinkPorts[site]; ok {
 		return p.Address(port)
@@ -102,8 +102,14 @@ type Topology struct {
 	// Interval is the grid of sync points, or 0 for Tidemark's default.
 	Interval time.Duration `json:"interval_ns,omitempty"`
 	// LocalRTT is the round trip that a lab on one machine adds inside each region.
-	LocalRTT  time.Duration `json:"local_rtt_ns,omitempty"`
-	Processes []Process     `json:"processes"`
+	LocalRTT time.Duration `json:"local_rtt_ns,omitempty"`
+	// JobsEvery, if not 0, is the time between background verifications, and between base snapshots.
+	JobsEvery time.Duration `json:"jobs_every_ns,omitempty"`
+	// AutomaticFailover and Settings are as in rig.Options, for every host.
+	AutomaticFailover bool     `json:"automatic_failover,omitempty"`
+	Settings          []string `json:"settings,omitempty"`
+
+	Processes []Process `json:"processes"`
 }
 
 // Load reads a topology file.

@@ -14,6 +14,7 @@ import (
 // With no site it is the operator's view, which reaches everything directly.
 func (t *Topology) View(site string) *config.Config {
 	c := &config.Config{Deployment: t.Deployment, Interval: t.Interval, Archive: config.Archive{URL: t.Archive}}
+	c.Verify.Every, c.Archive.BaseEvery = t.JobsEvery, t.JobsEvery
 	for _, p := range t.Where(func(p Process) bool { return p.Kind == Etcd }) {
 		c.Etcd = append(c.Etcd, config.EtcdMember{
 			Name: p.Name, Site: p.Site,

@@ -20,7 +20,7 @@ type formerNode struct {
 }
 
 // AddNode is the lab's, and has the node read from the next sync point on.
-func (t *Trial) AddNode(ctx context.Context) (string, error) {
+func (t *Trial) AddNode(ctx context.Context, flags ...string) (string, error) {
 	join := func(node string, point int64) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
@@ -29,7 +29,7 @@ func (t *Trial) AddNode(ctx context.Context) (string, error) {
 	if reserve := t.Lab.Reserve(); len(reserve) > 0 {
 		join(reserve[0], math.MaxInt64)
 	}
-	node, err := t.Lab.AddNode(ctx)
+	node, err := t.Lab.AddNode(ctx, flags...)
 	if err != nil {
 		return node, err
 	}

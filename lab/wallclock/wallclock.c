@@ -59,7 +59,8 @@ place_of(clockid_t id)
 int
 clock_gettime(clockid_t id, struct timespec *now)
 {
-	int			failed = true_clock ? true_clock(id, now) : syscall(SYS_clock_gettime, id, now);
+	clockid_t	source = id < 0 && (id & 7) == 3 ? CLOCK_REALTIME : id; /* any device is a hypervisor's clock, and stays true */
+	int			failed = true_clock ? true_clock(source, now) : syscall(SYS_clock_gettime, source, now);
 
 	if (!failed && offset && place_of(id) >= 0)
 	{

@@ -21,12 +21,14 @@ func TestThePageMakesNoFalseStatementOfAReport(t *testing.T) {
 	t.Parallel()
 	now := time.Now()
 	var report atomic.Pointer[status.Report]
+	var newest atomic.Uint64
 	site := http.NewServeMux()
 	site.Handle("/", console.New(status.Sources{}).Handler(true))
 	site.HandleFunc("/state.json", func(w http.ResponseWriter, _ *http.Request) {
 		type object = map[string]any
 		begunSince := object{"kind": "switchover", "from": "east", "to": "west", "timeline": []object{{"step": "announced", "at": now.Add(time.Second)}}}
-		_ = json.NewEncoder(w).Encode(object{"report": report.Load(), "lease_ms": 6000, "late_ms": 1040, "ages": object{"step_ms": 250}, "handoffs": []object{begunSince}})
+		_ = json.NewEncoder(w).Encode(object{"report": report.Load(), "lease_ms": 6000, "late_ms": 1040, "ages": object{"step_ms": 250}, "handoffs": []object{begunSince},
+			"points": []object{{"number": newest.Load(), "epoch": 1, "time": now, "u": "1", "d": "1", "checksum": "c", "hash": "h", "previous": "p", "nodes": 1}}})
 	})
 	b := openPage(t, site)
 	show := func(summary string, change func(*status.Report)) {
@@ -49,6 +51,14 @@ func TestThePageMakesNoFalseStatementOfAReport(t *testing.T) {
 	if b.run(`document.querySelector(".node span span").getBoundingClientRect().right <= 360`) != "true" {
 		t.Error("on a phone, a node's lag lies off the screen")
 	}
+
+	// The ledger moves on while the pointer rests on a sync point.
+	newest.Store(7)
+	b.await("#points button", "7")
+	must(t, chromedp.Do(b.tab, chromedp.Click("#points button")))
+	newest.Store(8)
+	show("the next sync point is out", func(*status.Report) {})
+	b.await("#points button", "7")
 
 	show("an agent is starting", func(r *status.Report) { r.Nodes[0].Activity = "unknown" })
 	b.lacks("#focus .who", "Keeping up")

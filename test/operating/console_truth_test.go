@@ -27,8 +27,8 @@ func TestTheConsoleIsNotHealthyWhileItWaitsOutADeadPrimary(t *testing.T) {
 		.observe(document.querySelector("#verdict"), {childList: true, characterData: true, subtree: true})`)
 	must(t, d.Kill(t.Context(), "east"))
 	b.await("#verdict", string(status.Lost))
-	if before := b.run(`verdicts[verdicts.indexOf("` + string(status.Lost) + `") - 1] ?? "healthy"`); before == "healthy" {
-		t.Errorf("the page was healthy until the primary was known to be lost: %s", b.run("verdicts"))
+	if before := b.run(`verdicts[verdicts.indexOf("` + string(status.Lost) + `") - 1] ?? "healthy"`); before == "healthy" || before == "no answer" {
+		t.Errorf("the page did not show the stall until the primary was known to be lost: %s", b.run("verdicts"))
 	}
 }
 

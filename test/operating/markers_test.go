@@ -18,7 +18,10 @@ import (
 func (d *deployment) trimAfter(points uint64) (kept uint64) {
 	kept = d.awaitPoint().Point
 	for end := kept + points; kept < end; { // each step has the whole patience, for a busy machine's sake
-		kept = d.await("more sync points are published", func(r *status.Report) bool { return r.Point >= min(kept+100, end) }).Point
+		r := d.await("more sync points are published", func(r *status.Report) bool { return r.Point >= min(kept+100, end) })
+		if kept = r.Point; kept < end { // an idle fleet would have an eighth as many
+			d.onEachLeader(string(r.Primary), `CREATE TABLE IF NOT EXISTS public.ticks (n int); INSERT INTO public.ticks VALUES (1)`)
+		}
 	}
 	cfg, err := config.Load(d.ConfigPath())
 	must(d.t, err)

@@ -64,7 +64,7 @@ extern void tm_called_init(void);
 /* circular.c */
 extern bool tm_may_be_circular(Relation rel);
 extern void tm_check_circular(Relation rel, TupleTableSlot *slot);
-extern void tm_circular_init(void);
+extern void tm_circular_before_query(QueryDesc *query);
 
 /* foreign.c */
 extern void tm_foreign_init(void);
@@ -74,7 +74,7 @@ extern void tm_foreign_note_logged(void);
 extern Oid	tm_table_read_by(QueryDesc *query);
 extern void tm_check_key_constants(Oid relid);
 extern void tm_check_all_key_constants(void);
-extern void tm_constants_init(void);
+extern void tm_constants_before_query(QueryDesc *query);
 
 /* copied.c */
 extern void tm_admit_logged(List *relids, XLogRecPtr start, XLogRecPtr end);
@@ -89,10 +89,13 @@ extern bool tm_standby_lacks(Oid class, Oid object);
 extern void tm_begin_lacking(void);
 extern void tm_end_lacking(void);	/* also after an error */
 extern void tm_lacking_init(void);
+extern void tm_lacking_before_query(QueryDesc *query);
 
 /* lookups.c */
 extern void tm_check_lookups(Oid relid, Oid column_type);
 extern void tm_lookups_init(void);
+extern void tm_lookups_before_query(QueryDesc *query);
+extern void tm_lookups_on_transaction(XactEvent event);
 
 /* members.c */
 extern void tm_check_extension_members(Node *tree);
@@ -120,11 +123,11 @@ extern const char *tm_path_for_trial(Relation rel);
 extern void tm_note_new_relation(Oid relid, bool in_statement);
 extern bool tm_is_stray(Relation rel);
 extern void tm_check_stray_write(Relation rel);
-extern void tm_strays_init(void);
+extern void tm_strays_on_transaction(XactEvent event);
 
 /* subscribed.c */
 extern List *tm_tracked_tables(void);
-extern void tm_subscribed_init(void);
+extern void tm_subscribed_on_transaction(XactEvent event);
 
 /* trial.c */
 extern TmTrial *tm_begin_trial(Relation rel);
@@ -133,6 +136,9 @@ extern void tm_compare_entries(TmTrial *trial, Relation rel, Oid only);
 
 /* workers.c */
 extern void tm_worker_rows_init(void);
+extern void tm_worker_rows_run_query(ExecutorRun_hook_type run, TM_EXECUTOR_RUN_PARAMETERS);
+extern void tm_worker_rows_finish_query(ExecutorFinish_hook_type run, QueryDesc *query);
+extern void tm_worker_rows_on_transaction(XactEvent event);
 
 /* writes.c */
 extern void tm_writes_init(void);

@@ -18,18 +18,15 @@
 #include "gate/gate.h"
 #include "image/image.h"
 
-static ExecutorStart_hook_type next_executor_start;
-
 /* The table whose value is being read back, and whether a query has read that table meanwhile. */
 static Oid	watched;
 static bool was_read;
 
-static void
-on_executor_start(QueryDesc *query, int flags)
+void
+tm_circular_before_query(QueryDesc *query)
 {
 	if (OidIsValid(watched) && list_member_oid(query->plannedstmt->relationOids, watched))
 		was_read = true;
-	(next_executor_start ? next_executor_start : standard_ExecutorStart) (query, flags);
 }
 
 static bool
@@ -75,11 +72,4 @@ tm_check_circular(Relation rel, TupleTableSlot *slot)
 			tm_refuse_row(rel, psprintf("Column \"%s\" cannot be read back from its text without other rows of the same table.",
 										NameStr(TupleDescAttr(RelationGetDescr(rel), column->index)->attname)),
 						  "Put the extension, and the tables that use its types, in a schema that is in exclude_schemas.");
-}
-
-void
-tm_circular_init(void)
-{
-	next_executor_start = ExecutorStart_hook;
-	ExecutorStart_hook = on_executor_start;
 }

@@ -30,8 +30,6 @@
 #include "gate/gate.h"
 #include "image/image.h"
 
-static ExecutorStart_hook_type next_executor_start;
-
 static bool watching;
 static Oid	read_table;
 
@@ -51,12 +49,11 @@ tm_table_read_by(QueryDesc *query)
 	return InvalidOid;
 }
 
-static void
-on_executor_start(QueryDesc *query, int flags)
+void
+tm_constants_before_query(QueryDesc *query)
 {
 	if (watching && !OidIsValid(read_table))
 		read_table = tm_table_read_by(query);
-	(next_executor_start ? next_executor_start : standard_ExecutorStart) (query, flags);
 }
 
 /* The relation cache's copy of the key is simplified already, so this reads the catalog. */
@@ -118,11 +115,4 @@ tm_check_all_key_constants(void)
 								" AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)))", FirstNormalObjectId))
 		if (tm_object_scope(RelationRelationId, lfirst_oid(cell)) == TM_REPLICATED && tm_owns_relation(lfirst_oid(cell)))
 			tm_check_key_constants(lfirst_oid(cell));
-}
-
-void
-tm_constants_init(void)
-{
-	next_executor_start = ExecutorStart_hook;
-	ExecutorStart_hook = on_executor_start;
 }

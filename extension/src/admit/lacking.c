@@ -26,7 +26,6 @@
 #include "ddl/ddl.h"
 #include "gate/gate.h"
 
-static ExecutorStart_hook_type next_executor_start;
 static object_access_hook_type next_object_access;
 
 static bool in_trial;
@@ -125,8 +124,8 @@ standby_lacks_rows(Oid relid)
 		tm_standby_lacks(RelationRelationId, relid);
 }
 
-static void
-on_executor_start(QueryDesc *query, int flags)
+void
+tm_lacking_before_query(QueryDesc *query)
 {
 	ListCell   *cell;
 
@@ -139,7 +138,6 @@ on_executor_start(QueryDesc *query, int flags)
 			if (entry->rtekind == RTE_RELATION && entry->rellockmode == AccessShareLock && standby_lacks_rows(entry->relid))
 				note_use("reads", RelationRelationId, entry->relid);
 		}
-	(next_executor_start ? next_executor_start : standard_ExecutorStart) (query, flags);
 }
 
 static void
@@ -159,8 +157,6 @@ on_object_access(ObjectAccessType access, Oid class, Oid object, int column, voi
 void
 tm_lacking_init(void)
 {
-	next_executor_start = ExecutorStart_hook;
-	ExecutorStart_hook = on_executor_start;
 	next_object_access = object_access_hook;
 	object_access_hook = on_object_access;
 }

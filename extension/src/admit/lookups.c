@@ -40,7 +40,6 @@
 
 static needs_fmgr_hook_type next_needs_hook;
 static fmgr_hook_type next_hook;
-static ExecutorStart_hook_type next_executor_start;
 
 static char *lookup_types_setting;
 
@@ -92,8 +91,8 @@ around_call(FmgrHookEventType event, FmgrInfo *function, Datum *private)
 		reading = function;
 }
 
-static void
-on_executor_start(QueryDesc *query, int flags)
+void
+tm_lookups_before_query(QueryDesc *query)
 {
 	if (reading != NULL && OidIsValid(tm_table_read_by(query)))
 	{
@@ -103,7 +102,6 @@ on_executor_start(QueryDesc *query, int flags)
 		looking_types = list_append_unique_oid(looking_types, type);
 		MemoryContextSwitchTo(caller);
 	}
-	(next_executor_start ? next_executor_start : standard_ExecutorStart) (query, flags);
 }
 
 static bool
@@ -151,8 +149,8 @@ may_have_stored_rows(Oid relid)
 				 true, 1, &(TmArgument) {OIDOID, ObjectIdGetDatum(relid)}) != 0;
 }
 
-static void
-before_commit(XactEvent event, void *arg)
+void
+tm_lookups_on_transaction(XactEvent event)
 {
 	ListCell   *type;
 	ListCell   *table;
@@ -181,7 +179,4 @@ tm_lookups_init(void)
 	needs_fmgr_hook = needs_hook;
 	next_hook = fmgr_hook;
 	fmgr_hook = around_call;
-	next_executor_start = ExecutorStart_hook;
-	ExecutorStart_hook = on_executor_start;
-	RegisterXactCallback(before_commit, NULL);
 }

@@ -67,8 +67,8 @@ check_new_relations(void)
 			refuse_new_relation(lfirst_oid(cell));
 }
 
-static void
-transaction_event(XactEvent event, void *arg)
+void
+tm_strays_on_transaction(XactEvent event)
 {
 	if (event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE)
 		check_new_relations();
@@ -101,10 +101,4 @@ tm_check_stray_write(Relation rel)
 		tm_refuse(psprintf("a write to \"%s\"", RelationGetRelationName(rel)),
 				  "The table was made while Tidemark was not loaded, or under tidemark.internal, so the standby does not have it.",
 				  "Run \"tidemark recopy\" for this node. The table takes writes as soon as that copy has begun.");
-}
-
-void
-tm_strays_init(void)
-{
-	RegisterXactCallback(transaction_event, NULL);
 }

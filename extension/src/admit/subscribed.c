@@ -90,8 +90,8 @@ note_end_of_transaction(void)
 	}
 }
 
-static void
-on_transaction_event(XactEvent event, void *arg)
+void
+tm_subscribed_on_transaction(XactEvent event)
 {
 	if (!IsLogicalWorker())
 		return;
@@ -103,10 +103,4 @@ on_transaction_event(XactEvent event, void *arg)
 		tm_admit_logged(tm_tracked_tables(), start, XactLastRecEnd);
 		PopActiveSnapshot();
 	}
-}
-
-void
-tm_subscribed_init(void)
-{
-	RegisterXactCallback(on_transaction_event, NULL);
 }

@@ -20,8 +20,6 @@
 #include "admit/admit.h"
 #include "ddl/ddl.h"
 
-static ExecutorRun_hook_type next_executor_run;
-static ExecutorFinish_hook_type next_executor_finish;
 static ProcessUtility_hook_type next_process_utility;
 
 /* Every row that this process logged before this position has been checked.  It may be days old, or 0. */
@@ -81,16 +79,16 @@ check_own_rows(void)
 		checked = Max(checked, XactLastRecEnd); \
 	} while (0)
 
-static void
-on_executor_run(TM_EXECUTOR_RUN_PARAMETERS)
+void
+tm_worker_rows_run_query(ExecutorRun_hook_type run, TM_EXECUTOR_RUN_PARAMETERS)
 {
-	RUN_STATEMENT((next_executor_run ? next_executor_run : standard_ExecutorRun) (TM_EXECUTOR_RUN_ARGUMENTS));
+	RUN_STATEMENT(run(TM_EXECUTOR_RUN_ARGUMENTS));
 }
 
-static void
-on_executor_finish(QueryDesc *query)
+void
+tm_worker_rows_finish_query(ExecutorFinish_hook_type run, QueryDesc *query)
 {
-	RUN_STATEMENT((next_executor_finish ? next_executor_finish : standard_ExecutorFinish) (query));
+	RUN_STATEMENT(run(query));
 }
 
 static void
@@ -105,8 +103,8 @@ on_process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, P
  * The xid is looked at first, because tm_is_captured waits for the keeper to load the
  * node.  The transaction in which the keeper itself connects has none, but may prune a page.
  */
-static void
-on_transaction_event(XactEvent event, void *arg)
+void
+tm_worker_rows_on_transaction(XactEvent event)
 {
 	if ((event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE) && TransactionIdIsValid(GetTopTransactionIdIfAny()) && is_in_own_code())
 		check_own_rows();
@@ -115,11 +113,6 @@ on_transaction_event(XactEvent event, void *arg)
 void
 tm_worker_rows_init(void)
 {
-	next_executor_run = ExecutorRun_hook;
-	ExecutorRun_hook = on_executor_run;
-	next_executor_finish = ExecutorFinish_hook;
-	ExecutorFinish_hook = on_executor_finish;
 	next_process_utility = ProcessUtility_hook;
 	ProcessUtility_hook = on_process_utility;
-	RegisterXactCallback(on_transaction_event, NULL);
 }

@@ -92,10 +92,13 @@ extern void tm_save_all_dropped_values(Relation rel, TmForm *form);
 
 /* Empties the table and its indexes if it holds exactly the delta's old rows.  If false, nothing has changed. */
 extern bool tm_discard_old_rows(Relation rel, TmBytes delta);
+extern bool tm_renew_files(Relation rel);
+extern void tm_swap_storage(Oid first, Oid second);
 extern void tm_log_truncation(Relation rel);
 
 /* Builds each index anew from the table. */
 extern void tm_build_indexes(Relation rel);
+extern void tm_build_some_indexes(Relation rel, List *indexes);
 
 /* finder.c: tm_access must have been called for the layout. */
 typedef struct TmFinder TmFinder;
@@ -161,6 +164,7 @@ typedef enum TmSpareStage
 	TM_SPARE_RETIRED,			/* or gone */
 } TmSpareStage;
 
+extern List *tm_guesses(char relkind);
 extern List *tm_spares(bool retired);
 extern char *tm_choose_spare_name(int64 build, Oid schema);
 extern int64 tm_build_of_spare(Oid spare);

@@ -17,12 +17,14 @@
 #include "access/xloginsert.h"
 #include "catalog/catalog.h"
 #include "catalog/index.h"
+#include "catalog/indexing.h"
 #include "miscadmin.h"
 #include "pgstat.h"
 #include "storage/bufmgr.h"
 #include "storage/lmgr.h"
 #include "utils/memutils.h"
 #include "utils/snapmgr.h"
+#include "utils/syscache.h"
 
 #include "apply/apply.h"
 #include "gate/gate.h"
@@ -91,7 +93,7 @@ holds_old_rows(Relation rel, TmBytes delta)
 
 /* As in any delta, neither a deferrable constraint nor a unique index that calls an application's function is checked. */
 void
-tm_build_indexes(Relation rel)
+tm_build_some_indexes(Relation rel, List *indexes)
 {
 	int			gate = tm_enter_code_of(rel);
 	List	   *lenient;
@@ -99,7 +101,7 @@ tm_build_indexes(Relation rel)
 
 	CommandCounterIncrement();
 	lenient = tm_layout(rel) ? list_copy(tm_indexes_with_code(rel, tm_layout(rel))) : NIL;
-	foreach(cell, RelationGetIndexList(rel))
+	foreach(cell, indexes)
 	{
 		Relation	index = index_open(lfirst_oid(cell), AccessExclusiveLock);
 		bool		unchecked = !index->rd_index->indimmediate || !index->rd_index->indisvalid || list_member_oid(lenient, lfirst_oid(cell));
@@ -109,6 +111,13 @@ tm_build_indexes(Relation rel)
 		CommandCounterIncrement();
 	}
 	tm_gate_leave(gate);
+}
+
+void
+tm_build_indexes(Relation rel)
+{
+	CommandCounterIncrement();
+	tm_build_some_indexes(rel, RelationGetIndexList(rel));
 }
 
 static void
@@ -124,6 +133,41 @@ renew_files(Relation rel)
 		table_close(toast, NoLock);
 	}
 	tm_build_indexes(rel);
+}
+
+/* Leaves the table and its indexes empty.  If false, nothing has changed. */
+bool
+tm_renew_files(Relation rel)
+{
+	if (has_invalid_index(rel))
+		return false;
+	renew_files(rel);
+	return true;
+}
+
+#define SWAP(type, field) do { type saved = a->field; a->field = b->field; b->field = saved; } while (0)
+
+/* For two tables or two indexes. */
+void
+tm_swap_storage(Oid first, Oid second)
+{
+	Relation	classes = table_open(RelationRelationId, RowExclusiveLock);
+	HeapTuple	rows[] = {SearchSysCacheCopy1(RELOID, ObjectIdGetDatum(first)), SearchSysCacheCopy1(RELOID, ObjectIdGetDatum(second))};
+	Form_pg_class a = (Form_pg_class) GETSTRUCT(rows[0]);
+	Form_pg_class b = (Form_pg_class) GETSTRUCT(rows[1]);
+
+	Assert(a->reltablespace == b->reltablespace && a->relam == b->relam && a->relpersistence == b->relpersistence);
+	SWAP(Oid, relfilenode);
+	SWAP(Oid, reltoastrelid);
+	SWAP(TransactionId, relfrozenxid);
+	SWAP(TransactionId, relminmxid);
+	SWAP(int32, relpages);
+	SWAP(int32, relallvisible);
+	SWAP(float4, reltuples);
+	for (int i = 0; i < lengthof(rows); i++)
+		CatalogTupleUpdate(classes, &rows[i]->t_self, rows[i]);
+	table_close(classes, RowExclusiveLock);
+	CommandCounterIncrement();
 }
 
 /* New files leave no trace that logical decoding shows.  So this tells the log's other consumers, as TRUNCATE does. */

@@ -121,9 +121,9 @@ tm_set_stage_of_spare(Oid spare, TmSpareStage stage)
 	tm_store_index_row(row);
 }
 
-/* The OIDs of the retired spares, or else of the others. */
+/* The OIDs of the indexes or the tables that have a spare's mark.  The tables are shadows: see replay/shadows.c. */
 List *
-tm_spares(bool retired)
+tm_guesses(char relkind)
 {
 	Relation	catalog = table_open(DependRelationId, AccessShareLock);
 	List	   *spares = NIL;
@@ -138,12 +138,24 @@ tm_spares(bool retired)
 	{
 		Form_pg_depend link = (Form_pg_depend) GETSTRUCT(row);
 
-		if (link->classid == RelationRelationId && link->deptype == DEPENDENCY_AUTO && get_rel_relkind(link->objid) == RELKIND_INDEX &&
-			(tm_stage_of_spare(link->objid) == TM_SPARE_RETIRED) == retired)
+		if (link->classid == RelationRelationId && link->deptype == DEPENDENCY_AUTO && get_rel_relkind(link->objid) == relkind)
 			spares = lappend_oid(spares, link->objid);
 	}
 	systable_endscan(scan);
 	table_close(catalog, AccessShareLock);
+	return spares;
+}
+
+/* The OIDs of the retired spares, or else of the others. */
+List *
+tm_spares(bool retired)
+{
+	List	   *spares = NIL;
+	ListCell   *cell;
+
+	foreach(cell, tm_guesses(RELKIND_INDEX))
+		if ((tm_stage_of_spare(lfirst_oid(cell)) == TM_SPARE_RETIRED) == retired)
+			spares = lappend_oid(spares, lfirst_oid(cell));
 	return spares;
 }
 

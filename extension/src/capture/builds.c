@@ -54,8 +54,8 @@ tm_has_logged_change(void)
 	return logged_a_change;
 }
 
-static void
-transaction_event(XactEvent event, void *arg)
+void
+tm_builds_on_transaction(XactEvent event)
 {
 	if (event != XACT_EVENT_PRE_COMMIT && event != XACT_EVENT_PRE_PREPARE)
 		logged_a_change = false;
@@ -64,10 +64,4 @@ transaction_event(XactEvent event, void *arg)
 		tm_check_validations_at_commit();	/* first, since two that raised their lock would deadlock */
 		lock_commits(ShareLock);
 	}
-}
-
-void
-tm_builds_init(void)
-{
-	RegisterXactCallback(transaction_event, NULL);
 }

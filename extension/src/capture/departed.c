@@ -44,8 +44,6 @@
 /* Beyond so many, every schema is taken to have changed. */
 #define MAX_CHANGED 32
 
-static ExecutorFinish_hook_type next_executor_finish;
-
 /* The transactions before this one had ended when the present one began. */
 static TransactionId horizon;
 
@@ -119,8 +117,8 @@ require_no_way_in(void)
 				 errhint("Drop, replace or detach it in the transaction that moves the shard. Declare a function that only reads STABLE.")));
 }
 
-static void
-on_transaction_event(XactEvent event, void *arg)
+void
+tm_departed_on_transaction(XactEvent event)
 {
 	if (renamed_shards != NIL && (event == XACT_EVENT_PRE_PREPARE || (event == XACT_EVENT_PRE_COMMIT && tm_decision_pending())))
 		require_no_way_in();
@@ -228,12 +226,11 @@ tm_require_shard_in_place(Oid relid)
 }
 
 /* A partition is locked only when a row is routed to it. */
-static void
-on_executor_finish(QueryDesc *query)
+void
+tm_departed_after_query(QueryDesc *query)
 {
 	ListCell   *cell;
 
-	(next_executor_finish ? next_executor_finish : standard_ExecutorFinish) (query);
 	if (query->estate->es_tuple_routing_result_relations != NIL && tm_schemas_have_changed() && tm_is_captured())
 		foreach(cell, query->estate->es_tuple_routing_result_relations)
 			tm_require_shard_in_place(RelationGetRelid(((ResultRelInfo *) lfirst(cell))->ri_RelationDesc));
@@ -259,7 +256,4 @@ tm_departed_init(void)
 {
 	CacheRegisterSyscacheCallback(NAMESPACEOID, on_schema_change, (Datum) 0);
 	CacheRegisterSyscacheCallback(NAMESPACENAME, on_schema_change, (Datum) 0);
-	RegisterXactCallback(on_transaction_event, NULL);
-	next_executor_finish = ExecutorFinish_hook;
-	ExecutorFinish_hook = on_executor_finish;
 }

@@ -45,7 +45,6 @@
 PG_FUNCTION_INFO_V1(tidemark_log_role_changes);
 PG_FUNCTION_INFO_V1(tidemark_hold_roles);
 
-
 /* Spares every other commit a look at the lock. */
 static bool may_have_left_a_note;
 
@@ -138,8 +137,8 @@ has_notes(void)
 }
 
 /* The server may have been fenced since the statement ran.  Nothing could fence the end of a prepared transaction. */
-static void
-before_commit(XactEvent event, void *arg)
+void
+tm_elsewhere_on_transaction(XactEvent event)
 {
 	LOCKTAG		tag;
 
@@ -153,12 +152,6 @@ before_commit(XactEvent event, void *arg)
 		tm_refuse("a prepared transaction that changes a role from another database",
 				  "It could be committed after this server has stopped being the primary.", "Use a plain COMMIT.");
 	tm_require_open_primary();
-}
-
-void
-tm_elsewhere_init(void)
-{
-	RegisterXactCallback(before_commit, NULL);
 }
 
 /* Call this before such a statement runs.  It fails where a write to the replicated database would. */

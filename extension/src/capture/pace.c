@@ -61,8 +61,6 @@
 /* The longest sleep for commits that the twin has yet to apply, in one transaction. */
 #define LONGEST_BACKLOG_US	1000000
 
-static ExecutorStart_hook_type next_executor_start;
-static ExecutorFinish_hook_type next_executor_finish;
 static ProcessUtility_hook_type next_process_utility;
 
 static bool is_on = true;
@@ -145,7 +143,7 @@ tm_pace_while(bool (*condition) (void), int64 limit, const char *follower)
 
 	while (slept < limit && condition() && may_sleep())
 	{
-		(void) WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, POLL_MS, tm_pace_wait_event());
+		(void) WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, POLL_MS, tm_wait_events[TM_WAIT_PACE]);
 		ResetLatch(MyLatch);
 		CHECK_FOR_INTERRUPTS();
 		slept = tm_monotonic() - began;
@@ -271,12 +269,11 @@ next_row(PlanState *node)
 }
 
 /* PostgreSQL has no hook for a row, so this watches the plans from which the rows to be written come. */
-static void
-on_executor_start(QueryDesc *query, int flags)
+void
+tm_pace_after_start(QueryDesc *query)
 {
 	ListCell   *cell;
 
-	(next_executor_start ? next_executor_start : standard_ExecutorStart) (query, flags);
 	if (IsA(query->planstate, ModifyTableState))
 		outerPlanState(query->planstate)->ExecProcNode = next_row;
 	else if (query->dest->mydest == DestIntoRel)
@@ -285,10 +282,9 @@ on_executor_start(QueryDesc *query, int flags)
 		outerPlanState(lfirst(cell))->ExecProcNode = next_row;
 }
 
-static void
-on_executor_finish(QueryDesc *query)
+void
+tm_pace_after_query(void)
 {
-	(next_executor_finish ? next_executor_finish : standard_ExecutorFinish) (query);
 	end_statement();
 }
 
@@ -330,8 +326,8 @@ on_process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, P
 		end_statement();
 }
 
-static void
-on_transaction_event(XactEvent event, void *arg)
+void
+tm_pace_on_transaction(XactEvent event)
 {
 	if (event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE)
 	{
@@ -353,11 +349,6 @@ tm_pace_init(void)
 	DefineCustomBoolVariable("tidemark.pace", "Makes bulk statements and runs of schema changes wait for the replica and the standby.",
 							 "Without it they end sooner, and other commits and sync points wait instead.",
 							 &is_on, true, PGC_USERSET, 0, NULL, NULL, NULL);
-	next_executor_start = ExecutorStart_hook;
-	ExecutorStart_hook = on_executor_start;
-	next_executor_finish = ExecutorFinish_hook;
-	ExecutorFinish_hook = on_executor_finish;
 	next_process_utility = ProcessUtility_hook;
 	ProcessUtility_hook = on_process_utility;
-	RegisterXactCallback(on_transaction_event, NULL);
 }

@@ -77,8 +77,8 @@ was_given_a_new_file(Oid relid)
 	return is_new;
 }
 
-static void
-before_commit(XactEvent event, void *arg)
+void
+tm_truncations_on_transaction(XactEvent event)
 {
 	RelFileLocator *files;
 	ListCell   *cell;
@@ -96,10 +96,4 @@ before_commit(XactEvent event, void *arg)
 					  "Repeat that transaction here by hand, and pass it with ALTER SUBSCRIPTION ... SKIP. "
 					  "To prevent this, leave truncate out of what the publication publishes.");
 	}
-}
-
-void
-tm_truncations_init(void)
-{
-	RegisterXactCallback(before_commit, NULL);
 }

@@ -155,8 +155,8 @@ tm_check_validations_at_commit(void)
 	check_roles();
 }
 
-static void
-transaction_event(XactEvent event, void *arg)
+void
+tm_validations_on_transaction(XactEvent event)
 {
 	if (event != XACT_EVENT_PRE_COMMIT && event != XACT_EVENT_PRE_PREPARE)
 		unchecked = NIL;
@@ -172,6 +172,5 @@ subtransaction_event(SubXactEvent event, SubTransactionId subxact, SubTransactio
 void
 tm_validations_init(void)
 {
-	RegisterXactCallback(transaction_event, NULL);
 	RegisterSubXactCallback(subtransaction_event, NULL);
 }

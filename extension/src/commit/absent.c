@@ -111,18 +111,12 @@ refuse_writes(void)
 }
 
 /* Looks at each session once, in the transaction in which its backend starts. */
-static void
-check_database(XactEvent event, void *arg)
+void
+tm_absent_check_database(XactEvent event)
 {
 	if (event == XACT_EVENT_PRE_COMMIT && IsInitProcessingMode() && MyBackendType == B_BACKEND &&
 		strcmp(MyProcPort->database_name, tm_database) != 0 && tm_database_names_library())
 		refuse_writes();
-}
-
-void
-tm_absent_init(void)
-{
-	RegisterXactCallback(check_database, NULL);
 }
 
 void

@@ -39,9 +39,9 @@ typedef struct TmTicket
 #define TM_NEVER_PUBLISHED PG_INT64_MAX
 
 /* absent.c */
-extern void tm_absent_init(void);
 extern void tm_absent_load_late(void);
 pg_noreturn extern void tm_refuse_late_load(void);
+extern void tm_absent_check_database(XactEvent event);
 
 /* decision.c */
 extern void tm_decision_init(void);
@@ -62,12 +62,13 @@ typedef struct TmForeignUse
 } TmForeignUse;
 
 extern List *tm_foreign_uses(void);
+extern void tm_effects_after_start(QueryDesc *query);
+extern void tm_effects_after_query(QueryDesc *query);
 
 /* See admit/foreign.c.  The first fills in a use's mapping and name.  The second is called before any wrapper commits. */
 extern void (*tm_identify_foreign_use) (TmForeignUse *use);
 extern void (*tm_check_foreign_uses) (List *uses);
 
-extern void tm_effects_init(void);
 extern void tm_effects_note(void);
 extern bool tm_effects_exist(void);
 extern void tm_effects_forget(void);
@@ -113,7 +114,6 @@ extern void tm_max_loss_end(bool committed, bool top_level);
 extern void tm_require_library_for_worker(void);
 
 /* nextval.c */
-extern void tm_nextval_init(void);
 extern void tm_nextval_begin_statement(void);
 extern void tm_nextval_note(bool sets);
 extern void tm_nextval_check(void);
@@ -133,6 +133,10 @@ extern void tm_own_tables_init(void);
 extern void tm_own_tables_check_lock(const LockStmt *lock, bool done);
 extern void tm_own_tables_check_trigger(const CreateTrigStmt *trigger);
 
+/* phases.c */
+extern void tm_commit_advance(XactEvent event);
+extern void tm_commit_after_locks(bool committed, bool top_level);
+
 /* preloads.c */
 extern void tm_preloads_init(void);
 extern bool tm_is_our_library(const char *path);
@@ -150,6 +154,7 @@ extern void tm_prepared_after_transaction(bool prepared);
 extern PlannedStmt *tm_prepared_begin_finish(PlannedStmt *statement);
 extern void tm_prepared_end_finish(void);
 extern int64 tm_prepared_floor(int64 limit);
+extern int64 tm_prepared_fix_floor(int64 number);
 extern bool tm_prepared_before(int64 monotonic);
 extern int64 tm_prepared_report_slow(int64 patience, ArrayBuildState *gids);
 extern void tm_prepared_raise_floor(const char *gid, int64 floor);
@@ -177,6 +182,7 @@ extern void tm_schema_count_note(void);
 extern bool tm_schema_count_is_noted(void);
 extern void tm_schema_count_begin(void);
 extern void tm_schema_count_require(int64 stated);
+extern void tm_schema_count_end(void);
 
 /* secured.c */
 extern Size tm_secured_size(void);
@@ -187,7 +193,10 @@ extern void tm_secured_attach(void *memory, bool found);
 /* Keeps marks below this transaction's commit until snapshots see it. */
 extern void tm_hold_marks_until_visible(void);
 
-extern void tm_stamp_init(void);
+extern void tm_stamp_commit(void);
+extern void tm_stamp_prepare(void);
+extern void tm_stamp_confirm(XactEvent end);
+extern void tm_stamp_land(int64 *ts, int64 *floor);
 extern void tm_forget_last_commit(void);
 extern void tm_finish_begin(bool commit, int64 ts);
 extern void tm_finish_end(void);
@@ -198,6 +207,8 @@ extern void tm_finish_was_done(void);
 /* Like tm_require_open_primary, and it has the transaction's commit checked too. */
 extern void tm_note_write(void);
 extern void tm_note_fenced_write(void);
+extern void tm_statement_before_query(QueryDesc *query, int flags);
+extern void tm_report_at_login(XactEvent event);
 
 extern void tm_statement_init(void);
 extern void tm_statement_run(ProcessUtility_hook_type run, PlannedStmt *planned, const char *text, bool read_only_tree, ProcessUtilityContext context,
@@ -212,7 +223,7 @@ extern void tm_check_reign(void);
 extern void tm_withhold_report(const char *setting);
 
 /* ticket.c */
-extern int64 tm_ticket_issue(const char *gid, int64 floor);
+extern int64 tm_ticket_issue(const char *gid, int64 floor, int64 grid, int64 *furthest);
 extern const char *tm_ticket_last(void);
 extern void tm_ticket_forget(void);
 extern TmTicket *tm_ticket_read(const char *gid, const char *text);

@@ -147,6 +147,7 @@ tm_decision_make(const char *gid, ArrayType *texts)
 	ListCell   *cell;
 
 	check_own_gid(gid);
+	tm_require_joined();
 	if (tm_decision_pending() && strcmp(decision.gid, gid) != 0)
 		ereport(ERROR,
 				(errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),

@@ -31,9 +31,6 @@
 #include "commit/commit.h"
 #include "node/node.h"
 
-static ExecutorStart_hook_type next_executor_start;
-static ExecutorFinish_hook_type next_executor_finish;
-
 static bool has_effect;			/* the client's present statement */
 static bool outlasts_statement; /* that was a procedure, whose last transaction is still open */
 static bool wrote_foreign;		/* this transaction */
@@ -188,10 +185,9 @@ note_all_scans(QueryDesc *query)
 }
 
 /* A cursor that fails is never finished, but what its earlier fetches have done remains. */
-static void
-on_executor_start(QueryDesc *query, int flags)
+void
+tm_effects_after_start(QueryDesc *query)
 {
-	(next_executor_start ? next_executor_start : standard_ExecutorStart) (query, flags);
 	note_all_scans(query);
 }
 
@@ -210,10 +206,9 @@ note_targets(List *targets, QueryDesc *query)
 	}
 }
 
-static void
-on_executor_finish(QueryDesc *query)
+void
+tm_effects_after_query(QueryDesc *query)
 {
-	(next_executor_finish ? next_executor_finish : standard_ExecutorFinish) (query);
 	note_targets(query->estate->es_opened_result_relations, query);
 	note_targets(query->estate->es_tuple_routing_result_relations, query);
 }
@@ -262,13 +257,4 @@ tm_effects_after_utility(Node *statement)
 	else if (IsA(statement, TruncateStmt))
 		foreach(cell, ((TruncateStmt *) statement)->relations)
 			note_family(lfirst(cell));
-}
-
-void
-tm_effects_init(void)
-{
-	next_executor_start = ExecutorStart_hook;
-	ExecutorStart_hook = on_executor_start;
-	next_executor_finish = ExecutorFinish_hook;
-	ExecutorFinish_hook = on_executor_finish;
 }

@@ -14,9 +14,10 @@
  *	1. They are on the synchronous replica.  As a rule PostgreSQL shows no commit
  *	   before that, but it does if the wait was cancelled, and after a restart.
  *	2. A second machine has heard of them (reply.c), and every node has passed the
- *	   grid line below them (order.c).  That machine has also said, after the client's
- *	   statement came, that this server still leads.  Its own lease cannot show that: a
- *	   successor does not wait for the end of it, and a frozen machine's clocks stand still.
+ *	   grid line below them (order.c).  That machine has also said that this server
+ *	   still leads: under a permit (node/permits.c), or else after the client's statement came.
+ *	   Its own lease cannot show that: a successor does not wait for the end of it, and a
+ *	   frozen machine's clocks stand still.
  *	3. With tidemark.max_loss, they are near enough to the secured watermark.
  *
  * Two kinds of message pass.  The results of a transaction that has written hold only if
@@ -204,6 +205,13 @@ await_listener(XLogRecPtr doubted)
 	int64		goal = Max(tm_get(&hearing->through), (int64) doubted);
 	bool		anew = needs_new_word();
 
+	if (doubted != InvalidXLogRecPtr)
+		tm_outlast_readers(doubted);
+	if (anew && tm_leads_under_permit())
+	{
+		led_after = GetCurrentStatementStartTimestamp();
+		anew = false;
+	}
 	if (!anew && (goal <= tm_get(&hearing->heard) || goal <= tm_get(&hearing->found)))
 		return true;
 	if (tm_fence_verdict(TM_NEED_LEASE, 0) != TM_ALLOWED)

@@ -24,8 +24,6 @@
 #include "gate/gate.h"
 #include "node/node.h"
 
-static ExecutorRun_hook_type next_executor_run;
-
 static bool used;				/* by this transaction, outside tidemark.internal */
 static bool was_set;			/* likewise, and that was setval() */
 static int64 used_in_reign;
@@ -118,18 +116,4 @@ tm_nextval_check(void)
 				 errmsg("cannot use a sequence: this server is fenced, or was while the transaction ran"),
 				 errdetail("The primary may give out the same values, and may never learn of a value that was set here."),
 				 errhint("Use no value from this transaction. Retry on the primary; \"tidemark status\" shows which cluster that is.")));
-}
-
-static void
-on_executor_run(TM_EXECUTOR_RUN_PARAMETERS)
-{
-	(next_executor_run ? next_executor_run : standard_ExecutorRun) (TM_EXECUTOR_RUN_ARGUMENTS);
-	tm_nextval_check();
-}
-
-void
-tm_nextval_init(void)
-{
-	next_executor_run = ExecutorRun_hook;
-	ExecutorRun_hook = on_executor_run;
 }

@@ -6,6 +6,10 @@
  * picks a timestamp above it, and until that timestamp is in the WAL here, no
  * mark may pass the floor.
  *
+ * But no home can decide before the client has the ticket.  Until then the floor
+ * moves up with the grid lines, and the ticket has the line that it has reached
+ * (ticket.c).  So marks do not wait for a PREPARE's flush, replica or partner.
+ *
  * If the client is slow, the agent asks the home, and raises the floor to what
  * that promises, or commits the part in the client's place (promise.c).
  *
@@ -55,6 +59,8 @@ typedef struct Participant
 	bool		changes_schema;
 	Oid			owner;			/* the role that was current at PREPARE */
 	int64		floor;
+	int64		furthest;		/* to which the floor may yet move by itself; 0 once it is fixed */
+	int64		grid;			/* in whose steps it does */
 	int64		since;			/* on the monotonic clock */
 	int64		reported_at;	/* to the agent as slow, likewise; or 0 */
 	int64		number;			/* 0 if it was given no ticket */
@@ -127,6 +133,42 @@ add_participant(const char *gid, TransactionId xid, Oid owner, int64 floor, int6
 	strlcpy(entry->gid, gid, GIDSIZE);
 	LWLockRelease(tm_shared->prepared_lock);
 	return entry;
+}
+
+/* Where a floor is when the clock shows "now". */
+static int64
+floor_at(const Participant *entry, int64 now)
+{
+	return entry->furthest > entry->floor ? Max(entry->floor, Min(entry->furthest, now - now % entry->grid)) : entry->floor;
+}
+
+/* The clock is read under the lock, so it is at or above whatever the marker has found this part to allow. */
+static void
+fix_floor(Participant *entry)
+{
+	Assert(LWLockHeldByMeInMode(tm_shared->prepared_lock, LW_EXCLUSIVE));
+	entry->floor = floor_at(entry, tm_clock_shown());
+	entry->furthest = 0;
+}
+
+/* Before a part's ticket is given out.  Returns a reading of the clock that its floor has not moved beyond. */
+int64
+tm_prepared_fix_floor(int64 number)
+{
+	LWLockAcquire(tm_shared->prepared_lock, LW_EXCLUSIVE);
+	for (int i = 0; i < participants->used; i++)
+		if (TransactionIdIsValid(participants->entries[i].xid) && participants->entries[i].number == number)
+			fix_floor(&participants->entries[i]);
+	LWLockRelease(tm_shared->prepared_lock);
+	return tm_clock_shown();
+}
+
+/* From now on our entry holds the marks back as far as it must, and our flight need not. */
+static void
+relieve_flight(void)
+{
+	pg_write_barrier();
+	tm_flights[MyProcNumber].is_part = !mine->holds_marks && !mine->recovered;
 }
 
 /* Lets go of our entry, and removes it unless its transaction is still prepared. */
@@ -264,6 +306,9 @@ void
 tm_prepared_before_prepare(int64 floor, bool holds_marks)
 {
 	TransactionId xid = GetTopTransactionId();
+	/* Homes understand a moving floor once the deployment has format 4. */
+	int64		grid = tm_shared->time.named && !holds_marks ? tm_get(&tm_shared->grid) : 0;
+	int64		furthest;
 	int64		number;
 
 	if (tm_gid_home_length(preparing_gid) == 0)
@@ -277,15 +322,21 @@ tm_prepared_before_prepare(int64 floor, bool holds_marks)
 				 errhint("Name it \"tidemark:<home node>:<anything unique, without @>\", and commit the home with tidemark.decide().")));
 	}
 
+	tm_require_joined();
 	require_portable(preparing_gid);
 
 	Assert(mine == NULL && floor > tm_get(&tm_shared->resolved));
-	number = tm_ticket_issue(preparing_gid, floor);
+	number = tm_ticket_issue(preparing_gid, floor, grid, &furthest);
 	keep_in_lock(xid, FLOOR_LOCK_CLASS, floor);
 	keep_in_lock(xid, NUMBER_LOCK_CLASS, number);
 	mine = add_participant(preparing_gid, xid, GetUserId(), floor, number, false);
 	mine->holds_marks = holds_marks;
 	mine->changes_schema = tm_schema_count_is_noted();
+	LWLockAcquire(tm_shared->prepared_lock, LW_EXCLUSIVE);
+	mine->grid = grid;
+	mine->furthest = furthest;
+	LWLockRelease(tm_shared->prepared_lock);
+	relieve_flight();
 }
 
 void
@@ -325,6 +376,7 @@ try_to_claim(const char *gid)
 			result = entry->claimed ? BEING_FINISHED : BEING_PREPARED;
 		else
 		{
+			fix_floor(entry);
 			entry->claimed = true;
 			mine = entry;
 			result = CLAIMED;
@@ -347,7 +399,7 @@ claim(const char *gid, int64 ts)
 
 	while ((result = try_to_claim(gid)) == BEING_FINISHED && may_be_late)
 	{
-		(void) WaitLatch(NULL, WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, 1, PG_WAIT_EXTENSION);
+		(void) WaitLatch(NULL, WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, 1, tm_wait_events[TM_WAIT_PART]);
 		CHECK_FOR_INTERRUPTS();
 	}
 	if (result == NO_SUCH_PART && may_be_late && tm_agent_has_committed(gid, ts))
@@ -515,6 +567,8 @@ tm_prepared_begin_finish(PlannedStmt *planned)
 	/* A floor that was raised is forgotten at a restart, and marks may have passed the first one. */
 	if (ts != 0 && mine->recovered && !tm_internal && ts <= tm_earlier_marks())
 		leave_to_agent(statement->gid, "The server has restarted, and may have logged a mark above that timestamp before.");
+	if (ts != 0)
+		relieve_flight();
 	return planned;
 }
 
@@ -571,7 +625,7 @@ tm_prepared_floor(int64 limit)
 
 		if (TransactionIdIsValid(entry->xid) && entry->floor < limit &&
 			(!entry->claimed || entry->holds_marks || entry->recovered || !tm_is_logged(entry->xid)))
-			limit = entry->floor;
+			limit = floor_at(entry, limit);
 	}
 	LWLockRelease(tm_shared->prepared_lock);
 	return limit;
@@ -588,7 +642,8 @@ tm_prepared_floor(int64 limit)
 static int64
 next_question(const Participant *entry, int64 grid, int64 lead)
 {
-	int64		line = entry->floor - entry->floor % grid + grid - lead;
+	int64		floor = Max(entry->floor, entry->furthest);
+	int64		line = floor - floor % grid + grid - lead;
 	int64		pause = Min(Max(entry->reported_at - line, grid / 4), grid);
 
 	return Max(Max(entry->since + grid, line + grid / 8), entry->reported_at + pause);

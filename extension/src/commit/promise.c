@@ -61,8 +61,8 @@ tm_await_slow_parts(PG_FUNCTION_ARGS)
 }
 
 /*
- * A timestamp such that a snapshot taken from now on sees every commit that this
- * node will ever have at or below it.  A mark will not do: it passes a commit that
+ * A timestamp such that a snapshot taken from now on sees every decision that this
+ * node will ever make at or below it.  A mark will not do: it passes a commit that
  * is logged, and stays invisible while it waits for the replica.
  */
 PG_FUNCTION_INFO_V1(tm_promise);
@@ -82,7 +82,8 @@ tm_promise(PG_FUNCTION_ARGS)
 	{
 		int64		floor = tm_get(&tm_flights[i].floor);
 
-		if (floor != 0)
+		pg_read_barrier();
+		if (floor != 0 && !tm_flights[i].is_part)
 			promised = Min(promised, floor);
 	}
 	pg_memory_barrier();

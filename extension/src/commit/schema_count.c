@@ -106,20 +106,10 @@ tm_schema_count_begin(void)
 	has_begun = true;
 }
 
-/* A change that is rolled back counts too, since its own session may have prepared statements under it. */
-static void
-on_transaction_event(XactEvent event, void *arg)
-{
-	if (changes_schema)
-		tm_schema_count_begin();
-}
-
 /* PostgreSQL has told the other sessions of the change before it releases the locks. */
-static void
-on_release(ResourceReleasePhase phase, bool committed, bool top_level, void *arg)
+void
+tm_schema_count_end(void)
 {
-	if (phase != RESOURCE_RELEASE_AFTER_LOCKS || !top_level || CurrentResourceOwner != TopTransactionResourceOwner)
-		return;
 	if (has_begun)
 		pg_atomic_fetch_add_u64(&counts->ended, 1);
 	changes_schema = has_begun = false;
@@ -134,6 +124,4 @@ tm_schema_count_init(void)
 							   "A number that changes with every change of this server's schema, or 0 while there is none to rely on.",
 							   NULL, &only_shown, "",
 							   PGC_INTERNAL, GUC_NOT_IN_SAMPLE | GUC_DISALLOW_IN_FILE | GUC_NO_SHOW_ALL, NULL, NULL, show_count);
-	RegisterXactCallback(on_transaction_event, NULL);
-	RegisterResourceReleaseCallback(on_release, NULL);
 }

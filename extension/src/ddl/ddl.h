@@ -157,6 +157,7 @@ extern void tm_forget_changed_code(void);
 extern void tm_forget_expressions(Oid relid, LOCKMODE lockmode);
 extern void tm_renew_own_indexes(void);
 extern void tm_recoded_init(void);
+extern void tm_recoded_on_transaction(XactEvent event);
 
 /* refusal.c */
 extern void tm_check_foreign_key(Oid referring, Oid referred);

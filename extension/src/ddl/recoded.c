@@ -213,8 +213,8 @@ tm_forget_changed_code(void)
 	CommandEndInvalidationMessages();
 }
 
-static void
-on_transaction_event(XactEvent event, void *arg)
+void
+tm_recoded_on_transaction(XactEvent event)
 {
 	if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT || event == XACT_EVENT_PREPARE)
 		own_indexes = NIL;
@@ -229,6 +229,5 @@ on_subtransaction_event(SubXactEvent event, SubTransactionId subxact, SubTransac
 void
 tm_recoded_init(void)
 {
-	RegisterXactCallback(on_transaction_event, NULL);
 	RegisterSubXactCallback(on_subtransaction_event, NULL);
 }

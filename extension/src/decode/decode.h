@@ -61,6 +61,6 @@ extern void tm_steer_decoder(LogicalDecodingContext *ctx);
 /* unloaded.c */
 extern void tm_check_unstamped_commit(ReorderBufferTXN *txn);
 extern void tm_check_commit_record(LogicalDecodingContext *ctx, TransactionId xid, const xl_xact_parsed_commit *commit);
-extern void tm_unloaded_init(void);
+extern void tm_unloaded_on_transaction(XactEvent event);
 
 #endif							/* TIDEMARK_DECODE_H */

@@ -16,6 +16,7 @@
 #define RECORD_VERDICT	'V'
 #define RECORD_COMMIT	'C'
 #define RECORD_ABORT	'A'
+#define RECORD_HOME		'H'
 
 /* The state of pieces.c. */
 typedef struct Pieces
@@ -48,6 +49,7 @@ typedef struct Decoder
 /* plugin.c */
 extern void tm_send_records(LogicalDecodingContext *ctx);
 extern void tm_put_transaction(StringInfo out, char type, int64 timestamp, XLogRecPtr lsn, TransactionId xid);
+extern void tm_put_commit(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, char type);
 extern void tm_wait_until_durable(LogicalDecodingContext *ctx, XLogRecPtr lsn);
 
 /* pieces.c */

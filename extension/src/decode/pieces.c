@@ -236,8 +236,6 @@ on_open_message(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, XLogRecPtr e
 static void
 on_open_commit(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, XLogRecPtr lsn)
 {
-	Decoder    *decoder = ctx->output_plugin_private;
-
 	Assert(ctx->reader->ReadRecPtr == lsn);
 	require_sound_catalogs(txn);
 	if (txn->output_plugin_private == &has_lost_changes)
@@ -250,7 +248,7 @@ on_open_commit(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, XLogRecPtr ls
 	}
 	tm_send_records(ctx);
 	tm_wait_until_durable(ctx, txn->end_lsn);
-	tm_put_transaction(&decoder->records, RECORD_COMMIT, txn->xact_time.commit_time + TM_EPOCH_OFFSET, lsn, txn->xid);
+	tm_put_commit(ctx, txn, RECORD_COMMIT);
 	tm_send_records(ctx);
 }
 

@@ -103,8 +103,8 @@ tm_check_commit_record(LogicalDecodingContext *ctx, TransactionId xid, const xl_
 }
 
 /* A transaction that sends no invalidation message needs no mark. */
-static void
-mark_as_seen(XactEvent event, void *arg)
+void
+tm_unloaded_on_transaction(XactEvent event)
 {
 	SharedInvalidationMessage *messages;
 	bool		init_file;
@@ -113,10 +113,4 @@ mark_as_seen(XactEvent event, void *arg)
 		TransactionIdIsValid(GetTopTransactionIdIfAny()) &&
 		xactGetCommittedInvalidationMessages(&messages, &init_file) > 0)
 		CacheInvalidateCatalog(SharedSecLabelRelationId);
-}
-
-void
-tm_unloaded_init(void)
-{
-	RegisterXactCallback(mark_as_seen, NULL);
 }

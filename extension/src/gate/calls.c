@@ -37,7 +37,6 @@
 
 static needs_fmgr_hook_type next_needs_fmgr;
 static fmgr_hook_type next_fmgr;
-static ExecutorRun_hook_type next_executor_run;
 
 static int	timeout_ms = 10000;
 static bool blank_calls = false;
@@ -319,11 +318,9 @@ on_function(FmgrHookEventType event, FmgrInfo *function, Datum *private)
 	}
 }
 
-static void
-on_executor_run(TM_EXECUTOR_RUN_PARAMETERS)
+void
+tm_gate_run_query(ExecutorRun_hook_type run, TM_EXECUTOR_RUN_PARAMETERS)
 {
-	ExecutorRun_hook_type run = next_executor_run ? next_executor_run : standard_ExecutorRun;
-
 	if (!tm_in_gate() || tm_gate_is_open_to_script() || tm_gate_runs_for_statement(query))
 	{
 		run(TM_EXECUTOR_RUN_ARGUMENTS);
@@ -364,6 +361,4 @@ tm_gate_calls_init(void)
 	needs_fmgr_hook = needs_hook;
 	next_fmgr = fmgr_hook;
 	fmgr_hook = on_function;
-	next_executor_run = ExecutorRun_hook;
-	ExecutorRun_hook = on_executor_run;
 }

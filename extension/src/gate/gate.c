@@ -59,6 +59,13 @@ tm_in_gate(void)
 	return depth > 0 && !innermost()->suspended;
 }
 
+/* This is an application's session, and no frame is open, not even a suspended one. */
+bool
+tm_gate_is_idle(void)
+{
+	return depth == 0 && !internal_setting;
+}
+
 /* Would a function that is called now borrow rights that are Tidemark's? */
 bool
 tm_has_our_rights(void)
@@ -308,8 +315,8 @@ leave_aborted_frames(int transaction_level)
 		pop_frame();
 }
 
-static void
-on_transaction_event(XactEvent event, void *arg)
+void
+tm_gate_on_transaction(XactEvent event)
 {
 	if (event == XACT_EVENT_ABORT || event == XACT_EVENT_PARALLEL_ABORT)
 		leave_aborted_frames(0);
@@ -349,6 +356,5 @@ tm_gate_init(void)
 							 "It passes the fence, and its schema changes are not captured.",
 							 &internal_setting, false, PGC_SUSET,
 							 GUC_DISALLOW_IN_FILE, NULL, assign_internal, show_internal);
-	RegisterXactCallback(on_transaction_event, NULL);
 	RegisterSubXactCallback(on_subtransaction_event, NULL);
 }

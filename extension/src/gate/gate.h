@@ -63,6 +63,7 @@ extern int	tm_gate_suspend(void);
 extern void tm_gate_permit(Node *tree);
 
 extern bool tm_in_gate(void);
+extern bool tm_gate_is_idle(void);
 
 /* The rules inside, so that the primary can refuse a schema change that would break them. */
 extern bool tm_gate_allows_statement(Node *tree);
@@ -111,5 +112,14 @@ extern struct TypeCacheEntry *tm_load_domain_blank(Oid domain, bool *spoiled);
 extern void tm_gate_note_path(const char *path);
 extern void tm_gate_restore_path(void);
 extern void tm_gate_tighten(void);
+
+/* calls.c */
+extern void tm_gate_run_query(ExecutorRun_hook_type run, TM_EXECUTOR_RUN_PARAMETERS);
+
+/* gate.c */
+extern void tm_gate_on_transaction(XactEvent event);
+
+/* rules.c */
+extern void tm_gate_before_query(QueryDesc *query);
 
 #endif							/* TIDEMARK_GATE_H */

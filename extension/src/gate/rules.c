@@ -22,7 +22,6 @@
 #include "gate/gate.h"
 
 static ProcessUtility_hook_type next_process_utility;
-static ExecutorStart_hook_type next_executor_start;
 static object_access_hook_type next_object_access;
 
 /* How the names begin of the built-in functions whose effect outlasts a query. */
@@ -101,8 +100,8 @@ reads_foreign_table(PlannedStmt *plan)
 	return false;
 }
 
-static void
-on_executor_start(QueryDesc *query, int flags)
+void
+tm_gate_before_query(QueryDesc *query)
 {
 	PlannedStmt *plan = query->plannedstmt;
 
@@ -117,7 +116,6 @@ on_executor_start(QueryDesc *query, int flags)
 		else if (reads_foreign_table(plan))
 			refuse("a query that reads a foreign table");
 	}
-	(next_executor_start ? next_executor_start : standard_ExecutorStart) (query, flags);
 }
 
 static bool
@@ -178,8 +176,6 @@ tm_gate_rules_init(void)
 {
 	next_process_utility = ProcessUtility_hook;
 	ProcessUtility_hook = on_process_utility;
-	next_executor_start = ExecutorStart_hook;
-	ExecutorStart_hook = on_executor_start;
 	next_object_access = object_access_hook;
 	object_access_hook = on_object_access;
 }

@@ -258,6 +258,8 @@ extern bool tm_is_seg(Oid type);
 /* layout.c */
 extern void tm_describe_column(TmColumn *column, Form_pg_attribute attribute, MemoryContext memory);
 extern TmLayout *tm_layout(Relation rel);	/* NULL if not a tracked table */
+struct TmIdentity;
+extern TmLayout *tm_layout_under(Relation rel, struct TmIdentity *identity);	/* not cached */
 extern TmLayout *tm_require_layout(Relation rel);
 extern TmForm *tm_form_of(Relation rel);
 extern Datum tm_needs_of(TmLayout *layout);
@@ -282,13 +284,15 @@ extern TmScan *tm_scan_as(Relation rel, Snapshot snapshot, TmForm *form);	/* whi
 extern void tm_fill_missing(TmLayout *layout, TupleTableSlot *slot);
 extern TmScan *tm_scan_pages(Relation rel, Snapshot snapshot, int64 first, int64 count);
 extern bool tm_scan_next(TmScan *scan);
+extern bool tm_next_stored_image(void *scan, StringInfo image);
 extern void tm_scan_end(TmScan *scan);
 extern Datum tm_return_deltas(FunctionCallInfo fcinfo,
 							  void (*open) (FunctionCallInfo, TmImageStream *));
 
 /* unlogged.c */
-extern void tm_unlogged_init(void);
 extern void tm_narrow_identity(Relation rel, TupleTableSlot *old, TupleTableSlot *new);
 extern void tm_restore_identity(void);
+extern void tm_unlogged_run_query(ExecutorRun_hook_type run, TM_EXECUTOR_RUN_PARAMETERS);
+extern void tm_unlogged_finish_query(ExecutorFinish_hook_type run, QueryDesc *query);
 
 #endif							/* TIDEMARK_IMAGE_H */

@@ -21,6 +21,7 @@
 #include "utils/rel.h"
 #include "utils/typcache.h"
 
+#include "gate/gate.h"
 #include "image/image.h"
 #include "tables/tables.h"
 
@@ -192,18 +193,13 @@ tm_describe_column(TmColumn *column, Form_pg_attribute attribute, MemoryContext 
 }
 
 /* The layout has a memory context of its own, below the current one. */
-static TmLayout *
-build(Relation rel)
+TmLayout *
+tm_layout_under(Relation rel, TmIdentity *identity)
 {
 	TupleDesc	desc = RelationGetDescr(rel);
-	TmIdentity *identity;
 	MemoryContext memory;
 	MemoryContext caller;
 	TmLayout   *layout;
-
-	if (rel->rd_rel->relkind != RELKIND_RELATION || !tm_has_registry() ||
-		(identity = tm_identity_of_rows(rel)) == NULL)
-		return NULL;
 
 	memory = AllocSetContextCreate(CurrentMemoryContext, "tidemark layout", ALLOCSET_SMALL_SIZES);
 	caller = MemoryContextSwitchTo(memory);
@@ -238,6 +234,14 @@ build(Relation rel)
 		Assert(layout->columns[i].id > (i > 0 ? layout->columns[i - 1].id : 0) && layout->columns[i].id <= identity->last_column_id);
 	MemoryContextSwitchTo(caller);
 	return layout;
+}
+
+static TmLayout *
+build(Relation rel)
+{
+	TmIdentity *identity = rel->rd_rel->relkind == RELKIND_RELATION && tm_has_registry() ? tm_identity_of_rows(rel) : NULL;
+
+	return identity != NULL ? tm_layout_under(rel, identity) : NULL;
 }
 
 TmLayout *
@@ -308,8 +312,11 @@ static Relation
 open_if_identical(Oid relid, int64 id, LOCKMODE lockmode)
 {
 	Relation	rel = OidIsValid(relid) ? try_relation_open(relid, lockmode) : NULL;
-	TmLayout   *layout = rel ? tm_layout(rel) : NULL;
+	TmLayout   *layout;
 
+	if (rel != NULL && lockmode == AccessShareLock && RelationGetNamespace(rel) == tm_own_schema())
+		(void) tm_lock_holders(ShareLock, true);
+	layout = rel ? tm_layout(rel) : NULL;
 	if (layout != NULL && layout->id == id)
 		return rel;
 	if (rel != NULL)

@@ -83,8 +83,8 @@ tm_scan_end(TmScan *scan)
 	table_endscan(scan->desc);
 }
 
-static bool
-next_stored_image(void *arg, StringInfo image)
+bool
+tm_next_stored_image(void *arg, StringInfo image)
 {
 	TmScan	   *scan = arg;
 
@@ -136,7 +136,7 @@ tm_scan_deltas(Relation rel, Snapshot snapshot, TmForm *form, bool remove, TmDel
 	do
 	{
 		resetStringInfo(&delta);
-		more = fill_delta(&delta, next_stored_image, scan, remove);
+		more = fill_delta(&delta, tm_next_stored_image, scan, remove);
 		if (delta.len > 0)
 			sink(delta.data, delta.len, arg);
 	} while (more);
@@ -199,7 +199,7 @@ static void
 open_stored(FunctionCallInfo fcinfo, TmImageStream *stream)
 {
 	stream->scan = tm_scan_begin(stream->rel, RegisterSnapshot(GetActiveSnapshot()));
-	stream->next = next_stored_image;
+	stream->next = tm_next_stored_image;
 	stream->arg = stream->scan;
 }
 

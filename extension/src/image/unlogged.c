@@ -32,9 +32,6 @@
 #include "image/image.h"
 #include "tables/tables.h"
 
-static ExecutorRun_hook_type next_executor_run;
-static ExecutorFinish_hook_type next_executor_finish;
-
 static Relation narrowed;		/* the table that has such a list now */
 
 void
@@ -239,8 +236,8 @@ add_conditions(ModifyTableState *update)
 	MemoryContextSwitchTo(caller);
 }
 
-static void
-run_query(TM_EXECUTOR_RUN_PARAMETERS)
+void
+tm_unlogged_run_query(ExecutorRun_hook_type run, TM_EXECUTOR_RUN_PARAMETERS)
 {
 	ModifyTableState *update = lone_update(query);
 
@@ -249,7 +246,7 @@ run_query(TM_EXECUTOR_RUN_PARAMETERS)
 		add_conditions(update);
 	PG_TRY();
 	{
-		(next_executor_run ? next_executor_run : standard_ExecutorRun) (TM_EXECUTOR_RUN_ARGUMENTS);
+		run(TM_EXECUTOR_RUN_ARGUMENTS);
 	}
 	PG_FINALLY();
 	{
@@ -259,25 +256,16 @@ run_query(TM_EXECUTOR_RUN_PARAMETERS)
 }
 
 /* An update in a WITH query may run only now. */
-static void
-finish_query(QueryDesc *query)
+void
+tm_unlogged_finish_query(ExecutorFinish_hook_type run, QueryDesc *query)
 {
 	PG_TRY();
 	{
-		(next_executor_finish ? next_executor_finish : standard_ExecutorFinish) (query);
+		run(query);
 	}
 	PG_FINALLY();
 	{
 		tm_restore_identity();
 	}
 	PG_END_TRY();
-}
-
-void
-tm_unlogged_init(void)
-{
-	next_executor_run = ExecutorRun_hook;
-	ExecutorRun_hook = run_query;
-	next_executor_finish = ExecutorFinish_hook;
-	ExecutorFinish_hook = finish_query;
 }

@@ -67,18 +67,37 @@ tm_why_not_durable(void)
 	return NULL;
 }
 
-/* How far PostgreSQL's own wait is over.  If it waits for nobody, there is no limit. */
+/*
+ * How far PostgreSQL's own wait is over.  If it waits for nobody, there is no limit.
+ *
+ * This does without SyncRepLock.  A WAL sender holds that until it has woken the last of a
+ * group of commits, so the first would only go to sleep again.  It stores the position
+ * before it wakes any, and that only rises.
+ */
 static XLogRecPtr
 released_lsn(void)
 {
-	XLogRecPtr	lsn;
-
+	StaticAssertStmt(SIZEOF_VOID_P == sizeof(XLogRecPtr), "a position must be read in one piece");
 	if (!tm_has_replica())
 		return PG_UINT64_MAX;
+	pg_memory_barrier();
+	return ((volatile WalSndCtlData *) WalSndCtl)->lsn[SYNC_REP_WAIT_FLUSH];
+}
+
+/*
+ * Has PostgreSQL's own wait for a position ended without anybody's word for it?  When the
+ * last name leaves synchronous_standby_names, the waiters are woken before that is stored.
+ * Both happen under the lock.
+ */
+static bool
+was_cancelled(XLogRecPtr end)
+{
+	bool		cancelled;
+
 	LWLockAcquire(SyncRepLock, LW_SHARED);
-	lsn = WalSndCtl->lsn[SYNC_REP_WAIT_FLUSH];
+	cancelled = end > released_lsn();
 	LWLockRelease(SyncRepLock);
-	return lsn;
+	return cancelled;
 }
 
 /* Only a sender that decodes the log is connected to a database. */
@@ -141,7 +160,7 @@ tm_finish_wait_for_replica(XLogRecPtr end)
 {
 	for (int64 pause = FIRST_POLL_US; end > tm_replicated_lsn(); pause = Min(pause + pause / 8, LAST_POLL_US))
 	{
-		if (end > released_lsn() || ProcDiePending || QueryCancelPending || !PostmasterIsAlive())
+		if (was_cancelled(end) || ProcDiePending || QueryCancelPending || !PostmasterIsAlive())
 			return false;
 		pgstat_report_wait_start(WAIT_EVENT_SYNC_REP);
 		pg_usleep(pause);
@@ -196,6 +215,8 @@ tm_await_replica(PG_FUNCTION_ARGS)
 		pg_usleep(FIRST_POLL_US + waited / 8);
 		CHECK_FOR_INTERRUPTS();
 	}
+	if (tm_mode() == TM_STANDBY && tm_catalog_updated())
+		tm_outlast_readers_of_batch(flushed);
 	values[0] = Int64GetDatum(flushed);
 	values[1] = Int64GetDatum(replicated);
 	nulls[1] = replicated == PG_UINT64_MAX;

@@ -19,6 +19,7 @@
 
 #include "access/htup_details.h"
 #include "catalog/pg_type.h"
+#include "common/ip.h"
 #include "funcapi.h"
 #include "port/pg_bswap.h"
 #include "utils/array.h"
@@ -194,6 +195,22 @@ keeper_at(int32 place)
 	return &tm_shared->time.keepers[place - 1];
 }
 
+/* A socket that leads to one of this machine's own addresses takes that as its source. */
+static bool
+is_local(const SockAddr *address)
+{
+	SockAddr	source = {.salen = sizeof(source.addr)};
+	char		hosts[2][NI_MAXHOST];
+	pgsocket	fd = socket(address->addr.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+	bool		known = connect(fd, (const struct sockaddr *) &address->addr, address->salen) == 0 &&
+		getsockname(fd, (struct sockaddr *) &source.addr, &source.salen) == 0;
+
+	close(fd);
+	return known && pg_getnameinfo_all(&source.addr, source.salen, hosts[0], NI_MAXHOST, NULL, 0, NI_NUMERICHOST) == 0 &&
+		pg_getnameinfo_all(&address->addr, address->salen, hosts[1], NI_MAXHOST, NULL, 0, NI_NUMERICHOST) == 0 &&
+		strcmp(hosts[0], hosts[1]) == 0;
+}
+
 /* name_timekeeper(place, name, host, port, key) empties the place if the name is empty.  Without a key, a way to the same name stays. */
 PG_FUNCTION_INFO_V1(tm_name_timekeeper);
 Datum
@@ -206,6 +223,7 @@ tm_name_timekeeper(PG_FUNCTION_ARGS)
 		PG_RETURN_VOID();
 	text_to_cstring_buffer(PG_GETARG_TEXT_PP(1), named.name, sizeof(named.name));
 	tm_line_set(&named.way, text_to_cstring(PG_GETARG_TEXT_PP(2)), PG_GETARG_INT32(3), PG_GETARG_BYTEA_PP(4));
+	named.is_local = named.way.address.salen != 0 && is_local(&named.way.address);
 	SpinLockAcquire(&tm_shared->time.mutex);
 	if (named.way.address.salen != 0 || strcmp(keeper->name, named.name) != 0)
 		*keeper = named;

@@ -56,7 +56,7 @@ tm_flights_floor(int64 limit)
 			continue;
 		/* The xid is this flight's or a later one's, and then this one has landed. */
 		pg_read_barrier();
-		if (!marks_may_pass(flight))
+		if (!flight->is_part && !marks_may_pass(flight))
 			limit = floor;
 	}
 	return limit;

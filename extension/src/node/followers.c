@@ -13,11 +13,10 @@
 #include "storage/ipc.h"
 #include "storage/shmem.h"
 #include "utils/array.h"
-#include "utils/wait_event.h"
 
 #include "node/node.h"
 
-#define WAIT_EVENT_NAME		"TidemarkPace"
+#define LOCK_NAME			"tidemark followers"
 
 /* The decoder reports after so many bytes of WAL, and counts as stalled after so long without. */
 #define DECODER_STEP		(64 * 1024)
@@ -138,28 +137,13 @@ tm_twin_is_building(int64 build)
 	return has(recent_backlog().builds, build);
 }
 
-/* Before version 17 an extension can name a wait only after one of its locks, so the type is LWLock there. */
-uint32
-tm_pace_wait_event(void)
-{
-#if PG_VERSION_NUM >= 170000
-	static uint32 event;
-
-	if (event == 0)
-		event = WaitEventExtensionNew(WAIT_EVENT_NAME);
-	return event;
-#else
-	return PG_WAIT_LWLOCK | followers->lock->tranche;
-#endif
-}
-
 static void
 request_followers(void)
 {
 	if (next_shmem_request)
 		next_shmem_request();
 	RequestAddinShmemSpace(sizeof(Followers));
-	RequestNamedLWLockTranche(WAIT_EVENT_NAME, 1);
+	RequestNamedLWLockTranche(LOCK_NAME, 1);
 }
 
 static void
@@ -175,7 +159,7 @@ attach_followers(void)
 	{
 		pg_atomic_init_u64(&followers->decoded, 0);
 		pg_atomic_init_u64(&followers->decoded_at, 0);
-		followers->lock = &GetNamedLWLockTranche(WAIT_EVENT_NAME)->lock;
+		followers->lock = &GetNamedLWLockTranche(LOCK_NAME)->lock;
 		followers->backlog = (Backlog) {0};
 	}
 	LWLockRelease(AddinShmemInitLock);

@@ -148,7 +148,7 @@ tm_fence_await_verdict(TmNeed need, int stated_epoch)
 		CHECK_FOR_INTERRUPTS();
 		if (ProcDiePending)
 			return TM_NO_LEASE;
-		pgstat_report_wait_start(PG_WAIT_EXTENSION);
+		pgstat_report_wait_start(tm_wait_events[TM_WAIT_LEASE]);
 		pg_usleep(DOUBT_POLL_US);
 		pgstat_report_wait_end();
 	}

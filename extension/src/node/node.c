@@ -155,6 +155,21 @@ tm_is_armed_primary(void)
 }
 
 /*
+ * Sync points go on without a node that is being added.  They would hold half
+ * of any transaction across nodes in which it had a part, and so would the
+ * instants up to its first one.
+ */
+void
+tm_require_joined(void)
+{
+	if (unlikely(tm_shared->joining))
+		ereport(ERROR,
+				(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
+				 errmsg("cannot take part in a transaction across nodes: this node is still being added"),
+				 errhint("Roll it back on every node, and run it again once \"tidemark init --wait\" has returned.")));
+}
+
+/*
  * For a change from another database that the standby must hear of.  Just after a
  * start nobody knows yet whether the server is enrolled, but its slot shows it.
  */
@@ -255,6 +270,7 @@ read_node(TmNode *node)
 {
 	TupleDesc	columns;
 	HeapTuple	row = tm_read_singleton("node", &columns);
+	int			joining;
 
 	memset(node, 0, sizeof(*node));
 	if (row == NULL)
@@ -267,6 +283,9 @@ read_node(TmNode *node)
 	node->epoch = DatumGetInt64(field(row, columns, "epoch"));
 	node->sealed_epoch = DatumGetInt64(field(row, columns, "sealed_epoch"));
 	node->drained_epoch = DatumGetInt64(field(row, columns, "drained_epoch"));
+	/* The former release's catalog lacks this column.  A row from before the upgrade does not store it, and reads as null here. */
+	joining = SPI_fnumber(columns, "joining");
+	node->joining = joining > 0 && !heap_attisnull(row, joining, columns) && DatumGetBool(field(row, columns, "joining"));
 	strlcpy(node->name, TextDatumGetCString(field(row, columns, "name")), TM_NAME_SIZE);
 	strlcpy(node->deployment, TextDatumGetCString(field(row, columns, "deployment")), TM_NAME_SIZE);
 }
@@ -309,6 +328,7 @@ publish(const TmNode *node, bool with_lease)
 	tm_raise(&s->drained_epoch, node->drained_epoch);
 	tm_raise(&s->sealed_epoch, node->sealed_epoch);
 	pg_atomic_write_u64(&s->epoch, node->epoch);
+	s->joining = node->joining;
 	tm_lease_after_commit(with_lease && node->mode == TM_ARMED);
 	pg_write_barrier();
 	pg_atomic_write_u32(&s->mode, node->mode);
@@ -361,6 +381,9 @@ tm_node_load(void (*load_prepared) (void))
 	loading = false;
 
 	tm_shared->started_enrolled = node.mode != TM_UNENROLLED;
+	/* On the standby an earlier leader gives permits until etcd has admitted this one. */
+	if (node.mode != TM_STANDBY)
+		tm_inherit_permits(node.mode == TM_ARMED);
 	publish(&node, false);
 	pg_atomic_exchange_u32(&tm_shared->database, MyDatabaseId);
 	ConditionVariableBroadcast(&tm_shared->progress);

@@ -18,15 +18,11 @@
 
 #include "access/xlog.h"
 #include "catalog/pg_control.h"
-#include "common/hmac.h"
-#include "common/sha2.h"
 #include "fmgr.h"
 #include "libpq/pqformat.h"
 #include "miscadmin.h"
 #include "utils/backend_status.h"
 #include "utils/guc.h"
-#include "utils/memutils.h"
-#include "utils/resowner.h"
 #include "utils/wait_event.h"
 
 #include "gate/gate.h"
@@ -34,26 +30,6 @@
 
 /* The call holds a snapshot, so it returns after this long even if nothing is committed. */
 #define LONGEST_CALL_MS	200
-
-/* HMAC-SHA-256.  It is used after a commit, so its context belongs to no transaction. */
-bool
-tm_mac(const void *key, size_t key_size, const void *text, size_t size, uint8 mac[TM_MAC_SIZE])
-{
-	static pg_hmac_ctx *hmac;
-
-	if (hmac == NULL)
-	{
-		ResourceOwner owner = CurrentResourceOwner;
-		MemoryContext context = MemoryContextSwitchTo(TopMemoryContext);
-
-		CurrentResourceOwner = ResourceOwnerCreate(NULL, "tidemark MAC");
-		hmac = pg_hmac_create(PG_SHA256);
-		CurrentResourceOwner = owner;
-		MemoryContextSwitchTo(context);
-	}
-	return pg_hmac_init(hmac, key, key_size) == 0 && pg_hmac_update(hmac, text, size) == 0 &&
-		pg_hmac_final(hmac, mac, TM_MAC_SIZE) == 0;
-}
 
 /*
  * The key is the random number that initdb puts into the control file.  SQL cannot

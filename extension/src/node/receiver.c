@@ -172,11 +172,12 @@ receive(WalReceiverConn *connection, char **message, pgsocket *socket)
 	int			size = (next.walrcv_receive) (connection, message, socket);
 	uint64		start;
 
-	if (unmatched.end != InvalidXLogRecPtr && size > (int) LOG_DATA_HEADER && **message == LOG_DATA)
-	{
-		memcpy(&start, *message + 1, sizeof(start));
+	if (MyBackendType != B_WAL_RECEIVER || size <= (int) LOG_DATA_HEADER || **message != LOG_DATA)
+		return size;
+	memcpy(&start, *message + 1, sizeof(start));
+	if (unmatched.end != InvalidXLogRecPtr)
 		require_same_log(pg_ntoh64(start), *message + LOG_DATA_HEADER, size - LOG_DATA_HEADER);
-	}
+	tm_note_received(pg_ntoh64(start), *message + LOG_DATA_HEADER, size - LOG_DATA_HEADER);
 	return size;
 }
 
@@ -201,7 +202,10 @@ static WalReceiverConn *
 connect_to_leader(TM_WALRCV_CONNECT_PARAMETERS)
 {
 	if (MyBackendType == B_WAL_RECEIVER)
+	{
 		tm_state_life();
+		tm_state_incarnation();
+	}
 	return (next.walrcv_connect) (TM_WALRCV_CONNECT_ARGUMENTS);
 }
 

@@ -9,26 +9,24 @@
  * timekeeper, and replies wait by the lower, which should not be (commit/order.c).
  * They lie about a round trip and a millisecond apart.
  *
- * After each line the marker asks every timekeeper for its clock (exchange.c).  If two
- * exchanges both lie between the offsets, so did all the time between them, and the
- * lines in that time are sound.  Marks carry these runs of lines to the standby.  A slow
- * exchange is passed over, and a pause or a jump of either clock ends the run.  The order
- * of commits rests on judge() and on set_offsets(), and not on how the offsets are chosen.
+ * After each line the marker asks every timekeeper for its clock (exchange.c), and joins
+ * the answers into runs of sound lines (runs.c).  Marks carry these to the standby.  This
+ * file chooses the offsets.  A bad choice holds replies longer or delays verdicts, but the
+ * order of commits rests only on runs.c being told of every change.
  *
  * Only the marker runs this file, but for the last function.  Times are in
- * microseconds.  model/timekeeper.pml checks the rules.
+ * microseconds.
  */
 #include "postgres.h"
 
 #include "port/pg_bswap.h"
 
 #include "node/node.h"
+#include "node/runs.h"
 
 #define SAMPLES			7
 #define OPEN_QUESTIONS	256
 #define MARGIN			500
-/* A timekeeper slews by a thousandth at most, and quartz adds a tenth of that. */
-#define DRIFT(span)		((span) * 11 / 10000 + 1)
 /* Timekeepers whose clocks are this close go together. */
 #define TOGETHER		2000
 /*
@@ -39,32 +37,15 @@
 #define FURTHEST		100000
 /* The longest time between two questions, whatever the grid. */
 #define ASK_AT_LEAST	50000
-#define LONGEST_GAP		2000000
-/*
- * For so many exchanges a run waits for one that can extend it.  A sync point needs every
- * node's verdict.  If many nodes are late with theirs, it is only as late as the last of
- * them.  If each gave up some lines instead, hardly any line would be left.
- */
-#define PUT_OFF			32
-/*
- * The margin grows at each exchange that is a little too slow, and shrinks at those that
- * fit, until one in thirty is.  It lengthens the hold of replies, so it stays small.
- */
-#define SLACK_GROWS		240
-#define SLACK_SHRINKS	8
-#define MOST_SLACK		2000
-#define STEADY_AFTER	1000000
+/* A margin that was needed is forgotten over about so many exchanges. */
+#define SLACK_LASTS		64
+/* The quickest timekeeper is judged by about so many round trips. */
+#define REMEMBERED		32
+#define PACE_SPAN		250000
 /* Timestamps that are further ahead than a restart puts them are not waited out: the timekeepers are asked to catch up. */
 #define WAITED_OUT		(TM_CEILING_LEAD_US + 100000)
 /* A reply does not wait for a line that is further than this beyond the node's own clock. */
 #define LONGEST_HOLD	20000
-
-/* Of the lead of a timekeeper's clock over our raw one. */
-typedef struct Bounds
-{
-	int64		least;
-	int64		most;
-} Bounds;
 
 typedef struct Question
 {
@@ -72,7 +53,7 @@ typedef struct Question
 	int64		left_at;		/* on the raw clock */
 	int64		wall_lead;		/* then */
 	int64		closed;			/* every later timestamp is above this */
-	Bounds		narrowest;		/* of the offsets that have been in use since */
+	TmBounds	narrowest;		/* of the offsets that have been in use since */
 } Question;
 
 typedef struct Timekeeper
@@ -80,67 +61,54 @@ typedef struct Timekeeper
 	int64		life;			/* an older one has the lower number */
 	uint64		last_nonce;
 	int			unanswered;
-	Bounds		samples[SAMPLES];	/* the newest first */
+	TmBounds	samples[SAMPLES];	/* the newest first */
 	int			sampled;
 	int64		gap;			/* the longest of late, from one question to the next one's answer */
 	int64		asked_at;
-	int64		slack;
+	int64		round_trip;		/* a running mean */
+	TmRuns		runs;
+
+	/* How fast its clock has gained on ours in the last two spans, and where the present one began. */
+	double		gains[2];
+	int64		paced_at;
+	int64		paced_lead;
 
 	/* What steer() has made of the samples. */
-	Bounds		usual;
+	TmBounds	usual;
 	bool		usable;
-
-	/* The run, and its last exchange. */
-	bool		runs;
-	int64		from;
-	int64		through;
-	int64		left_at;
-	int			passed_over;	/* exchanges since */
-	Bounds		last;
-	Bounds		narrowest;
 } Timekeeper;
 
 static Timekeeper keepers[TM_TIMEKEEPERS];
-static Timekeeper *chosen;
+static Timekeeper *chosen;		/* whose time the others are to follow */
+static Timekeeper *quickest;	/* of those that go with it */
+static int64 slack[TM_SIDES];
+static bool missed[TM_SIDES];
 static Question questions[OPEN_QUESTIONS];
 static uint64 nonce;
-static Bounds offsets;
+static TmBounds offsets;
 
-/* By then after a line, the chosen timekeeper's clock has passed it too. */
+/* By then after a line, the quickest timekeeper's clock has passed it too. */
 static int64 ask_after;
 
 #define each_keeper(keeper) for (Timekeeper *keeper = keepers; keeper < keepers + TM_TIMEKEEPERS; keeper++)
 
 static int64
-width(Bounds bounds)
+width(TmBounds bounds)
 {
 	return bounds.most - bounds.least;
 }
 
 static int64
-middle(Bounds bounds)
+middle(TmBounds bounds)
 {
 	return bounds.least + width(bounds) / 2;
 }
 
-static bool
-fits(Bounds exchange, Bounds within, int64 drift)
-{
-	return exchange.least - drift >= within.least && exchange.most + drift < within.most;
-}
-
 static void
-narrow(Bounds *bounds, Bounds by)
+narrow(TmBounds *bounds, TmBounds by)
 {
 	bounds->least = Max(bounds->least, by.least);
 	bounds->most = Min(bounds->most, by.most);
-}
-
-static void
-widen(Bounds *bounds, Bounds to, int64 margin)
-{
-	bounds->least = Min(bounds->least, to.least - margin);
-	bounds->most = Max(bounds->most, to.most + margin);
 }
 
 static bool
@@ -161,9 +129,9 @@ compare(const void *a, const void *b)
 	return (*(const int64 *) a > *(const int64 *) b) - (*(const int64 *) a < *(const int64 *) b);
 }
 
-/* The medians of the samples' two bounds. */
-static Bounds
-typical(const Timekeeper *keeper)
+/* The bounds that so many of the samples improve on, each side by itself. */
+static TmBounds
+ranked(const Timekeeper *keeper, int better)
 {
 	int64		least[SAMPLES];
 	int64		most[SAMPLES];
@@ -175,24 +143,34 @@ typical(const Timekeeper *keeper)
 	}
 	qsort(least, keeper->sampled, sizeof(int64), compare);
 	qsort(most, keeper->sampled, sizeof(int64), compare);
-	return (Bounds) {least[keeper->sampled / 2], most[(keeper->sampled - 1) / 2]};
+	return (TmBounds) {least[keeper->sampled - 1 - better], most[better]};
 }
 
-/*
- * How far the next exchange may lie outside the typical one.  A raw clock may run some
- * percent fast or slow.  Then the medians are some samples old, and the offsets have to
- * last for two more.
- */
-static int64
-margin_for(const Timekeeper *keeper)
+/* A raw clock may run some percent fast or slow.  A jump shows in only one of two spans, and uneven delays cancel out. */
+static void
+measure_pace(Timekeeper *keeper, int64 now)
 {
-	int64		steps[SAMPLES - 1] = {0};
+	int64		lead = middle(ranked(keeper, (keeper->sampled - 1) / 2));
 
-	for (int i = 1; i < keeper->sampled; i++)
-		steps[i - 1] = middle(keeper->samples[i - 1]) - middle(keeper->samples[i]);
-	qsort(steps, lengthof(steps), sizeof(int64), compare);
-	return MARGIN + keeper->slack + DRIFT(keeper->gap) +
-		Min((SAMPLES / 2 + 2) * Max(Max(steps[lengthof(steps) / 2 - 1], -steps[lengthof(steps) / 2]), 0), NEAR);
+	if (now - keeper->paced_at < PACE_SPAN)
+		return;
+	keeper->gains[1] = keeper->gains[0];
+	keeper->gains[0] = keeper->paced_at != 0 ? (double) (lead - keeper->paced_lead) / (now - keeper->paced_at) : 0;
+	keeper->paced_at = now;
+	keeper->paced_lead = lead;
+}
+
+/* Widens the next offsets around some of a timekeeper's samples.  Those are up to SAMPLES exchanges old, and the offsets have to last for two more. */
+static void
+cover(TmBounds *next, const Timekeeper *keeper, TmBounds samples)
+{
+	int64		margin = MARGIN + TM_DRIFT(keeper->gap);
+	double		span = (SAMPLES + 2) * Min(keeper->gap, ASK_AT_LEAST);
+	int64		rise = Min(Max(Min(keeper->gains[0], keeper->gains[1]), 0) * span, NEAR);
+	int64		fall = Min(Max(-Max(keeper->gains[0], keeper->gains[1]), 0) * span, NEAR);
+
+	next->least = Min(next->least, samples.least - fall - margin);
+	next->most = Max(next->most, samples.most + rise + margin);
 }
 
 /* How far a timekeeper's clock could still step ahead and be followed.  A faulty or stolen one must not push our timestamps far. */
@@ -213,7 +191,7 @@ choose(void)
 	each_keeper(keeper)
 	{
 		if (is_heard(keeper))
-			keeper->usual = typical(keeper);
+			keeper->usual = ranked(keeper, (keeper->sampled - 1) / 2);
 		keeper->usable = is_heard(keeper) && room_of(keeper) >= 0;
 		if (!keeper->usable)
 			continue;
@@ -238,74 +216,93 @@ choose(void)
 }
 
 static void
-set_offsets(Bounds next)
+set_offsets(TmBounds next)
 {
+	TmBounds	former = offsets;
+
 	offsets = next;
 	for (int i = 0; i < OPEN_QUESTIONS; i++)
 		narrow(&questions[i].narrowest, offsets);
-	each_keeper(keeper)
-		narrow(&keeper->narrowest, offsets);
 	pg_atomic_exchange_u64(&tm_shared->time.lower, offsets.least);
 	pg_atomic_exchange_u64(&tm_shared->time.upper, offsets.most);
+	/* The former offsets may have been in use until now. */
+	each_keeper(keeper)
+		tm_runs_note_offsets(&keeper->runs, former, next, tm_raw_clock());
 }
 
-/* Fits the offsets around the chosen timekeeper and those that are with it.  With none to go by, they stay. */
+/* One on this machine comes last.  It is quick for this node alone, and a line needs a timekeeper that suits all. */
+static bool
+is_quicker(const Timekeeper *a, const Timekeeper *b)
+{
+	bool		is_local = tm_shared->time.keepers[a - keepers].is_local;
+
+	return is_local == tm_shared->time.keepers[b - keepers].is_local ? a->round_trip < b->round_trip : !is_local;
+}
+
+/*
+ * Fits the offsets around the chosen timekeeper and those that are with it.  With none to go
+ * by, they stay.
+ *
+ * Replies wait for as long as the offsets lie apart, so one busy timekeeper must not set that.
+ * Nearly every exchange with the quickest is to fit, and only the best of those with the others.
+ * Their verdicts then come late, but they come, should another node lack our quickest.
+ */
 static void
 steer(void)
 {
-	Bounds		next = {PG_INT64_MAX, PG_INT64_MIN};
-	int64		margin;
+	TmBounds	next = {PG_INT64_MAX, PG_INT64_MIN};
+	int64		now = tm_raw_clock();
 
 	choose();
+	quickest = chosen;
 	if (chosen == NULL)
 		return;
-	margin = margin_for(chosen);
 	each_keeper(keeper)
 	{
 		if (!are_together(keeper, chosen))
 			continue;
-		widen(&next, keeper->usual, margin);
-		/* A run can go on only while its last exchange fits. */
-		if (keeper->runs && keeper->passed_over < PUT_OFF)
-			widen(&next, keeper->last, DRIFT(keeper->gap + 2 * ASK_AT_LEAST));
+		cover(&next, keeper, ranked(keeper, keeper->sampled / 3));
+		tm_runs_widen(&keeper->runs, &next, keeper->gap, now);
+		if (is_quicker(keeper, quickest))
+			quickest = keeper;
 	}
+	cover(&next, quickest, (TmBounds) {quickest->usual.least - slack[TM_BELOW], quickest->usual.most + slack[TM_ABOVE]});
 	set_offsets(next);
-	ask_after = offsets.most - chosen->usual.most + MARGIN / 5;
-	pg_atomic_write_u64(&tm_shared->time.marks_after, ask_after + width(chosen->usual));
+	ask_after = offsets.most - ranked(quickest, 0).most + MARGIN / 5;
+	pg_atomic_write_u64(&tm_shared->time.marks_after, ask_after + width(quickest->usual));
+}
+
+/*
+ * "room" is how far within the offset an exchange with the quickest has lain on that side.  One
+ * that is too slow delays a verdict but little, so the margin grows only from the second on.  It
+ * lengthens the hold of replies, which on a slow network wait for their partner as long.
+ */
+static void
+adjust_slack(int side, int64 room)
+{
+	if (room > MARGIN / 5)
+		slack[side] -= (slack[side] + SLACK_LASTS - 1) / SLACK_LASTS;
+	else if (missed[side])
+		slack[side] += MARGIN - room;
+	slack[side] = Min(slack[side], Min(MARGIN + 2 * Max(width(quickest->usual), 0), NEAR));
+	missed[side] = room <= MARGIN / 5;
 }
 
 /* "reading" is the timekeeper's clock as the answer left. */
 static void
-judge(Timekeeper *keeper, const Question *question, Bounds exchange, int64 reading, int64 now)
+judge(Timekeeper *keeper, const Question *question, TmBounds bounds, int64 reading, int64 now)
 {
-	int64		drift = DRIFT(Max(now - keeper->left_at, 0));
+	TmExchange	exchange = {bounds, question->narrowest, question->left_at, Max(tm_get(&tm_shared->last), reading), Min(question->closed, reading)};
+	TmFault		fault = tm_runs_find_fault(&keeper->runs, bounds, now);
 
 	/*
-	 * One of the two clocks has stood still or jumped.  If it was ours, another timekeeper may
-	 * have stood with it, and show nothing.  One that is often wrong ends only its own run.
+	 * If the fault was our clock's, another timekeeper may have stood with it, and show nothing.
+	 * One that is often wrong ends only its own run.
 	 */
-	if (keeper->runs && (exchange.least >= keeper->narrowest.most || exchange.most < keeper->narrowest.least))
-	{
-		if (keeper->through - keeper->from >= STEADY_AFTER && keeper->usable)
-			each_keeper(other)
-				other->runs = false;
-		keeper->runs = false;
-	}
-	keeper->passed_over = Min(keeper->passed_over + 1, PUT_OFF);
-	if (!fits(exchange, question->narrowest, 0))
-		return;
-	if (!keeper->runs || !fits(exchange, keeper->narrowest, drift) || !fits(keeper->last, keeper->narrowest, drift))
-	{
-		if (keeper->runs && keeper->passed_over < PUT_OFF && fits(keeper->last, keeper->narrowest, drift))
-			return;
-		keeper->runs = true;
-		keeper->from = Max(tm_get(&tm_shared->last), reading);
-	}
-	keeper->through = Min(question->closed, reading);
-	keeper->left_at = question->left_at;
-	keeper->passed_over = 0;
-	keeper->last = exchange;
-	keeper->narrowest = question->narrowest;
+	each_keeper(other)
+		if (other == keeper ? fault != TM_NO_FAULT : fault == TM_SUDDEN_FAULT && keeper->usable)
+			tm_runs_end(&other->runs);
+	tm_runs_judge(&keeper->runs, &exchange, offsets, now);
 }
 
 static void
@@ -314,7 +311,7 @@ hear(Timekeeper *keeper, const TmAnswer *answer)
 	const Question *question = &questions[answer->nonce % OPEN_QUESTIONS];
 	int64		now = answer->read_at;
 	int64		waited;
-	Bounds		exchange;
+	TmBounds	exchange;
 
 	if (question->nonce != answer->nonce || question->left_at == 0 || answer->nonce <= keeper->last_nonce ||
 		answer->arrived <= 0 || answer->arrived > answer->left || answer->left > PG_INT64_MAX / 4)
@@ -323,31 +320,37 @@ hear(Timekeeper *keeper, const TmAnswer *answer)
 	waited = answer->waited - llabs(answer->wall_read_at - now - question->wall_lead) - 1;
 	if (waited < 0 || waited > now - question->left_at)
 		waited = 0;
-	exchange = (Bounds) {answer->left - (now - waited), answer->arrived - question->left_at};
+	exchange = (TmBounds) {answer->left - (now - waited), answer->arrived - question->left_at};
 
 	if (keeper->life != answer->life)
-		*keeper = (Timekeeper) {.life = answer->life,.asked_at = question->left_at};
+		*keeper = (Timekeeper) {.life = answer->life,.asked_at = question->left_at,.round_trip = width(exchange)};
 	keeper->last_nonce = answer->nonce;
 	keeper->unanswered = 0;
-	keeper->gap = Max(keeper->gap - keeper->gap / 8, Min(now - keeper->asked_at, LONGEST_GAP));
+	keeper->gap = Max(keeper->gap - keeper->gap / 8, Min(now - keeper->asked_at, TM_LONGEST_GAP));
 	keeper->asked_at = question->left_at;
-	if (fits(exchange, question->narrowest, MARGIN / 5))
-		keeper->slack = Max(keeper->slack - SLACK_SHRINKS, 0);
-	else if (fits(exchange, question->narrowest, keeper->slack - MOST_SLACK))
-		keeper->slack = Min(keeper->slack + SLACK_GROWS, MOST_SLACK);
-	memmove(keeper->samples + 1, keeper->samples, sizeof(Bounds) * (SAMPLES - 1));
+	keeper->round_trip += (Min(width(exchange), FURTHEST) - keeper->round_trip) / REMEMBERED;
+	if (keeper == quickest)
+	{
+		adjust_slack(TM_ABOVE, question->narrowest.most - exchange.most);
+		adjust_slack(TM_BELOW, exchange.least - question->narrowest.least);
+	}
+	memmove(keeper->samples + 1, keeper->samples, sizeof(TmBounds) * (SAMPLES - 1));
 	keeper->samples[0] = exchange;
 	keeper->sampled = Min(keeper->sampled + 1, SAMPLES);
+	measure_pace(keeper, now);
 	judge(keeper, question, exchange, answer->left, now);
 }
 
+/* Takes the answers that have come, and steers by them. */
 static void
-take_answers(Timekeeper *keeper)
+take_answers(void)
 {
 	TmAnswer	answer;
 
-	for (int i = 0; i < OPEN_QUESTIONS && keeper->last_nonce != nonce && tm_exchange_receive(keeper - keepers, &answer); i++)
-		hear(keeper, &answer);
+	each_keeper(keeper)
+		for (int i = 0; i < OPEN_QUESTIONS && keeper->last_nonce != nonce && tm_exchange_receive(keeper - keepers, &answer); i++)
+			hear(keeper, &answer);
+	steer();
 }
 
 /*
@@ -386,18 +389,44 @@ ask(bool advises)
 	}
 }
 
-/* Sync points are newest if all marks have the verdict against one timekeeper.  The others' answers can wait for the next. */
+/* Gives up once the answer is too late to fit. */
 static void
-await_chosen(void)
+await_answer(Timekeeper *keeper)
 {
-	int64		span = width(offsets) + 2000;
-	int64		until = tm_raw_clock() + span;
+	int64		span = width(offsets) + MARGIN;
+	int64		until = questions[nonce % OPEN_QUESTIONS].left_at + span;
 
-	for (int64 left = span; left > 0 && left <= span && chosen->last_nonce != nonce; left = until - tm_raw_clock())
+	for (int64 left; keeper->last_nonce != nonce && (left = until - tm_raw_clock()) > 0 && left <= span;)
 	{
-		tm_exchange_await(chosen - keepers, left);
-		take_answers(chosen);
+		tm_exchange_await(keeper - keepers, left);
+		take_answers();
 	}
+}
+
+static bool
+has_verdict(const Timekeeper *keeper, int64 line)
+{
+	int64		from;
+	int64		through;
+
+	return tm_runs_newest(&keeper->runs, &from, &through) && through >= line;
+}
+
+/*
+ * Sync points are newest if all marks have the verdict against one timekeeper.  Other nodes may
+ * find another the quickest, so we wait for all that are nearly as quick.  A slow exchange is
+ * repeated once.
+ */
+static void
+await_verdict(int64 line)
+{
+	each_keeper(keeper)
+		if (quickest != NULL && are_together(keeper, quickest) && keeper->round_trip <= quickest->round_trip * 3 / 2 + MARGIN)
+			await_answer(keeper);
+	if (quickest == NULL || has_verdict(quickest, line))
+		return;
+	ask(false);
+	await_answer(quickest);
 }
 
 /* The server goes by its own clock again. */
@@ -411,8 +440,9 @@ stop_following(void)
 	pg_atomic_write_u64(&tm_shared->time.marks_after, 0);
 	memset(keepers, 0, sizeof(keepers));
 	memset(questions, 0, sizeof(questions));
-	offsets = (Bounds) {0};
-	chosen = NULL;
+	memset(slack, 0, sizeof(slack));
+	offsets = (TmBounds) {0};
+	chosen = quickest = NULL;
 	nonce = 0;
 	ask_after = 0;
 }
@@ -440,20 +470,11 @@ tm_timekeepers_check(int64 grid, int64 *due)
 		nonce /= 2;
 	if (line > checked || now < checked_at - ASK_AT_LEAST || now >= checked_at + ASK_AT_LEAST)
 	{
-		for (int tries = 0; tries < 2; tries++)
-		{
-			each_keeper(keeper)
-				take_answers(keeper);
-			steer();
-			ask(tries == 0);
-			if (chosen == NULL)
-				break;
-			await_chosen();
-			if (chosen->runs && chosen->through >= line)
-				break;
-		}
-		each_keeper(keeper)
-			take_answers(keeper);
+		take_answers();
+		ask(true);
+		/* If commits keep the marks behind, an earlier line may be ready at any moment, and this one has time. */
+		if (tm_get(&tm_shared->resolved) + tm_mark_spacing() > checked)
+			await_verdict(line);
 		checked = line;
 		checked_at = now;
 	}
@@ -467,14 +488,23 @@ tm_timekeepers_put_runs(char *to, int64 resolved)
 {
 	int			size = 0;
 
+	if (nonce != 0)
+		take_answers();
 	each_keeper(keeper)
 	{
-		int64		from = Max(keeper->from, tm_get(&tm_shared->time.spoiled));
-		int64		through = Min(keeper->through, resolved);
-		uint64		fields[] = {pg_hton64(keeper->life), pg_hton64(from), pg_hton64(through)};
+		int64		from;
+		int64		through;
+		uint64		fields[3];
 
-		if (!keeper->runs || through <= from || !is_heard(keeper))
+		if (!is_heard(keeper) || !tm_runs_newest(&keeper->runs, &from, &through))
 			continue;
+		from = Max(from, tm_get(&tm_shared->time.spoiled));
+		through = Min(through, resolved);
+		if (through <= from)
+			continue;
+		fields[0] = pg_hton64(keeper->life);
+		fields[1] = pg_hton64(from);
+		fields[2] = pg_hton64(through);
 		memcpy(to + size, fields, sizeof(fields));
 		size += sizeof(fields);
 	}

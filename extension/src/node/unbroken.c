@@ -18,9 +18,10 @@
 #include <cpuid.h>
 #endif
 
+#include "access/xlog.h"
+#include "access/xlog_internal.h"
 #include "fmgr.h"
 #include "miscadmin.h"
-#include "replication/walreceiver.h"
 #include "utils/guc.h"
 #include "utils/timestamp.h"
 
@@ -77,6 +78,13 @@ is_bare_metal(void)
 #else
 	return false;
 #endif
+}
+
+/* The setting also speaks for a hypervisor that hides itself. */
+bool
+tm_has_no_hypervisor(void)
+{
+	return snapshots != MAY_BE_RESTORED && is_bare_metal();
 }
 
 /* Why no revert of this machine can go unnoticed, or NULL.  "generation" is 0 if no counter is read. */
@@ -139,19 +147,69 @@ tm_life_in_options(const char *options)
 	return stated != NULL ? strtoi64(stated + strlen(STATED_LIFE), NULL, 10) : 0;
 }
 
+/* The end of the last record that ends in this part of a page, or 0.  The part begins with the page or a record, and ends with the page. */
+static XLogRecPtr
+last_end_in_page(XLogRecPtr start, const char *log)
+{
+	uint32		size = XLOG_BLCKSZ - start % XLOG_BLCKSZ;
+	uint32		at = 0;
+	uint32		length = 0;
+	XLogRecPtr	last = InvalidXLogRecPtr;
+
+	if (size == XLOG_BLCKSZ)
+	{
+		XLogPageHeaderData header;
+
+		memcpy(&header, log, sizeof(header));
+		at = XLogPageHeaderSize(&header);
+		if (header.xlp_info & XLP_FIRST_IS_CONTRECORD)
+			length = header.xlp_rem_len;
+	}
+	while (at < size)
+	{
+		if (length == 0)
+			memcpy(&length, log + at + offsetof(XLogRecord, xl_tot_len), sizeof(length));
+		if (length == 0 || length > size - at)	/* only zeros follow a record that switches files */
+			break;
+		at += MAXALIGN(length);
+		last = start + at;
+		length = 0;
+	}
+	return last;
+}
+
+/*
+ * The WAL receiver has this stretch of log in memory, and is about to write it.  A sender
+ * ends each with a record or a page.  What the replica then confirms may so end within a
+ * record, which replay leaves out.  Its disk cannot tell that from damage, so it is noted here.
+ */
+void
+tm_note_received(XLogRecPtr start, const char *log, int size)
+{
+	XLogRecPtr	end = start + size;
+	XLogRecPtr	whole = end % XLOG_BLCKSZ != 0 ? end : InvalidXLogRecPtr;
+
+	for (; whole == InvalidXLogRecPtr && end > start; end -= XLOG_BLCKSZ)
+	{
+		XLogRecPtr	part = Max(start, end - XLOG_BLCKSZ);
+
+		whole = last_end_in_page(part, log + (part - start));
+	}
+	tm_raise(&tm_shared->received_whole, whole);
+}
+
 /*
  * promoted_life(log_end) gives the life that this server stated while it was a replica,
- * if its log ended with all that it had confirmed, and else NULL.  Replay stops early at
- * a damaged record.  But a stream that ends with a page may end within a record.
+ * if its log ended with every record that had arrived whole, and else NULL.  Replay stops
+ * early at a damaged record.
  */
 PG_FUNCTION_INFO_V1(tm_promoted_life);
 Datum
 tm_promoted_life(PG_FUNCTION_ARGS)
 {
-	XLogRecPtr	confirmed = GetWalRcvFlushRecPtr(NULL, NULL);
 	int64		life = stated_life();
 
-	if (life == 0 || RecoveryInProgress() || (PG_GETARG_INT64(0) < confirmed && confirmed % XLOG_BLCKSZ != 0))
+	if (life == 0 || RecoveryInProgress() || PG_GETARG_INT64(0) < tm_get(&tm_shared->received_whole))
 		PG_RETURN_NULL();
 	PG_RETURN_INT64(life);
 }

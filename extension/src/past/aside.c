@@ -10,7 +10,8 @@
  *
  * A holder depends on no type, so that it is in the way of no later statement.
  * Just before a type that it needs is dropped, or has a label renamed, its rows
- * go into history as if they had been logged, and it is dropped.
+ * go into history as if they had been logged, and it loses its id.  It is dropped
+ * later, because each drop keeps several locks until the transaction ends.
  */
 #include "postgres.h"
 
@@ -83,30 +84,6 @@ create_holder(Relation rel, int64 id)
 	deleteDependencyRecordsForClass(RelationRelationId, holder.objectId, TypeRelationId, DEPENDENCY_NORMAL);
 	recordDependencyOn(&holder, &(ObjectAddress) {ExtensionRelationId, get_extension_oid("tidemark", false)}, DEPENDENCY_EXTENSION);
 	return holder.objectId;
-}
-
-#define SWAP(type, field) do { type saved = a->field; a->field = b->field; b->field = saved; } while (0)
-
-static void
-swap_storage(Oid first, Oid second)
-{
-	Relation	classes = table_open(RelationRelationId, RowExclusiveLock);
-	HeapTuple	rows[] = {SearchSysCacheCopy1(RELOID, ObjectIdGetDatum(first)), SearchSysCacheCopy1(RELOID, ObjectIdGetDatum(second))};
-	Form_pg_class a = (Form_pg_class) GETSTRUCT(rows[0]);
-	Form_pg_class b = (Form_pg_class) GETSTRUCT(rows[1]);
-
-	Assert(a->reltablespace == b->reltablespace && a->relam == b->relam && a->relpersistence == b->relpersistence);
-	SWAP(Oid, relfilenode);
-	SWAP(Oid, reltoastrelid);
-	SWAP(TransactionId, relfrozenxid);
-	SWAP(TransactionId, relminmxid);
-	SWAP(int32, relpages);
-	SWAP(int32, relallvisible);
-	SWAP(float4, reltuples);
-	for (int i = 0; i < lengthof(rows); i++)
-		CatalogTupleUpdate(classes, &rows[i]->t_self, rows[i]);
-	table_close(classes, RowExclusiveLock);
-	CommandCounterIncrement();
 }
 
 /*
@@ -193,7 +170,7 @@ tm_set_aside(Relation rel, int64 u)
 
 	Assert(CheckRelationLockedByMe(rel, AccessExclusiveLock, false));
 	holder = create_holder(rel, layout->id);
-	swap_storage(RelationGetRelid(rel), holder);
+	tm_swap_storage(RelationGetRelid(rel), holder);
 	if (OidIsValid(toast))
 		hand_over_toast(toast, rel, holder);
 	tm_query("SELECT tidemark.note_discarded($1, $2, $3)", false, 3,
@@ -223,6 +200,8 @@ tidemark_drop_holder(PG_FUNCTION_ARGS)
 {
 	ObjectAddress holder = {RelationRelationId, PG_GETARG_OID(0)};
 
+	if (!tm_lock_holders(ShareLock, PG_GETARG_BOOL(1)))
+		PG_RETURN_BOOL(false);
 	if (PG_GETARG_BOOL(1))
 		LockRelationOid(holder.objectId, AccessExclusiveLock);
 	else if (!ConditionalLockRelationOid(holder.objectId, AccessExclusiveLock))
@@ -253,8 +232,28 @@ tidemark_removals(PG_FUNCTION_ARGS)
 
 	InitMaterializedSRF(fcinfo, MAT_SRF_USE_EXPECTED_DESC);
 	tm_scan_deltas(rel, GetActiveSnapshot(), NULL, true, return_delta, fcinfo->resultinfo);
-	table_close(rel, NoLock);
+	table_close(rel, AccessShareLock);
 	return (Datum) 0;
+}
+
+/* For a holder that has lost its id.  Until it is dropped, nothing about it may name a type that is gone.  This also ends its cached layouts. */
+static void
+drop_columns(Oid holder)
+{
+	Relation	catalog = table_open(AttributeRelationId, RowExclusiveLock);
+	HeapTuple	class = SearchSysCacheCopy1(RELOID, ObjectIdGetDatum(holder));
+	int			fields[] = {Anum_pg_attribute_atttypid, Anum_pg_attribute_attisdropped, Anum_pg_attribute_atthasmissing, Anum_pg_attribute_attmissingval};
+	Datum		values[] = {ObjectIdGetDatum(InvalidOid), BoolGetDatum(true), BoolGetDatum(false), 0};
+	bool		nulls[] = {false, false, false, true};
+
+	for (AttrNumber attnum = 1; class != NULL && attnum <= ((Form_pg_class) GETSTRUCT(class))->relnatts; attnum++)
+	{
+		HeapTuple	row = SearchSysCacheCopyAttNum(holder, attnum);
+
+		if (row != NULL)
+			CatalogTupleUpdate(catalog, &row->t_self, heap_modify_tuple_by_cols(row, RelationGetDescr(catalog), lengthof(fields), fields, values, nulls));
+	}
+	table_close(catalog, RowExclusiveLock);
 }
 
 /* For a type that is about to go, or to print its values otherwise. */
@@ -266,6 +265,8 @@ release_type(Oid object)
 	ScanKeyData key;
 	SysScanDesc scan;
 	bool		is_needed;
+	List	   *holders;
+	ListCell   *cell;
 
 	if (!OidIsValid(index))
 		return;
@@ -276,8 +277,14 @@ release_type(Oid object)
 	is_needed = systable_getnext(scan) != NULL;
 	systable_endscan(scan);
 	table_close(needs, AccessShareLock);
-	if (is_needed)
-		tm_query("SELECT tidemark.turn_into_images($1)", false, 1, &(TmArgument) {OIDOID, ObjectIdGetDatum(object)});
+	if (!is_needed)
+		return;
+	(void) tm_lock_holders(ExclusiveLock, true);
+	holders = tm_query_oids("SELECT ARRAY(SELECT relid::oid FROM tidemark.set_aside_needs JOIN tidemark.set_aside_tables ON id = table_id WHERE object = $1)", object);
+	tm_query("SELECT tidemark.turn_into_images($1)", false, 1, &(TmArgument) {OIDOID, ObjectIdGetDatum(object)});
+	foreach(cell, holders)
+		drop_columns(lfirst_oid(cell));
+	CommandCounterIncrement();
 }
 
 static void

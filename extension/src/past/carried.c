@@ -36,22 +36,31 @@ may_be_carried(void)
 
 	/* A replica has no keeper to load the node. */
 	if (RecoveryInProgress())
-		return OidIsValid(tm_own_schema());
+		return true;
 	if (!tm_node_here() || (reign = tm_get(&tm_shared->reign)) == 0)
 		return false;
 	if (reign != seen_reign)
 		in_doubt = tm_local_xid(MyProc);
 	seen_reign = reign;
-	return in_doubt == tm_local_xid(MyProc) && OidIsValid(tm_own_schema());
+	return in_doubt == tm_local_xid(MyProc);
+}
+
+/* It is -1 if the snapshot sees none. */
+static int64
+find_reign(Snapshot snapshot, Oid unused)
+{
+	Datum		reign;
+
+	return OidIsValid(tm_own_schema()) && tm_only_row_column_in(snapshot, "node", "reign", &reign) ? DatumGetInt64(reign) : -1;
 }
 
 /* A snapshot that sees no reign is from before "tidemark init", which replaces no table of a primary. */
 bool
 tm_is_from_another_reign(Snapshot snapshot)
 {
-	Datum		then;
-	Datum		now;
+	int64		then;
+	int64		now;
 
-	return may_be_carried() && tm_only_row_column_in(snapshot, "node", "reign", &then) &&
-		tm_node_column("reign", &now) && DatumGetInt64(then) != DatumGetInt64(now);
+	return may_be_carried() && (then = tm_remembered(find_reign, snapshot, InvalidOid)) >= 0 &&
+		(now = tm_remembered(find_reign, NULL, InvalidOid)) >= 0 && then != now;
 }

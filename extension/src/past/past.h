@@ -117,6 +117,7 @@ extern bool tm_is_call_of_at(Node *node);
 
 /* questions.c */
 extern bool tm_ask_agent(bool on_standby, TmReach *must_reach);
+extern void tm_ask_for_head(void);
 extern bool tm_agent_is_silent_for(int ms);
 extern void tm_pause_for_answer(int ms);
 extern bool tm_has_log_of_answer(Snapshot snapshot);
@@ -130,6 +131,7 @@ typedef enum TmReadLease
 } TmReadLease;
 
 extern void tm_readers_init(void);
+extern int64 tm_present_standing(void);
 
 /* For a leader that is not on the standby side. */
 extern TmReadLease tm_leaders_read_lease(void);
@@ -138,6 +140,11 @@ extern TmReadLease tm_leaders_read_lease(void);
 extern bool tm_follows_agent(Snapshot snapshot);
 extern bool tm_readers_must_ask(void);
 extern TmReadLease tm_followers_read_lease(bool on_standby, TmReach *must_reach);
+
+/* remembered.c */
+typedef int64 (*TmFind) (Snapshot snapshot, Oid of);
+
+extern int64 tm_remembered(TmFind find, Snapshot snapshot, Oid of);
 
 /* rewrites.c */
 extern void tm_rewrites_init(void);
@@ -161,13 +168,29 @@ extern void tm_note_rights_before(Node *tree, int64 u);
 extern void tm_note_rights_after(Node *tree, int64 u);
 
 /* sequences.c */
-extern void tm_sequences_init(void);
 extern void tm_redirect_sequence_call(FuncExpr *call);
+extern void tm_sequences_after_start(QueryDesc *query);
+
+/* permit.c */
+extern bool tm_holds_permit(bool on_standby, TmReach *must_reach);
+extern int64 tm_permit_is_due_at(int64 now);
+extern void tm_permit_set_out(void);
+extern void tm_set_permit(const TmPermit *permit);
+
+/* way.c */
+typedef struct TmWayWatch
+{
+	int64		began;
+	bool		saw_no_conflict;
+} TmWayWatch;
+
+extern bool tm_is_in_the_way(TmWayWatch *watch, List *tables);
 
 /* whole.c */
 
 /* For whoever reads a relation without the executor.  It may move the snapshot on. */
 extern void tm_before_reading(Oid relid, Snapshot snapshot);
+extern void tm_whole_start_query(ExecutorStart_hook_type run, QueryDesc *query, int flags);
 
 /* Are the snapshot's rows those of a standby's newest batch, and not a primary's own? */
 extern bool tm_shows_applied_rows(Snapshot snapshot);

@@ -3,11 +3,10 @@
  *		A reader asks the server's agent how far the rows must reach.
  *
  * A node with several servers goes on without one that lags or is cut off.  That
- * server cannot tell, and a lease would only bound how old its rows are.  So each
- * statement of a client asks, and the agent finds out afterwards: from etcd on the
- * standby, and from the node's leader on a replica of the primary.  The reader then
- * waits until its snapshot has that much.  No clock takes part, and nobody waits for
- * a server but its own readers.
+ * server cannot tell, unless it is under a permit (permit.c).  Otherwise a client's
+ * statement asks, and the agent finds out afterwards: from etcd on the standby, and
+ * from the node's leader on a replica of the primary.  The reader then waits until its
+ * snapshot has that much.  No clock takes part in that.
  *
  * The agent sleeps in await_readers().  One answer serves all the questions that
  * were asked before it set out.  See internal/agent/readers.go.
@@ -30,7 +29,8 @@ static struct
 	LocalTransactionId transaction;
 	TimestampTz statement;
 	bool		on_standby;
-	int64		number;
+	bool		wants_head;		/* no permit will do */
+	int64		number;			/* 0 if a permit has done */
 	bool		is_answered;
 	TmReach		answer;
 
@@ -41,51 +41,81 @@ static struct
 
 /* A transaction with one snapshot asks once. */
 static bool
-has_asked(bool on_standby)
+has_begun(bool on_standby)
 {
-	return own.number != 0 && own.on_standby == on_standby && own.transaction == tm_local_xid(MyProc) &&
+	return own.statement != 0 && own.on_standby == on_standby && own.transaction == tm_local_xid(MyProc) &&
 		(IsolationUsesXactSnapshot() || own.statement == GetCurrentStatementStartTimestamp());
 }
 
 static void
-ask(bool on_standby)
+begin(bool on_standby)
 {
-	TmReaders *questions = &tm_shared->questions;
-	int64		now = tm_monotonic();
-
 	memset(&own, 0, sizeof(own));
 	own.transaction = tm_local_xid(MyProc);
 	own.statement = GetCurrentStatementStartTimestamp();
 	own.on_standby = on_standby;
+}
+
+static int64
+next_question(void)
+{
+	TmReaders *questions = &tm_shared->questions;
+	int64		now = tm_monotonic();
+	int64		number;
+
 	SpinLockAcquire(&questions->mutex);
 	if (questions->asked == questions->answered)
 		questions->silent_since = now;
-	own.number = ++questions->asked;
+	number = ++questions->asked;
 	SpinLockRelease(&questions->mutex);
-	ConditionVariableBroadcast(&questions->for_agent);
+	return number;
 }
 
-/* Asks, unless this statement has, and says whether the answer has come. */
+static bool
+take_answer(void)
+{
+	TmReaders *questions = &tm_shared->questions;
+	bool		answered;
+
+	SpinLockAcquire(&questions->mutex);
+	answered = questions->answered >= own.number;
+	own.answer = questions->answer;
+	SpinLockRelease(&questions->mutex);
+
+	/* Amid a handoff, an answer may be for the side that this server has just left, or has yet to take. */
+	if (answered && own.on_standby != (own.answer.log_end == InvalidXLogRecPtr))
+		own.number = 0;
+	return answered && own.number != 0;
+}
+
+/* Asks, unless this statement has or a permit answers it, and says whether the answer has come. */
 bool
 tm_ask_agent(bool on_standby, TmReach *must_reach)
 {
-	TmReaders *questions = &tm_shared->questions;
-
-	if (!has_asked(on_standby))
-		ask(on_standby);
+	if (!has_begun(on_standby))
+		begin(on_standby);
 	if (!own.is_answered)
+		own.is_answered = (own.number != 0 && take_answer()) || (!own.wants_head && tm_holds_permit(on_standby, &own.answer));
+	if (!own.is_answered && own.number == 0)
 	{
-		SpinLockAcquire(&questions->mutex);
-		own.is_answered = questions->answered >= own.number;
-		own.answer = questions->answer;
-		SpinLockRelease(&questions->mutex);
-
-		/* Amid a handoff, an answer may be for the side that this server has just left, or has yet to take. */
-		if (own.is_answered && on_standby != (own.answer.log_end == InvalidXLogRecPtr))
-			ask(on_standby);
+		own.number = next_question();
+		ConditionVariableBroadcast(&tm_shared->questions.for_agent);
 	}
 	*must_reach = own.answer;
 	return own.is_answered;
+}
+
+/*
+ * For a replica's list of sync points.  A marker is stored after its publication, so no permit covers it.
+ * A transaction's one snapshot keeps the answer that it has.
+ */
+void
+tm_ask_for_head(void)
+{
+	if (has_begun(true) && (own.wants_head || IsolationUsesXactSnapshot()))
+		return;
+	begin(true);
+	own.wants_head = true;
 }
 
 bool
@@ -159,8 +189,11 @@ tm_await_readers(PG_FUNCTION_ARGS)
 		MyProc->xmin = InvalidTransactionId;
 	for (;;)
 	{
-		int64		left = until - tm_monotonic();
+		int64		now = tm_monotonic();
+		int64		left = Min(until, tm_permit_is_due_at(now)) - now;
 
+		if (left <= 0 && now < until)
+			(void) next_question();
 		SpinLockAcquire(&questions->mutex);
 		open = questions->asked > questions->answered ? questions->asked : 0;
 		SpinLockRelease(&questions->mutex);
@@ -171,6 +204,7 @@ tm_await_readers(PG_FUNCTION_ARGS)
 	ConditionVariableCancelSleep();
 	if (open == 0)
 		PG_RETURN_NULL();
+	tm_permit_set_out();
 	PG_RETURN_INT64(open);
 }
 

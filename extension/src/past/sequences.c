@@ -78,8 +78,6 @@ static struct
 	HTAB	   *ranges;
 }			known;
 
-static ExecutorStart_hook_type next_executor_start;
-
 static Bytes
 take(Bytes *bytes, uint64 count)
 {
@@ -297,12 +295,11 @@ take_over_scans(PlanState *state, void *unused)
 	return planstate_tree_walker(state, take_over_scans, NULL);
 }
 
-static void
-on_executor_start(QueryDesc *query, int flags)
+void
+tm_sequences_after_start(QueryDesc *query)
 {
 	ListCell   *cell;
 
-	(next_executor_start ? next_executor_start : standard_ExecutorStart) (query, flags);
 	foreach(cell, query->plannedstmt->rtable)
 		if (((RangeTblEntry *) lfirst(cell))->relkind == RELKIND_SEQUENCE && !tm_internal)
 		{
@@ -372,11 +369,4 @@ tm_redirect_sequence_call(FuncExpr *call)
 	/* Our functions may have been revoked.  That must not hinder a primary, and must not make a standby show old positions. */
 	if (tm_function_aclcheck(ours, GetUserId(), ACL_EXECUTE) == ACLCHECK_OK || tm_shows_applied_rows(NULL))
 		call->funcid = ours;
-}
-
-void
-tm_sequences_init(void)
-{
-	next_executor_start = ExecutorStart_hook;
-	ExecutorStart_hook = on_executor_start;
 }

@@ -79,7 +79,6 @@
 #define SETTLED				1
 #define CURRENT				2
 
-static ExecutorStart_hook_type next_executor_start;
 static ProcessUtility_hook_type next_process_utility;
 static object_access_hook_type next_object_access;
 
@@ -165,12 +164,18 @@ is_reader(void)
 	return !tm_internal && !tm_in_gate() && !IsParallelWorker() && !(am_walsender && HistoricSnapshotActive());
 }
 
-static bool
-shows_standby(Snapshot snapshot)
+static int64
+find_standby(Snapshot snapshot, Oid unused)
 {
 	Datum		side;
 
-	return tm_only_row_column_in(snapshot, "node", "side", &side) && strcmp(TextDatumGetCString(side), "standby") == 0;
+	return OidIsValid(tm_own_schema()) && tm_only_row_column_in(snapshot, "node", "side", &side) && strcmp(TextDatumGetCString(side), "standby") == 0;
+}
+
+static bool
+shows_standby(Snapshot snapshot)
+{
+	return tm_remembered(find_standby, snapshot, InvalidOid);
 }
 
 static bool
@@ -179,7 +184,7 @@ is_standby(void)
 	if (!RecoveryInProgress())
 		return tm_node_here() && tm_mode() == TM_STANDBY;
 	/* A replica has no keeper to load the node. */
-	return OidIsValid(tm_own_schema()) && shows_standby(NULL);
+	return shows_standby(NULL);
 }
 
 /* A column of the last row in the order of an index.  False if there is no row, or it is NULL. */
@@ -223,12 +228,18 @@ keeps_lost_writes(Snapshot snapshot)
 	return strcmp(stage, "save") == 0 || strcmp(stage, "compare") == 0 || strcmp(stage, "ask") == 0;
 }
 
-static bool
-is_rejoining(Snapshot snapshot)
+static int64
+find_rejoining(Snapshot snapshot, Oid unused)
 {
 	Datum		todo;
 
 	return newest_value("reigns", "reigns_pkey", "todo", snapshot, &todo);
+}
+
+static bool
+is_rejoining(Snapshot snapshot)
+{
+	return tm_remembered(find_rejoining, snapshot, InvalidOid);
 }
 
 bool
@@ -238,17 +249,41 @@ tm_shows_applied_rows(Snapshot snapshot)
 }
 
 static int64
-newest_batch(Snapshot snapshot)
+find_newest_batch(Snapshot snapshot, Oid unused)
 {
 	return newest_u("batches", "batches_pkey", snapshot);
 }
 
+static int64
+newest_batch(Snapshot snapshot)
+{
+	return tm_remembered(find_newest_batch, snapshot, InvalidOid);
+}
+
+static int64
+find_newest_marker(Snapshot snapshot, Oid unused)
+{
+	return newest_u("markers", "markers_pkey", snapshot);
+}
+
+static int64
+newest_marker(Snapshot snapshot)
+{
+	return tm_remembered(find_newest_marker, snapshot, InvalidOid);
+}
+
 /* A copy or a refill begins by truncating history and batches.  An older snapshot then finds them empty too, and cannot tell. */
-static bool
-is_torn(Snapshot snapshot)
+static int64
+find_torn(Snapshot snapshot, Oid unused)
 {
 	return (newest_u("history", "history_order", snapshot) > newest_batch(snapshot) && !keeps_lost_writes(snapshot)) ||
 		tm_altered_after(snapshot, tm_own_relid("batches"));
+}
+
+static bool
+is_torn(Snapshot snapshot)
+{
+	return tm_remembered(find_torn, snapshot, InvalidOid);
 }
 
 static bool
@@ -260,8 +295,8 @@ is_unfinished(const char *table, Snapshot snapshot)
 }
 
 /* A copy reads each table at another moment.  They fit together only once the stream has passed the last of those. */
-static bool
-is_being_filled(Snapshot snapshot)
+static int64
+find_being_filled(Snapshot snapshot, Oid unused)
 {
 	Datum		ready_at;
 	Datum		batch;			/* a copy's own is at 0 */
@@ -271,12 +306,19 @@ is_being_filled(Snapshot snapshot)
 		 tm_only_row_column_in(snapshot, "copy", "ready_at", &ready_at) && DatumGetInt64(batch) < DatumGetInt64(ready_at));
 }
 
+static bool
+is_being_filled(Snapshot snapshot)
+{
+	return tm_remembered(find_being_filled, snapshot, InvalidOid);
+}
+
 /* A server that is being filled has an error of its own. */
 static bool
 is_behind_ledger(Snapshot snapshot, int64 reached)
 {
 	TmReach		goal;
-	bool		behind = tm_followers_read_lease(true, &goal) != TM_READ_LEASE_HELD || reached < goal.head;
+	bool		behind = tm_followers_read_lease(true, &goal) != TM_READ_LEASE_HELD || reached < goal.head ||
+		(goal.log_end != InvalidXLogRecPtr && !tm_has_log_of_answer(snapshot));
 
 	return ((behind && tm_follows_agent(snapshot)) || is_rejoining(snapshot)) && !is_being_filled(snapshot);
 }
@@ -291,6 +333,18 @@ is_restored(void)
 		tm_only_row_column("restore", "finished", &value) && (!RecoveryInProgress() || !tm_node_column("side", &value));
 }
 
+static int64
+find_in_deployments_database(Snapshot unused, Oid database)
+{
+	return strcmp(get_database_name(database), tm_database) == 0;
+}
+
+static int64
+find_restored(Snapshot unused, Oid none)
+{
+	return is_restored();
+}
+
 /*
  * For a replica that is not of the standby.  Its disk may be from before its node had a lease, or had
  * Tidemark at all.  So without a waiver it needs its agent whatever its tables say, as a leader needs a lease.
@@ -300,8 +354,8 @@ replica_needs_agent(void)
 {
 	Datum		armed;
 
-	if (!tm_replica_is_waived() && strcmp(get_database_name(MyDatabaseId), tm_database) == 0)
-		return !is_restored();
+	if (!tm_replica_is_waived() && tm_remembered(find_in_deployments_database, NULL, MyDatabaseId))
+		return !tm_remembered(find_restored, NULL, InvalidOid);
 	return OidIsValid(tm_own_schema()) && tm_node_column("armed", &armed) && DatumGetBool(armed) && tm_follows_agent(NULL);
 }
 
@@ -336,7 +390,7 @@ read_lease(void)
 		return tm_leaders_read_lease();
 	if (!is_standby())
 		return RecoveryInProgress() && replica_needs_agent() ? tm_followers_read_lease(false, &goal) : TM_READ_LEASE_HELD;
-	if (keeps_lost_writes(NULL))
+	if (is_rejoining(NULL) && keeps_lost_writes(NULL))
 		return TM_READ_LEASE_NONE;
 	return tm_follows_agent(NULL) ? tm_followers_read_lease(true, &goal) : TM_READ_LEASE_HELD;
 }
@@ -359,7 +413,7 @@ static bool
 lacks_markers(Snapshot snapshot)
 {
 	return !tm_wants_stale_reads() && !was_current(snapshot) && is_standby() &&
-		is_behind_ledger(snapshot, newest_u("markers", "markers_pkey", snapshot));
+		is_behind_ledger(snapshot, newest_marker(snapshot));
 }
 
 static bool
@@ -411,25 +465,6 @@ move_on(Snapshot snapshot, Snapshot later)
 	snapshot->takenDuringRecovery = later->takenDuringRecovery;
 }
 
-/*
- * The rest of the batch may be a schema change of a table that we have locked,
- * and then it waits for us.  The others' waits are read without a lock: a wrong
- * answer costs one more poll, or an error that asks for another try.
- */
-static bool
-is_in_the_way(List *tables)
-{
-	for (int i = 0; i < ProcGlobal->allProcCount; i++)
-	{
-		LOCK	   *awaited = ((volatile PGPROC *) &ProcGlobal->allProcs[i])->waitLock;
-
-		if (awaited != NULL && awaited->tag.locktag_type == LOCKTAG_RELATION &&
-			awaited->tag.locktag_field1 == MyDatabaseId && list_member_oid(tables, awaited->tag.locktag_field2))
-			return true;
-	}
-	return false;
-}
-
 /* Tells whether these tables have other partitions or children than before. */
 static int64
 children_digest(List *tables)
@@ -443,11 +478,21 @@ children_digest(List *tables)
 	return (int64) digest;
 }
 
+/* Replay is as a rule only microseconds behind what has been received. */
 static void
-pause_briefly(void)
+pause_briefly(int64 waited)
 {
-	(void) WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, POLL_MS, PG_WAIT_EXTENSION);
-	ResetLatch(MyLatch);
+	if (waited / 4 < POLL_MS * 1000)
+	{
+		pgstat_report_wait_start(PG_WAIT_EXTENSION);
+		pg_usleep(Max(waited / 4, 1));
+		pgstat_report_wait_end();
+	}
+	else
+	{
+		(void) WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, POLL_MS, PG_WAIT_EXTENSION);
+		ResetLatch(MyLatch);
+	}
 	CHECK_FOR_INTERRUPTS();
 }
 
@@ -459,8 +504,10 @@ pause_briefly(void)
 static void
 await_sound(Snapshot snapshot, List *tables, Flaw has_flaw, int patience_ms)
 {
-	int64		deadline = tm_monotonic() + patience_ms * INT64CONST(1000);
+	int64		began = tm_monotonic();
+	int64		deadline = began + patience_ms * INT64CONST(1000);
 	int64		children = children_digest(tables);
+	TmWayWatch	way = {0};
 
 	while (!IsInParallelMode() && may_move(snapshot))
 	{
@@ -470,9 +517,9 @@ await_sound(Snapshot snapshot, List *tables, Flaw has_flaw, int patience_ms)
 		if (sound && children_digest(tables) == children)
 			move_on(snapshot, fresh);
 		UnregisterSnapshot(fresh);
-		if (sound || tm_monotonic() > deadline || is_in_the_way(tables))
+		if (sound || tm_monotonic() > deadline || tm_is_in_the_way(&way, tables))
 			return;
-		pause_briefly();
+		pause_briefly(tm_monotonic() - began);
 	}
 }
 
@@ -526,8 +573,9 @@ static TmReadLease
 await_word(Snapshot snapshot, List *tables, Flaw is_behind, int64 deadline)
 {
 	TmReadLease lease;
+	TmWayWatch	way = {0};
 
-	while ((lease = read_lease()) == TM_READ_LEASE_DUE && is_behind(snapshot) && tm_monotonic() < deadline && !is_in_the_way(tables))
+	while ((lease = read_lease()) == TM_READ_LEASE_DUE && is_behind(snapshot) && tm_monotonic() < deadline && !tm_is_in_the_way(&way, tables))
 		tm_pause_for_answer(POLL_MS);
 	ConditionVariableCancelSleep();
 	return lease;
@@ -597,7 +645,7 @@ static int64
 newest_published(void)
 {
 	Snapshot	fresh = RegisterSnapshot(GetLatestSnapshot());
-	int64		u = newest_u("markers", "markers_pkey", fresh);
+	int64		u = newest_marker(fresh);
 
 	UnregisterSnapshot(fresh);
 	return u;
@@ -612,7 +660,7 @@ note_for_finding(Snapshot snapshot)
 {
 	tm_finding_note_read();
 	tm_finding_note_batch(is_rejoining(snapshot) ? TM_NEVER_PUBLISHED : newest_batch(snapshot), newest_published);
-	tm_finding_note_published(newest_u("markers", "markers_pkey", snapshot));
+	tm_finding_note_published(newest_marker(snapshot));
 }
 
 /* "tables" are the replicated ones that are about to be read with this snapshot. */
@@ -640,13 +688,19 @@ make_whole(Snapshot snapshot, List *tables)
 	note_for_finding(snapshot);
 }
 
-static bool
-is_replicated_table(Oid relid)
+static int64
+find_replicated(Snapshot unused, Oid relid)
 {
 	char		kind = get_rel_relkind(relid);
 
 	return kind == RELKIND_PARTITIONED_TABLE ? tm_schema_in_scope(get_rel_namespace(relid)) :
 		(kind == RELKIND_RELATION || kind == RELKIND_SEQUENCE) && tm_in_scope(relid);
+}
+
+static bool
+is_replicated_table(Oid relid)
+{
+	return tm_remembered(find_replicated, NULL, relid);
 }
 
 /* A plan knows the functions that are not built in only by their hashes in the catalog cache. */
@@ -817,6 +871,8 @@ before_query(QueryDesc *query)
 	if (is_standby())
 	{
 		reads = reads_of(plan);
+		if (OidIsValid(reads.listing) && RecoveryInProgress() && !was_current(query->snapshot))
+			tm_ask_for_head();
 		if (OidIsValid(reads.listing))
 			require_current(query->snapshot, reads.tables, lacks_markers, reads.listing);
 		if (reads.tables != NIL || workers_may_read(plan))
@@ -869,14 +925,14 @@ tm_before_reading(Oid relid, Snapshot snapshot)
 		make_whole(snapshot, list_make1_oid(relid));
 }
 
-static void
-on_executor_start(QueryDesc *query, int flags)
+void
+tm_whole_start_query(ExecutorStart_hook_type run, QueryDesc *query, int flags)
 {
 	bool		reads_past = false;
 
 	if (!(flags & EXEC_FLAG_EXPLAIN_ONLY) && query->snapshot != NULL && IsMVCCSnapshot(query->snapshot) && is_reader())
 		reads_past = before_query(query);
-	(next_executor_start ? next_executor_start : standard_ExecutorStart) (query, flags);
+	run(query, flags);
 	if (reads_past)
 		pin_snapshot(query);
 }
@@ -941,8 +997,6 @@ tm_whole_init(void)
 {
 	next_object_access = object_access_hook;
 	object_access_hook = on_object_access;
-	next_executor_start = ExecutorStart_hook;
-	ExecutorStart_hook = on_executor_start;
 	next_process_utility = ProcessUtility_hook;
 	ProcessUtility_hook = on_process_utility;
 }

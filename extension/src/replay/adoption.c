@@ -29,8 +29,8 @@
 #include "replay/replay.h"
 
 /* Expressions are compared in their simplified form, since printing and parsing one can move its casts. */
-static bool
-have_same_entries(Relation a, Relation b)
+bool
+tm_have_same_entries(Relation a, Relation b)
 {
 	bool		same = a->rd_rel->relam == b->rd_rel->relam && a->rd_rel->reltablespace == b->rd_rel->reltablespace &&
 		a->rd_index->indnatts == b->rd_index->indnatts && a->rd_index->indnkeyatts == b->rd_index->indnkeyatts &&
@@ -74,7 +74,7 @@ adopt_or_build(Oid relid, Oid index, Oid spare)
 	int			gate = tm_enter_code_of(rel);
 	Relation	new = index_open(index, AccessExclusiveLock);
 	Relation	old = index_open(spare, ShareUpdateExclusiveLock);
-	bool		fits = have_same_entries(new, old);
+	bool		fits = tm_have_same_entries(new, old);
 
 	index_close(old, NoLock);
 	index_close(new, NoLock);
@@ -145,6 +145,12 @@ calls_code(Oid spare)
 	return calls;
 }
 
+static bool
+is_listed(int64 build, const char *builds)
+{
+	return builds != NULL && strstr(psprintf(" %s ", builds), psprintf(" " INT64_FORMAT " ", build)) != NULL;
+}
+
 /*
  * Call this before a change is replayed, with the numbers of the builds that were
  * going on when the primary logged it.  A build keeps its table locked, so the
@@ -163,7 +169,9 @@ tm_clear_spares_for_change(const char *builds, Node *only_statement)
 
 	tm_lock_spares();
 	foreach(cell, tm_spares(false))
-		if (builds == NULL || strstr(psprintf(" %s ", builds), psprintf(" " INT64_FORMAT " ", tm_build_of_spare(lfirst_oid(cell)))) == NULL ||
-			(!keeps_code && calls_code(lfirst_oid(cell))))
+		if (!is_listed(tm_build_of_spare(lfirst_oid(cell)), builds) || (!keeps_code && calls_code(lfirst_oid(cell))))
 			tm_retire_spare(lfirst_oid(cell));
+	foreach(cell, tm_guesses(RELKIND_RELATION))
+		if (!is_listed(tm_build_of_shadow(lfirst_oid(cell)), builds))
+			tm_drop_shadow(lfirst_oid(cell));
 }

@@ -39,12 +39,22 @@ static Oid	filled;
 static TransactionId filled_before;
 
 /* Apply may queue behind a lock that we hold or ask for.  So we give up soon, and the agent tries again. */
-static void
-be_impatient(void)
+void
+tm_be_impatient(void)
 {
 	(void) set_config_option("lock_timeout", "150ms", PGC_SUSET, PGC_S_SESSION, GUC_ACTION_LOCAL, true, 0, false);
 	/* Autovacuum gives way when its waiter looks for a deadlock. */
 	(void) set_config_option("deadlock_timeout", "20ms", PGC_SUSET, PGC_S_SESSION, GUC_ACTION_LOCAL, true, 0, false);
+}
+
+/* Call this before a spare or a shadow is made. */
+void
+tm_begin_guess(void)
+{
+	tm_be_impatient();
+	tm_lock_spares();
+	if (tm_query("SELECT nullif(side, 'standby') FROM tidemark.node", true, 0, NULL) != 0)
+		ereport(ERROR, (errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE), errmsg("only a standby builds spares")));
 }
 
 /* Waits for the transactions whose present locks on the table conflict with this mode. */
@@ -80,12 +90,10 @@ make_spare(int64 build, int64 table_id, const char *sql)
 	Oid			spare;
 	int			gate;
 
-	be_impatient();
+	tm_be_impatient();
 	rel = tm_open_table(table_id, ShareUpdateExclusiveLock);
 	relid = RelationGetRelid(rel);
-	tm_lock_spares();
-	if (tm_query("SELECT nullif(side, 'standby') FROM tidemark.node", true, 0, NULL) != 0)
-		ereport(ERROR, (errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE), errmsg("only a standby builds spares")));
+	tm_begin_guess();
 	LockRelationOid(relid, ShareLock);
 	statement->idxname = tm_choose_spare_name(build, RelationGetNamespace(rel));
 
@@ -199,26 +207,32 @@ tidemark_advance_spare(PG_FUNCTION_ARGS)
 	PG_RETURN_BOOL(false);
 }
 
+static bool
+has_ended(int64 build, int64 through, ArrayType *going_on)
+{
+	Datum	   *going;
+	int			count;
+	bool		ended = build <= through;
+
+	deconstruct_array(going_on, INT8OID, sizeof(int64), FLOAT8PASSBYVAL, TYPALIGN_DOUBLE, &going, NULL, &count);
+	for (int i = 0; i < count; i++)
+		ended &= DatumGetInt64(going[i]) != build;
+	return ended;
+}
+
 PG_FUNCTION_INFO_V1(tidemark_retire_spares);
 Datum
 tidemark_retire_spares(PG_FUNCTION_ARGS)
 {
-	Datum	   *going;
-	int			count;
 	ListCell   *cell;
 
-	deconstruct_array(PG_GETARG_ARRAYTYPE_P(1), INT8OID, sizeof(int64), FLOAT8PASSBYVAL, TYPALIGN_DOUBLE, &going, NULL, &count);
 	tm_lock_spares();
 	foreach(cell, tm_spares(false))
-	{
-		int64		build = tm_build_of_spare(lfirst_oid(cell));
-		bool		has_ended = build <= PG_GETARG_INT64(0);
-
-		for (int i = 0; i < count; i++)
-			has_ended &= DatumGetInt64(going[i]) != build;
-		if (has_ended)
+		if (has_ended(tm_build_of_spare(lfirst_oid(cell)), PG_GETARG_INT64(0), PG_GETARG_ARRAYTYPE_P(1)))
 			tm_retire_spare(lfirst_oid(cell));
-	}
+	foreach(cell, tm_guesses(RELKIND_RELATION))
+		if (has_ended(tm_build_of_shadow(lfirst_oid(cell)), PG_GETARG_INT64(0), PG_GETARG_ARRAYTYPE_P(1)))
+			tm_drop_shadow(lfirst_oid(cell));
 	PG_RETURN_VOID();
 }
 
@@ -232,7 +246,7 @@ tidemark_drop_retired_spare(PG_FUNCTION_ARGS)
 
 	if (!list_member_oid(tm_spares(true), spare))
 		PG_RETURN_VOID();
-	be_impatient();
+	tm_be_impatient();
 	await_users(relid, AccessExclusiveLock);
 	LockRelationOid(relid, ShareUpdateExclusiveLock);
 	if (list_member_oid(tm_spares(true), spare))

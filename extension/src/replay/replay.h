@@ -29,12 +29,17 @@ extern void tm_repeat_rebuild(ReindexStmt *reindex);
 extern void tm_purge_dead_rows(Node *tree);
 
 /* adoption.c */
+extern bool tm_have_same_entries(Relation a, Relation b);
 extern bool tm_create_from_spare(Node *tree, const char *sql, List **created);
 extern void tm_clear_spares_for_change(const char *builds, Node *only_statement);
 
 /* alias.c */
 extern void tm_begin_alias(const char *name, Node *tree);
 extern void tm_end_alias(void);
+
+/* building.c */
+extern void tm_be_impatient(void);
+extern void tm_begin_guess(void);
 
 /* pairing.c */
 extern void tm_forget_index_order(void);
@@ -52,6 +57,11 @@ extern bool tm_is_passed_over(AlterTableStmt *alter, Oid relid, ColumnDef *colum
 extern bool tm_is_still_due(AlterTableStmt *postponed);
 extern List *tm_postpone_defaults(Node *tree, JsonbContainer *births);
 
+/* shadows.c */
+extern int64 tm_build_of_shadow(Oid shadow);
+extern bool tm_has_shadow(int64 table_id);
+extern void tm_drop_shadow(Oid shadow);
+
 /* shedding.c */
 extern void tm_shed_locks(void);
 
@@ -62,7 +72,7 @@ extern List *tm_replay_past_temporary_objects(TmReplayer run, JsonbContainer *re
 extern bool tm_is_worth_trusting(Oid relid);
 extern List *tm_begin_trust(Node *tree, bool ran_on_primary);
 extern void tm_end_trust(List *checks);
-extern void tm_trusted_init(void);
+extern bool tm_query_is_needless(QueryDesc *query);
 
 /* vacated.c */
 extern void tm_vacated_init(void);

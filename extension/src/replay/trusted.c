@@ -33,15 +33,14 @@
 /* The planner takes this for an OR without arms, of which each implies whatever is asked.  It does not know that of "false". */
 #define IMPOSSIBLE_CHECK "ALTER TABLE t ADD CONSTRAINT tidemark_" INT64_FORMAT " CHECK (tableoid OPERATOR(pg_catalog.=) ANY ('{}')) NO INHERIT"
 
-static ExecutorRun_hook_type next_executor_run;
-
 /* Has the primary run the statement that is being replayed? */
 static bool is_trusted;
 
+/* A table that is about to get a shadow's rows is empty for the moment. */
 bool
 tm_is_worth_trusting(Oid relid)
 {
-	return get_rel_relkind(relid) == RELKIND_RELATION && tm_table_id(relid) != 0 && !tm_is_small_table(relid);
+	return get_rel_relkind(relid) == RELKIND_RELATION && tm_table_id(relid) != 0 && (!tm_is_small_table(relid) || tm_has_shadow(tm_table_id(relid)));
 }
 
 static List *
@@ -138,17 +137,9 @@ seeks_violation_in_large_table(QueryDesc *query)
 	return false;
 }
 
-static void
-on_executor_run(TM_EXECUTOR_RUN_PARAMETERS)
+/* Such a query is run for no row. */
+bool
+tm_query_is_needless(QueryDesc *query)
 {
-	if (is_trusted && tm_statement != NULL && tm_change == NULL && seeks_violation_in_large_table(query))
-		direction = NoMovementScanDirection;
-	(next_executor_run ? next_executor_run : standard_ExecutorRun) (TM_EXECUTOR_RUN_ARGUMENTS);
-}
-
-void
-tm_trusted_init(void)
-{
-	next_executor_run = ExecutorRun_hook;
-	ExecutorRun_hook = on_executor_run;
+	return is_trusted && tm_statement != NULL && tm_change == NULL && seeks_violation_in_large_table(query);
 }

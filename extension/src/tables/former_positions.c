@@ -215,8 +215,8 @@ before_commit(List *sequences)
 	}
 }
 
-static void
-on_transaction_event(XactEvent event, void *arg)
+void
+tm_former_positions_on_transaction(XactEvent event)
 {
 	List	   *sequences = touched;
 
@@ -232,5 +232,4 @@ tm_former_positions_init(void)
 {
 	next_object_access = object_access_hook;
 	object_access_hook = on_object_access;
-	RegisterXactCallback(on_transaction_event, NULL);
 }

@@ -16,6 +16,7 @@
 #include "access/xact.h"
 #include "catalog/indexing.h"
 #include "catalog/namespace.h"
+#include "catalog/pg_extension.h"
 #include "catalog/pg_index.h"
 #include "catalog/pg_inherits.h"
 #include "catalog/pg_type.h"
@@ -338,6 +339,22 @@ tm_identity_of_rows(Relation rel)
 	ScanKeyInit(&key, TABLES_RELID + 1, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(RelationGetRelid(rel)));
 	found = OidIsValid(tm_own_table("set_aside_tables_relid_key")) ? search("set_aside_tables", "set_aside_tables_relid_key", &key) : NIL;
 	return found ? linitial(found) : NULL;
+}
+
+/*
+ * One lock stands for all files that are set aside, since there is no bound on their number.  Whoever reads or
+ * drops one shares it until the transaction ends.  pg_locks shows it on object 0 of pg_extension, with objsubid 3.
+ */
+bool
+tm_lock_holders(LOCKMODE mode, bool wait)
+{
+	LOCKTAG		tag;
+
+	SET_LOCKTAG_OBJECT(tag, MyDatabaseId, ExtensionRelationId, InvalidOid, 3);
+	if (LockAcquire(&tag, mode, false, !wait) == LOCKACQUIRE_NOT_AVAIL)
+		return false;
+	AcceptInvalidationMessages();
+	return true;
 }
 
 Oid

@@ -46,6 +46,7 @@ extern bool tm_refresh_binding(TmIdentity *identity, Relation rel, bool is_new);
 /* former_positions.c */
 extern void tm_former_positions_init(void);
 extern void tm_keep_position(int64 id, int64 value, bool called);
+extern void tm_former_positions_on_transaction(XactEvent event);
 
 /* historic.c */
 extern HeapTuple tm_historic_row(Relation tables, AttrNumber column, Oid relid);
@@ -88,6 +89,7 @@ extern void tm_renumber(int64 id, int64 next);
 
 /* The table that holds the files of a discarded id, or InvalidOid.  See past/aside.c. */
 extern Oid	tm_holder_of(int64 id);
+extern bool tm_lock_holders(LOCKMODE mode, bool wait);
 
 /* As tm_identity_of, but for such a table it gives the discarded identity. */
 extern TmIdentity *tm_identity_of_rows(Relation rel);
@@ -136,9 +138,9 @@ extern bool tm_is_small_table(Oid relid);
 extern bool tm_nothing_is_small(void);
 
 /* touched.c */
-extern void tm_touched_init(void);
 extern int64 tm_begin_round(void);
 extern bool tm_is_touched_since(Oid relid, int64 round);
+extern void tm_touched_on_transaction(XactEvent event);
 
 /* unchanged.c */
 typedef struct TmPageMarks

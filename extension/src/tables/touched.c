@@ -75,8 +75,8 @@ tm_is_touched_since(Oid relid, int64 round)
 	return tm_get(stamp_of(relid)) >= round;
 }
 
-static void
-on_transaction_event(XactEvent event, void *arg)
+void
+tm_touched_on_transaction(XactEvent event)
 {
 	int64		round;
 
@@ -84,10 +84,4 @@ on_transaction_event(XactEvent event, void *arg)
 		return;
 	if ((round = tm_get(&tm_shared->touch_round)) != 0)
 		stamp_locks(MyProc, round);
-}
-
-void
-tm_touched_init(void)
-{
-	RegisterXactCallback(on_transaction_event, NULL);
 }

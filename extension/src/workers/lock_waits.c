@@ -121,7 +121,8 @@ list_own_relations(void)
 		 * The schema's functions and types are among them, and after a wraparound a table elsewhere may have the OID of one.
 		 * Files that are set aside are an application's, whose DROP TYPE must lock them, and there is no bound on their number.
 		 */
-		if (name == NULL || get_rel_namespace(lfirst_oid(cell)) != get_rel_namespace(node) || is_name_of_holder(name))
+		if (name == NULL || get_rel_namespace(lfirst_oid(cell)) != get_rel_namespace(node) || is_name_of_holder(name) ||
+			strncmp(name, TM_SHADOW_PREFIX, strlen(TM_SHADOW_PREFIX)) == 0)
 		{
 			relations = foreach_delete_current(relations, cell);
 			continue;
@@ -428,8 +429,8 @@ explain_release(ErrorData *error)
 }
 
 /* The error has been reported by now.  If the wait ended by itself first, a later cancellation is the user's. */
-static void
-forget_release(XactEvent event, void *arg)
+void
+tm_lock_waits_on_transaction(XactEvent event)
 {
 	if ((event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT) && MyProcPort != NULL)
 		tm_flights[MyProcNumber].released_pid = 0;
@@ -438,7 +439,6 @@ forget_release(XactEvent event, void *arg)
 void
 tm_lock_waits_init(void)
 {
-	RegisterXactCallback(forget_release, NULL);
 	next_process_utility = ProcessUtility_hook;
 	ProcessUtility_hook = on_process_utility;
 	next_emit_log = emit_log_hook;

@@ -233,8 +233,8 @@ on_process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, P
  * fail there and keep us out.  The transaction in which a backend starts has
  * applied the client's settings, and ends before such a trigger fires.
  */
-static void
-skip_login_triggers(XactEvent event, void *arg)
+void
+tm_skip_login_triggers(XactEvent event)
 {
 	if (event == XACT_EVENT_PRE_COMMIT && IsInitProcessingMode() && (MyBackendType == B_BACKEND || am_walsender) &&
 		OidIsValid(MyDatabaseId) &&
@@ -245,7 +245,6 @@ skip_login_triggers(XactEvent event, void *arg)
 void
 tm_logins_init(void)
 {
-	RegisterXactCallback(skip_login_triggers, NULL);
 	next_process_utility = ProcessUtility_hook;
 	ProcessUtility_hook = on_process_utility;
 	next_client_authentication = ClientAuthentication_hook;

@@ -28,8 +28,6 @@
 /* The application_name of each of our sessions begins so. */
 #define OWN_PREFIX		"tidemark "
 
-static ExecutorStart_hook_type next_executor_start;
-
 static bool
 is_own_name(const char *name)
 {
@@ -78,17 +76,9 @@ tm_let_smart_shutdown_end(void)
 	list_free(pids);
 }
 
-static void
-on_executor_start(QueryDesc *query, int flags)
+void
+tm_smart_shutdown_before_query(void)
 {
 	if (RecoveryInProgress() && is_own_name(application_name))
 		tm_let_smart_shutdown_end();
-	(next_executor_start ? next_executor_start : standard_ExecutorStart) (query, flags);
-}
-
-void
-tm_smart_shutdown_init(void)
-{
-	next_executor_start = ExecutorStart_hook;
-	ExecutorStart_hook = on_executor_start;
 }

@@ -21,9 +21,11 @@ extern void tm_find_end_of_last_life(void);
 /* lock_waits.c */
 extern void tm_lock_waits_init(void);
 extern void tm_release_waiters(void);
+extern void tm_lock_waits_on_transaction(XactEvent event);
 
 /* logins.c */
 extern void tm_logins_init(void);
+extern void tm_skip_login_triggers(XactEvent event);
 
 /* marker.c */
 
@@ -39,8 +41,8 @@ extern bool tm_marker_has_left(void);
 extern PGDLLEXPORT void tm_marker_main(Datum arg);
 
 /* smart_shutdown.c */
-extern void tm_smart_shutdown_init(void);
 extern void tm_let_smart_shutdown_end(void);
+extern void tm_smart_shutdown_before_query(void);
 
 /* stride.c */
 extern void tm_stride_note_delay(int64 delay);

@@ -19,8 +19,9 @@ import (
 
 const booksEvery = time.Second
 
-// A stop is a sync point for which the node has both the marker and a sealed batch. Such a batch is never undone.
-const stops = `tidemark.markers m JOIN tidemark.batches b USING (u)`
+// A stop is a sync point for which the node has both the marker and a sealed batch. Such a batch is never undone. A node that was copied ahead
+// of its joining also has batches at sync points that did not cover it, which lie below its copy's ready_at.
+const stops = `tidemark.markers m JOIN (SELECT u FROM tidemark.batches WHERE u >= (SELECT coalesce(max(ready_at), 0) FROM tidemark.copy)) b USING (u)`
 
 // firstStop gives the node's oldest stop at or above a U, or zero.
 func firstStop(ctx context.Context, q database.Querier, u fleet.Timestamp) (archive.Point, error) {
@@ -54,15 +55,16 @@ func noteBased(ctx context.Context, q database.Querier, u fleet.Timestamp) error
 // beginning is not pruned before it has a base snapshot.
 func UnbasedFrom(ctx context.Context, q database.Querier, role fleet.Role) (fleet.Timestamp, error) {
 	var opening fleet.Timestamp
-	var based, rewound bool
-	err := q.QueryRow(ctx, `SELECT u, based, u IS NOT DISTINCT FROM `+initcopy.RewoundTo+` FROM tidemark.batches WHERE opens ORDER BY u DESC LIMIT 1`).
-		Scan(&opening, &based, &rewound)
+	var based, rewound, copied bool
+	err := q.QueryRow(ctx, `
+		SELECT u, based, u IS NOT DISTINCT FROM `+initcopy.RewoundTo+`, u = 0 OR EXISTS (SELECT FROM tidemark.copy WHERE ready_at > u)
+		FROM tidemark.batches WHERE opens ORDER BY u DESC LIMIT 1`).Scan(&opening, &based, &rewound, &copied)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
 		return 0, nil
 	case err != nil || based:
 		return 0, err
-	case opening == 0:
+	case copied:
 		return history.WholeFrom(ctx, q)
 	case rewound:
 		return opening, nil

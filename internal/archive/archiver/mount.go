@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/tidemark-db/tidemark/internal/durable"
+	"github.com/tidemark-db/tidemark/internal/fleet"
 )
 
 // requireSameArchive tells the archive from the empty folder that a lost mount leaves behind. What was written there would count
@@ -29,6 +30,18 @@ func (s *shift) requireSameArchive(ctx context.Context) error {
 		return durable.WriteFile(note, []byte(address), 0o600)
 	}
 	return s.archive.RequireSignpost(ctx, s.server.Node)
+}
+
+// Claim places the node's signpost before the node has anything to archive. Its twin's slot can then overflow.
+func (a *Archiver) Claim(ctx context.Context, role fleet.Role) error {
+	if !a.Enabled() {
+		return nil
+	}
+	s, err := a.newShift(role)
+	if err != nil {
+		return err
+	}
+	return s.requireSameArchive(ctx)
 }
 
 func (s *shift) addressFile() string {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"path"
 	"slices"
@@ -146,7 +147,9 @@ func (s s3) ListBetween(ctx context.Context, dir, after, before string) ([]Entry
 	if after != "" {
 		options.StartAfter = prefix + after
 	}
-	for object := range s.client.ListObjectsIter(dog.ctx, s.name, options) {
+	// With versioning, a listing steps over a marker for each object that was ever deleted, and gives page after page with nothing on it.
+	paging := httptrace.WithClientTrace(dog.ctx, &httptrace.ClientTrace{GotFirstResponseByte: dog.progress})
+	for object := range s.client.ListObjectsIter(paging, s.name, options) {
 		if object.Err != nil {
 			return nil, dog.explain(markDenied(object.Err))
 		}

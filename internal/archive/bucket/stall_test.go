@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
 	"os"
 	"path/filepath"
 	"strings"
@@ -116,5 +117,33 @@ func TestContentThatComesSlowlyIsNoStall(t *testing.T) {
 		pgtest.Must(t, err)
 		const size = 600
 		pgtest.Must(t, s3{client: *client, name: "archive", timeout: stallTimeout}.Put(t.Context(), "x", io.LimitReader(trickle{}, size), size))
+	})
+}
+
+// emptyPages is a store that steps over delete markers for ten times as long as it may stall.
+type emptyPages struct{ left *int }
+
+func (p emptyPages) RoundTrip(r *http.Request) (*http.Response, error) {
+	time.Sleep(stallTimeout / 2)
+	if err := r.Context().Err(); err != nil {
+		return nil, err
+	}
+	if trace := httptrace.ContextClientTrace(r.Context()); trace != nil {
+		trace.GotFirstResponseByte() // as net/http does
+	}
+	page := "<Contents><Key>d/x</Key></Contents>"
+	if *p.left--; *p.left > 0 {
+		page = "<IsTruncated>true</IsTruncated><NextContinuationToken>more</NextContinuationToken>"
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("<ListBucketResult>" + page + "</ListBucketResult>"))}, nil
+}
+
+func TestEmptyPagesOfAListingAreNoStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, err := minio.NewCore("store.invalid", &minio.Options{Region: "loopback", Transport: emptyPages{new(20)}})
+		pgtest.Must(t, err)
+		if entries, err := (s3{client: *client, name: "archive", timeout: stallTimeout}).List(t.Context(), "d"); len(entries) != 1 {
+			t.Fatalf("the listing gave %v and %v", entries, err)
+		}
 	})
 }

@@ -26,7 +26,11 @@ type agenda struct {
 	tables  map[change.TableID]*tableState
 	due     []chore
 	loading map[int]int64 // for each connection, the first table of its last task if that was a load
+	files   map[int64]filer
 }
+
+// filer is the connection that is storing so many loads of one file.
+type filer struct{ connection, loads int }
 
 type tableState struct {
 	missing int64   // rows that are not stored yet
@@ -48,7 +52,7 @@ type task struct {
 
 // newAgenda takes the rows that each table is to get. No call waits beyond the end of ctx.
 func newAgenda(ctx context.Context, rows map[change.TableID]int64, room int) *agenda {
-	a := &agenda{room: room, sifting: true, tables: map[change.TableID]*tableState{}, loading: map[int]int64{}}
+	a := &agenda{room: room, sifting: true, tables: map[change.TableID]*tableState{}, loading: map[int]int64{}, files: map[int64]filer{}}
 	a.changed = sync.NewCond(&a.mu)
 	for id, count := range rows {
 		a.tables[id] = &tableState{missing: count}
@@ -126,13 +130,14 @@ func (a *agenda) take(connection int, busy bool) (t task, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for ; a.stopped == nil; a.changed.Wait() {
+		hasLoad := slices.ContainsFunc(a.loads, func(l load) bool { return a.mayStore(connection, l) })
 		switch {
-		case busy && (len(a.due) > 0 || len(a.loads) == 0 || slices.ContainsFunc(a.loads, func(l load) bool { return l.long != nil })):
+		case busy && (len(a.due) > 0 || !hasLoad || slices.ContainsFunc(a.loads, func(l load) bool { return l.long != nil })):
 			return task{}, nil
 		case len(a.due) > 0:
 			t.chore, a.due = &a.due[0], a.due[1:]
 			delete(a.loading, connection)
-		case len(a.loads) > 0:
+		case hasLoad:
 			t.load = a.nextLoad(connection)
 			a.changed.Broadcast()
 		case !a.sifting && a.running == 0:
@@ -146,13 +151,26 @@ func (a *agenda) take(connection int, busy bool) (t task, err error) {
 	return task{}, a.stopped
 }
 
+func (a *agenda) mayStore(connection int, l load) bool {
+	f := a.files[l.file]
+	return f.loads == 0 || f.connection == connection
+}
+
 // nextLoad prefers a table that no other connection is loading. Only one at a time can add a page to a table, and rows that
 // stay in their order are quicker to index.
 func (a *agenda) nextLoad(connection int) *load {
 	delete(a.loading, connection)
 	taken := slices.Collect(maps.Values(a.loading))
-	i := max(0, slices.IndexFunc(a.loads, func(l load) bool { return !slices.Contains(taken, l.tables[0]) }))
+	i := slices.IndexFunc(a.loads, func(l load) bool {
+		return a.mayStore(connection, l) && (l.file != 0 || !slices.Contains(taken, l.tables[0]))
+	})
+	if i < 0 {
+		i = slices.IndexFunc(a.loads, func(l load) bool { return a.mayStore(connection, l) })
+	}
 	l := a.loads[i]
+	if l.file != 0 {
+		a.files[l.file] = filer{connection, a.files[l.file].loads + 1}
+	}
 	a.loads = slices.Delete(a.loads, i, i+1)
 	a.loading[connection] = l.tables[0]
 	return &l
@@ -163,6 +181,9 @@ func (a *agenda) finish(t task) {
 	a.update(func() {
 		if a.running--; t.load != nil {
 			a.count(*t.load)
+			if f := a.files[t.load.file]; t.load.file != 0 {
+				a.files[t.load.file] = filer{f.connection, f.loads - 1}
+			}
 		} else if t.chore.exclusive {
 			a.release(a.tables[t.chore.table])
 		}

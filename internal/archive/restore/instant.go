@@ -2,7 +2,6 @@ package restore
 
 import (
 	"context"
-	"runtime"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -11,13 +10,16 @@ import (
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/checksum"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
 // Instant is a time between two sync points. Its commits are those that the two markers vouch for.
 type Instant struct {
 	At            fleet.Timestamp
 	Before, After fleet.Marker
-	Nodes         []*Advance
+	// Nodes are those of Before. Joined are those that After covers besides.
+	Nodes  []*Advance
+	Joined []*archive.Interval
 }
 
 // Instant reads the commits that lead on from what Find has given to the chosen time. It gives nil if the choice is the sync point itself.
@@ -26,11 +28,10 @@ func (choice Choice) Instant(ctx context.Context, itineraries []*archive.Itinera
 	if choice.Point != 0 || in.At == in.Before.U && !in.Before.GivesUp(in.At, true) {
 		return nil, nil
 	}
-	after, intervals, err := choice.intervals(ctx, itineraries)
+	intervals, err := choice.intervals(ctx, itineraries, in)
 	if err != nil {
 		return nil, err
 	}
-	in.After = after
 	group, ctx := errgroup.WithContext(ctx)
 	for i, it := range itineraries {
 		group.Go(func() (err error) {
@@ -44,28 +45,30 @@ func (choice Choice) Instant(ctx context.Context, itineraries []*archive.Itinera
 	return in, in.link()
 }
 
-// intervals waits until every node has archived the next sync point.
-func (choice Choice) intervals(ctx context.Context, itineraries []*archive.Itinerary) (next fleet.Marker, _ []*archive.Interval, _ error) {
+// intervals waits until every node has archived the next sync point. It sets the instant's After and Joined.
+func (choice Choice) intervals(ctx context.Context, itineraries []*archive.Itinerary, in *Instant) ([]*archive.Interval, error) {
 	c := choice.begin()
-	intervals, err := retry(ctx, c, func(ctx context.Context, view *archive.View) ([]*archive.Interval, error) {
+	return retry(ctx, c, func(ctx context.Context, view *archive.View) (intervals []*archive.Interval, err error) {
 		number := itineraries[0].Point + 1
 		later, err := view.Markers(ctx, number, 1)
 		if err == nil && len(later) > 0 && later[0].IsFirstFrom(number) {
 			number = later[0].Number
 		}
-		if next, err = view.Marker(ctx, number); err != nil {
+		if in.After, err = view.Marker(ctx, number); err != nil {
 			return nil, err
 		}
-		c.noteAge(next)
-		return view.Intervals(ctx, itineraries, next)
+		c.noteAge(in.After)
+		intervals, in.Joined, err = view.Intervals(ctx, itineraries, in.After)
+		return intervals, err
 	})
-	return next, intervals, err
 }
 
 // link finds where the nodes' chains start, and follows them to the later marker.
 func (in *Instant) link() error {
 	start := archive.Restarted
-	strays := func(n *Advance) bool { return n.chain.At(in.After.U)[start].Link != n.Interval.LastLink }
+	strays := func(n *Advance) bool {
+		return !n.Interval.Left && n.chain.At(in.After.U)[start].Link != n.Interval.LastLink
+	}
 	if slices.ContainsFunc(in.Nodes, strays) {
 		start = archive.Continued
 	}
@@ -102,7 +105,7 @@ func (in *Instant) link() error {
 // Prove hashes the archive's rows, with no database. It fills in the digests of every node's Contents.
 func (in *Instant) Prove(ctx context.Context, a *archive.Archive) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0))
+	group.SetLimit(supervise.Threads)
 	for _, n := range in.Nodes {
 		group.Go(func() error { return n.hashArchived(ctx, a, func(change.TableID) bool { return true }) })
 	}

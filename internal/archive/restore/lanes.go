@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
 // laneBlocks is how far one lane may fall behind another.
@@ -28,7 +29,7 @@ type lane struct {
 
 // divide gives the lanes their tables and their sieves. It depends only on the plan and on the tables' rows at the sync point.
 //
-// A table that has one lane is read once, and needs no hashes if it only grew. So only one that would hold the others up is shared.
+// A table that has one lane is read once, keeps its order, and needs no hashes if it only grew. So only one that would hold the others up is shared.
 func (p plan) divide(rows map[change.TableID]int64) (lanes []lane) {
 	type group struct {
 		tables map[change.TableID]bool
@@ -41,7 +42,7 @@ func (p plan) divide(rows map[change.TableID]int64) (lanes []lane) {
 	shared, own := &group{tables: map[change.TableID]bool{}}, []*group{}
 	for _, id := range slices.SortedFunc(maps.Keys(rows), func(a, b change.TableID) int { return cmp.Or(cmp.Compare(rows[b], rows[a]), cmp.Compare(a, b)) }) {
 		g := shared
-		if p.TableLanes > 0 && rows[id] <= total/2 {
+		if p.TableLanes > 0 && (rows[id] <= total/2 || slices.Contains(p.Ordered, id)) {
 			if len(own) < p.TableLanes {
 				own = append(own, &group{tables: map[change.TableID]bool{}})
 			}
@@ -76,10 +77,16 @@ func (n *node) sift(ctx context.Context, rows map[change.TableID]int64, spent <-
 		return err
 	}
 	lanes := n.plan.divide(rows)
+	ordered := map[change.TableID]bool{}
+	for _, id := range n.plan.Ordered {
+		ordered[id] = true
+	}
 	for i := range lanes {
-		lanes[i].lineages = lineages
+		lanes[i].lineages, lanes[i].overflows, lanes[i].overflow.folder = lineages, n.plan.Overflows, n.scratch
+		defer lanes[i].overflow.close()
 		lanes[i].loads = &packer{
 			limit: n.plan.LoadBytes, stride: int64(len(lanes)), emit: emit, spent: spent, next: load{number: int64(i)}, places: map[change.TableID]int{},
+			ordered: ordered,
 		}
 	}
 	for {
@@ -161,7 +168,12 @@ func (n *node) runLane(ctx context.Context, l lane, queue <-chan block) error {
 					l.loads.add(table, r.image)
 				}
 			}
-			if l.tables[table] && l.sift(table, c.Delta, b.long, give) != nil {
+			if !l.tables[table] {
+				continue
+			}
+			if err := l.sift(table, c.Delta, b.long, give); problem.Has(err, Interrupted) {
+				return err
+			} else if err != nil {
 				return n.inconsistent(table, "A delta cannot be parsed.")
 			}
 		}
@@ -175,11 +187,12 @@ func (n *node) runLane(ctx context.Context, l lane, queue <-chan block) error {
 
 // packer cuts rows into numbered loads.
 type packer struct {
-	limit  int
-	stride int64 // between the numbers of its loads
-	emit   func(load) error
-	spent  <-chan []byte // buffers of loads that are stored
-	err    error         // the first that emit gave
+	limit   int
+	stride  int64 // between the numbers of its loads
+	emit    func(load) error
+	spent   <-chan []byte // buffers of loads that are stored
+	err     error         // the first that emit gave
+	ordered map[change.TableID]bool
 
 	next   load
 	bytes  int
@@ -194,6 +207,9 @@ func (p *packer) add(table change.TableID, image change.Image) {
 			p.place, p.places[table] = len(p.next.tables), len(p.next.tables)
 			p.next.tables, p.next.deltas = append(p.next.tables, int64(table)), append(p.next.deltas, nil)
 			p.next.rows = append(p.next.rows, 0)
+			if p.ordered[table] {
+				p.next.file = 1 + p.next.number%p.stride
+			}
 			if p.place == 0 { // most loads are of one table
 				p.next.deltas[0] = reuse(p.spent, p.limit)
 			}

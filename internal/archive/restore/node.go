@@ -59,6 +59,10 @@ type plan struct {
 	Lanes      int `json:"lanes"`
 	TableLanes int `json:"table_lanes"`
 
+	// Overflows is sieve.overflows. Ordered has the tables whose rows are stored in the archive's order.
+	Overflows bool             `json:"overflows,omitempty"`
+	Ordered   []change.TableID `json:"ordered,omitempty"`
+
 	WithoutSecrets bool            `json:"without_secrets,omitempty"`
 	At             fleet.Timestamp `json:"at,omitempty"` // the instant, or 0 for the sync point itself
 }
@@ -140,14 +144,31 @@ func (n *node) continues(r record, shard string) bool {
 
 // queueRecord starts a restore.
 func (n *node) queueRecord(statements *pgx.Batch, shard string, memory int64) {
-	hash := n.goal()
+	hash, p := n.goal(), n.parallelPlan(memory)
+	p.Route, p.WithoutSecrets, p.At = n.Route, n.leavesSecretsOut, n.at()
 	statements.Queue(`DELETE FROM tidemark.restore`)
 	statements.Queue(`DELETE FROM tidemark.restore_loads`)
 	statements.Queue(`INSERT INTO tidemark.restore (point, marker, node, shard, plan, stage) VALUES ($1, $2, $3, $4, $5, $6)`,
-		int64(n.Point), hash[:], n.Base.Node, shard, plan{n.Route, rand.Uint64(), sieveRows(memory), loadBytes, lanesFor(n.jobs), tableLanesFor(n.jobs), n.leavesSecretsOut, n.at()}, StageSchema)
+		int64(n.Point), hash[:], n.Base.Node, shard, p, StageSchema)
 }
 
-func sieveRows(memory int64) int { return int(max(memory/goneBytes, 1)) }
+// newPlan gives one with a single lane.
+func newPlan(memory int64) plan {
+	return plan{Salt: rand.Uint64(), SieveRows: int(max(memory/goneBytes, 1)), LoadBytes: loadBytes, Lanes: 1, Overflows: true}
+}
+
+// parallelPlan gives one that keeps the node's connections busy.
+func (n *node) parallelPlan(memory int64) plan {
+	p := newPlan(memory)
+	p.Lanes, p.TableLanes = lanesFor(n.jobs), tableLanesFor(n.jobs)
+	ordered := schema.OrderedTables(n.Manifest.GetSchema())
+	for id, d := range n.Contents.Definitions {
+		if ordered[[2]string{d.Schema, d.Name}] {
+			p.Ordered = append(p.Ordered, id)
+		}
+	}
+	return p
+}
 
 // run takes a node whose term we hold, and whose workers are connected, from wherever it is to a good check.
 func (n *node) run(ctx context.Context) (sums checksum.Tables, err error) {

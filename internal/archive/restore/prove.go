@@ -2,7 +2,6 @@ package restore
 
 import (
 	"context"
-	"math/rand/v2"
 
 	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/change"
@@ -76,7 +75,7 @@ const siftingBytes = 32 << 20
 // hashSifted is for tables whose binding has changed. Their older deltas omit values that the present form of the checksum needs, so
 // the rows are put together first.
 func (n *node) hashSifted(ctx context.Context, rows map[change.TableID]int64, sums checksum.Tables) error {
-	n.plan = plan{Salt: rand.Uint64(), SieveRows: sieveRows(siftingBytes), LoadBytes: loadBytes, Lanes: 1}
+	n.plan = newPlan(siftingBytes)
 	return n.sift(ctx, rows, nil, func(l load) (err error) {
 		if l.long != nil {
 			return sums[change.TableID(l.tables[0])].ChangeFrom(l.long, true)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 
 	"github.com/jackc/pgx/v5"
 
@@ -47,7 +46,8 @@ func (n *node) understudy(cfg *config.Config) *node {
 
 func (n *node) runRehearsal(ctx context.Context, cfg *config.Config) error {
 	it := n.Itinerary
-	n.plan = plan{Route: it.Route, Salt: rand.Uint64(), SieveRows: sieveRows(refillMemory(cfg)), LoadBytes: loadBytes, Lanes: 1}
+	n.plan = newPlan(refillMemory(cfg))
+	n.plan.Route = it.Route
 	if err := n.openForAgent(cfg); err != nil {
 		return err
 	}

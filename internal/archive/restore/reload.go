@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -46,7 +45,7 @@ func PlanReload(ctx context.Context, cfg *config.Config, server config.Server, p
 	r := &Reload{Schemas: maps.Clone(schemas), Tables: maps.Clone(tables)}
 	jobs := cfg.Agent.CopyWorkers
 	n := &node{Itinerary: it, archive: a, server: server, log: log, jobs: jobs, ahead: jobs, wanted: r.Tables, scratch: scratchOf(cfg, server)}
-	n.plan = plan{Salt: rand.Uint64(), SieveRows: sieveRows(refillMemory(cfg)), LoadBytes: loadBytes, Lanes: lanesFor(jobs), TableLanes: tableLanesFor(jobs)}
+	n.plan = n.parallelPlan(refillMemory(cfg))
 	n.stage = StageRows
 	if r.node = n; len(schemas) == 0 {
 		return r, nil

@@ -33,8 +33,9 @@ type Options struct {
 	Target config.Cluster
 	// Members are the deployment's own servers. A target that is one of them is not opened for writes.
 	Members []config.Server
-	// Shard, if set, is the only one to restore.
+	// Shard, if set, is the only one to restore. So is Node, whose sync point is still checked against all nodes' digests.
 	Shard  string
+	Node   fleet.NodeName
 	Jobs   int   // connections to each node
 	Memory int64 // for the sieves of all nodes
 	// Keys gives what the caller has of a node's keys. If it is nil, or lacks one, the node's secrets are left out.
@@ -56,6 +57,7 @@ type Result struct {
 	U        fleet.Timestamp `json:"u"`
 	Checksum fleet.Digest    `json:"checksum"`
 	Shard    string          `json:"shard,omitempty"`
+	Node     fleet.NodeName  `json:"node,omitempty"`
 	Nodes    int             `json:"nodes"`
 	// At is the time up to which the target has the commits. If it is after U, it lies before the sync point NextPoint, and so many Commits
 	// lead there from Point, counted on each node. ChecksumAt is that of the rows at that time, unless some of them were not hashed.
@@ -63,6 +65,8 @@ type Result struct {
 	NextPoint  uint64          `json:"next_point,omitempty"`
 	Commits    int             `json:"commits,omitempty"`
 	ChecksumAt fleet.Digest    `json:"checksum_at,omitzero"`
+	// AddedLater are the nodes that only NextPoint covers. They were not members yet, and are not restored.
+	AddedLater []fleet.NodeName `json:"added_later,omitempty"`
 	// Tables, Rows and Bytes count what the final scan hashed.
 	Tables       int   `json:"tables"`
 	Rows         int64 `json:"rows"`
@@ -127,6 +131,7 @@ func Run(ctx context.Context, o Options) (Result, error) {
 			r.WithoutSecrets = append(r.WithoutSecrets, n.Base.Node)
 		}
 	}
+	r.Node = o.Node
 	r.describe(instant)
 	slices.Sort(r.WithoutSecrets)
 	slices.Sort(r.Fenced)
@@ -145,7 +150,10 @@ func (r *Result) describe(instant *Instant) {
 	for _, n := range instant.Nodes {
 		r.Commits += n.Commits
 	}
-	if r.Shard == "" && r.NodesDoneBefore == 0 {
+	for _, joined := range instant.Joined {
+		r.AddedLater = append(r.AddedLater, joined.Node)
+	}
+	if r.Shard == "" && r.Node == "" && r.NodesDoneBefore == 0 {
 		r.ChecksumAt = instant.Checksum()
 	}
 }
@@ -156,6 +164,12 @@ func (o Options) assign(itineraries []*archive.Itinerary, instant *Instant) (map
 		itineraries[i] = instant.of(it.Base.Node).extend(it)
 	}
 	point := itineraries[0].Point
+	if o.Node != "" {
+		if itineraries = slices.DeleteFunc(itineraries, func(it *archive.Itinerary) bool { return it.Base.Node != o.Node }); len(itineraries) == 0 {
+			return nil, problem.New(problem.Refused, "cannot restore node %q: sync point %d does not cover it", o.Node, point).
+				WithHint(`"tidemark proof --point %d" lists the nodes of that time.`, point)
+		}
+	}
 	if o.Shard != "" {
 		itineraries = slices.DeleteFunc(itineraries, func(it *archive.Itinerary) bool {
 			return !slices.ContainsFunc(slices.Collect(maps.Values(it.Contents.Definitions)), func(d change.Definition) bool { return d.Schema == o.Shard })

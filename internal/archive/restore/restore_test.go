@@ -43,7 +43,7 @@ func TestAnInterruptedRestoreGoesOnAndGivesAnOrdinaryDatabase(t *testing.T) {
 	s.write(`UPDATE shard_0000.large SET extra = 8 WHERE id = 1`, `DROP TABLE common.rates`)
 
 	// One load is kept waiting, so that the kill finds the restore half done and with a hole in its progress. With so
-	// little memory the sieve needs several passes.
+	// little memory the sieve overflows.
 	args := strings.Fields(fmt.Sprint("restore --memory 1 --point ", m.Number, " ", s.into()))
 	pgtest.Must(t, trial.Exec(ctx, s.target().AdminConninfo, `CREATE EXTENSION tidemark`, `SET tidemark.internal = on`, `
 		CREATE FUNCTION tidemark.stall() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NEW; END $$;

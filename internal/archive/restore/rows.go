@@ -30,6 +30,8 @@ type load struct {
 	rows   []int64
 	deltas [][]byte
 	long   *longImage // in place of deltas: the image of its only row
+	// file is not 0 if it has rows of a table that keeps its order. The loads of one file are stored one after the other.
+	file int64
 }
 
 // loadRows stores the loads that are missing.

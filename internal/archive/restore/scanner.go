@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"runtime"
 	"sync"
 
 	"github.com/jackc/pgx/v5"
@@ -13,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/checksum"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
 // scanPages is 8 MiB of a table.
@@ -65,7 +65,7 @@ func startScanner(contents history.Contents, jobs int) *scanner {
 	s := &scanner{
 		contents: contents, unhashed: make(chan scanned, 2*jobs), spent: make(chan []byte, (loadsAhead+2)*jobs), scans: map[change.TableID]*scan{},
 	}
-	for range max(2*jobs, min(runtime.GOMAXPROCS(0), 4*jobs)) { // a row takes several times as long to hash as to read
+	for range max(2*jobs, min(supervise.Threads, 4*jobs)) { // a row takes several times as long to hash as to read
 		s.hashers.Go(func() {
 			for rows := range s.unhashed {
 				sum := s.contents.BlankSum(rows.Table)

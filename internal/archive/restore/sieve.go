@@ -17,12 +17,16 @@ const goneBytes = 64
 // new image. A new image that nothing cancels is a row of the result, and can be stored at once. Memory goes with the
 // rows that were changed or deleted, however often, and not with those that were only inserted.
 //
-// If even that is too much, the sieve gives up half of its range of hashes, and notes that as a share for a later pass
-// over the same deltas. Its output depends only on its input, its salt and its limit, which is what lets a restore resume.
+// If even that is too much, the hashes overflow into a file. The trails of rows with large values cannot. If they are too much, the
+// sieve gives up half of its range of hashes, and notes that as a share for a later pass over the same deltas.
+// Its output depends only on its input, its salt and its limit, which is what lets a restore resume.
 type sieve struct {
 	salt     uint64
 	limit    int
 	lineages map[change.TableID]*lineage
+	// overflows is false in a restore that the former release began, whose loads were numbered by the passes of its hashes too.
+	overflows bool
+	overflow  overflow
 
 	share
 	later []share
@@ -59,7 +63,7 @@ func (s *sieve) part(i, of int) *sieve {
 
 // nextPass is false when no share is left.
 func (s *sieve) nextPass() bool {
-	if len(s.later) == 0 {
+	if s.overflow.close(); len(s.later) == 0 {
 		return false
 	}
 	s.share, s.later = s.later[len(s.later)-1], s.later[:len(s.later)-1]
@@ -83,7 +87,7 @@ func tableOffset(table change.TableID) uint64 { return uint64(table) * 0x9e3779b
 func (s *sieve) sift(table change.TableID, delta change.Delta, long longValues, give func(row)) error {
 	s.seen++
 	whole, giving, gone := s.low == 0 && s.high == math.MaxUint64, s.seen > s.given, s.gone[table]
-	lineage := s.lineages[table]
+	lineage, overflown := s.lineages[table], s.overflow.live[table] > 0
 	s.remembered -= len(gone)
 	err := delta.Each(func(p change.Pair) {
 		if lineage != nil {
@@ -95,8 +99,8 @@ func (s *sieve) sift(table change.TableID, delta change.Delta, long longValues, 
 			if result = s.takeTrail(table, result); result.image.Omits() {
 				result, waiting = row{}, result
 			}
-		} else if p.New != nil && (len(gone) > 0 || !whole) {
-			if h, ours := s.hash(table, p.New); !ours || gone.cancel(h) {
+		} else if p.New != nil && (len(gone) > 0 || overflown || !whole) {
+			if h, ours := s.hash(table, p.New); !ours || gone.cancel(h) || overflown && s.overflow.cancel(table, h) {
 				result = row{}
 			}
 		}
@@ -118,7 +122,17 @@ func (s *sieve) sift(table change.TableID, delta change.Delta, long longValues, 
 	if len(gone) == 0 {
 		delete(s.gone, table) // a map never gives its memory back
 	}
-	for s.remembered += len(gone); s.remembered > s.limit && s.low < s.high; {
+	if s.remembered += len(gone); s.remembered > s.limit && s.overflows && err == nil {
+		count := 0
+		for _, gone := range s.gone {
+			count += len(gone)
+		}
+		if err := s.overflow.take(s.gone, count); err != nil {
+			return err
+		}
+		s.remembered -= count
+	}
+	for s.remembered > s.limit && s.low < s.high {
 		s.halve()
 	}
 	return err
@@ -138,6 +152,7 @@ func (s *sieve) halve() {
 	middle := s.low + (s.high-s.low)/2
 	s.later = append(s.later, share{middle + 1, s.high, max(s.given, s.seen)})
 	s.high = middle
+	s.overflow.dropAbove(middle)
 	for key, trails := range s.trails {
 		if key.place > middle {
 			delete(s.trails, key)
@@ -162,6 +177,9 @@ func (s *sieve) unexplained() (change.TableID, bool) {
 		if len(gone) > 0 {
 			return table, true
 		}
+	}
+	for table := range s.overflow.live {
+		return table, true
 	}
 	for key := range s.trails {
 		return key.table, true

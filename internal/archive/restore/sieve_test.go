@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
 type tableDelta struct {
@@ -89,6 +90,47 @@ func TestTheSieveLeavesWhatAReplayWouldInAnyMemory(t *testing.T) {
 	}
 	if mostPasses < 8 {
 		t.Errorf("no run needed more than %d passes", mostPasses)
+	}
+}
+
+func overflowing(t *testing.T, seed uint64, limit int) *sieve {
+	s := newSieve(seed, limit)
+	s.overflows, s.overflow.folder = true, t.TempDir()
+	return s
+}
+
+func TestASieveThatOverflowsReadsOnceAndKeepsItsOrder(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(50) {
+		deltas, _ := randomHistory(rand.New(rand.NewPCG(seed, 0)))
+		want, _, _ := siftAll(t, newSieve(seed, 1<<20), deltas)
+		for _, limit := range []int{1, 7} {
+			if order, passes, explained := siftAll(t, overflowing(t, seed, limit), deltas); passes != 1 || !explained || !slices.Equal(order, want) {
+				t.Fatalf("seed %d, limit %d: %d passes left %v, not %v", seed, limit, passes, order, want)
+			}
+		}
+	}
+}
+
+func TestTheOverflowGrows(t *testing.T) {
+	t.Parallel()
+	var removals, creations []tableDelta
+	for i := range 20_000 {
+		image := change.Image(fmt.Sprint(i))
+		if creations = append(creations, tableDelta{1, change.Delta(nil).Append(change.Pair{New: image})}); i > 0 {
+			removals = append(removals, tableDelta{1, change.Delta(nil).Append(change.Pair{Old: image})})
+		}
+	}
+	if left, passes, explained := siftAll(t, overflowing(t, 0, 100), slices.Concat(removals, creations)); len(left) != 1 || passes != 1 || !explained {
+		t.Errorf("%d passes left %d rows", passes, len(left))
+	}
+	if _, _, explained := siftAll(t, overflowing(t, 0, 100), slices.Concat(removals, creations[:2], creations[3:])); explained {
+		t.Error("a row that was never created went unnoticed")
+	}
+	s := overflowing(t, 0, 0)
+	s.overflow.folder += "/missing"
+	if s.nextPass(); !problem.Has(s.sift(1, removals[0].delta, nil, nil), Interrupted) {
+		t.Error("a folder that is missing was not reported")
 	}
 }
 

@@ -31,7 +31,8 @@ func TestTheSieveFindsOmittedValuesAndLeavesDroppedOnesOut(t *testing.T) {
 		}
 		slices.SortFunc(want, byBytes)
 		for _, limit := range []int{40, 1 << 20} {
-			s := newSieve(seed, limit)
+			s := overflowing(t, seed, limit)
+			s.overflows = seed%4 < 2
 			s.lineages = map[change.TableID]*lineage{1: l}
 			var got []change.Image
 			for s.nextPass() {

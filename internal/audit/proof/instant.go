@@ -3,6 +3,7 @@ package proof
 import (
 	"slices"
 
+	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/archive/restore"
 	"github.com/tidemark-db/tidemark/internal/checksum"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -13,6 +14,13 @@ type Instant struct {
 	At       fleet.Timestamp `json:"at"`
 	Checksum fleet.Digest    `json:"checksum"`
 	Nodes    []Passage       `json:"nodes"`
+	Joined   []Newcomer      `json:"joined,omitempty"`
+}
+
+// Newcomer is a node that only the later sync point covers.
+type Newcomer struct {
+	Name  string `json:"name"`
+	After End    `json:"after"`
 }
 
 // Passage is one node's way between the two sync points. So many Commits lead from Before to the instant's Link.
@@ -22,6 +30,8 @@ type Passage struct {
 	Commits int          `json:"commits"`
 	Link    fleet.Digest `json:"link"`
 	After   End          `json:"after"`
+	// Left says that only the earlier sync point covers the node. It has no commits, and After repeats its digest and link.
+	Left bool `json:"left,omitempty"`
 }
 
 // End is a node's part of a marker.
@@ -46,12 +56,21 @@ func (s *Statement) SetInstant(in *restore.Instant) {
 	}
 	for _, n := range in.Nodes {
 		s.Nodes = append(s.Nodes, NewNode(n.Interval.Node, n.Contents))
-		s.Instant.Nodes = append(s.Instant.Nodes, Passage{
-			Name: string(n.Interval.Node), Commits: n.Commits, Link: n.Link,
-			Before: End{n.From.Contents.Digest(), n.FirstLink, n.FirstIDs}, After: End{n.Interval.Contents.Digest(), n.Interval.LastLink, n.Interval.LastIDs},
-		})
+		p := Passage{
+			Name: string(n.Interval.Node), Commits: n.Commits, Link: n.Link, Left: n.Interval.Left,
+			Before: End{n.From.Contents.Digest(), n.FirstLink, n.FirstIDs}, After: endOf(n.Interval),
+		}
+		if p.Left {
+			p.After = p.Before
+		}
+		s.Instant.Nodes = append(s.Instant.Nodes, p)
+	}
+	for _, joined := range in.Joined {
+		s.Instant.Joined = append(s.Instant.Joined, Newcomer{string(joined.Node), endOf(joined)})
 	}
 }
+
+func endOf(in *archive.Interval) End { return End{in.Contents.Digest(), in.LastLink, in.LastIDs} }
 
 // At is the timestamp that the statement's tables are of.
 func (s Statement) At() fleet.Timestamp {
@@ -76,26 +95,42 @@ func (s Statement) checkInstant() error {
 	}
 	// A node with no commit on one side of the instant is as it is at that sync point.
 	if !slices.EqualFunc(s.Nodes, in.Nodes, func(n Node, p Passage) bool {
-		return n.Name == p.Name && (p.Commits == 0) == (p.Link == p.Before.Link) &&
+		return n.Name == p.Name && (!p.Left || p.Commits == 0 && p.After == p.Before) && (p.Commits == 0) == (p.Link == p.Before.Link) &&
 			(p.Link != p.Before.Link || n.Digest == p.Before.Digest) && (p.Link != p.After.Link || n.Digest == p.After.Digest)
 	}) {
 		return invalid("Its nodes do not agree with their commits.")
 	}
-	rollUp := func(level checksum.Level, of func(Passage) fleet.Digest) fleet.Digest {
-		var parts []checksum.Part
-		for _, p := range in.Nodes {
-			parts = append(parts, checksum.Part{Name: p.Name, Digest: of(p)})
+	before, after := map[string]End{}, map[string]End{}
+	for _, p := range in.Nodes {
+		if before[p.Name] = p.Before; !p.Left {
+			after[p.Name] = p.After
 		}
-		return checksum.RollUp(level, parts)
+	}
+	if len(before) != len(in.Nodes) || len(after) == 0 {
+		return invalid("It has a node twice, or none that is in both sync points.")
+	}
+	// A marker that covers ids is of format 4, where a node has no part in transactions across nodes until it is covered.
+	for _, n := range in.Joined {
+		if _, wasMember := before[n.Name]; wasMember || n.After.IDs == (fleet.Digest{}) {
+			return invalid("Nothing shows that node %q has joined after its time.", n.Name)
+		}
+		after[n.Name] = n.After
 	}
 	goesOn := slices.ContainsFunc(in.Nodes, func(p Passage) bool { return p.Before.Link != fleet.Digest{} })
-	if rollUp(checksum.Fleet, func(p Passage) fleet.Digest { return p.Before.Digest }) != s.Marker.Checksum ||
-		goesOn && rollUp(checksum.Chain, func(p Passage) fleet.Digest { return p.Before.chainPart() }) != s.Marker.Commits {
+	if rows, commits := rollUp(before); rows != s.Marker.Checksum || goesOn && commits != s.Marker.Commits {
 		return invalid("Its commits do not start from sync point %d.", s.Marker.Number)
 	}
-	if rollUp(checksum.Fleet, func(p Passage) fleet.Digest { return p.After.Digest }) != s.Chain[0].Checksum ||
-		rollUp(checksum.Chain, func(p Passage) fleet.Digest { return p.After.chainPart() }) != s.Chain[0].Commits {
+	if rows, commits := rollUp(after); rows != s.Chain[0].Checksum || commits != s.Chain[0].Commits {
 		return invalid("Its commits do not end at sync point %d.", s.Chain[0].Number)
 	}
 	return nil
+}
+
+// rollUp gives the checksum and the commits of a marker with these nodes.
+func rollUp(ends map[string]End) (rows, commits fleet.Digest) {
+	var digests, links []checksum.Part
+	for name, e := range ends {
+		digests, links = append(digests, checksum.Part{Name: name, Digest: e.Digest}), append(links, checksum.Part{Name: name, Digest: e.chainPart()})
+	}
+	return checksum.RollUp(checksum.Fleet, digests), checksum.RollUp(checksum.Chain, links)
 }

@@ -3,7 +3,6 @@ package verify
 import (
 	"context"
 	"log/slog"
-	"runtime"
 	"slices"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/archive/restore"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
 // Archived finds a sync point in the archive, with the way to it of each node that it covers. Their recorded digests add
@@ -58,7 +58,7 @@ func (r *Report) addArchived(ctx context.Context, a *archive.Archive, itinerarie
 // ProveAll hashes the archive's rows of some nodes, and fails unless they are what those nodes recorded.
 func ProveAll(ctx context.Context, a *archive.Archive, itineraries []*archive.Itinerary) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0))
+	group.SetLimit(supervise.Threads)
 	for _, it := range itineraries {
 		group.Go(func() error { return restore.Prove(ctx, a, it) })
 	}

@@ -190,6 +190,11 @@ func (w *walk) see(b history.Batch) error {
 		w.seeAll(b.U, contents)
 		return nil
 	}
+	for id, d := range contents.Definitions {
+		if _, named := w.definitions[id]; !named {
+			w.definitions[id] = d
+		}
+	}
 	var summary wire.Summary // contents leaves out a table that the batch emptied
 	if err := proto.Unmarshal(b.Summary, &summary); err != nil {
 		return err

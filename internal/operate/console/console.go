@@ -1,6 +1,7 @@
 // Package console serves a read-only web page about a deployment. The page is embedded, and loads nothing from elsewhere.
 //
 // One loop looks at the deployment, and every browser gets its latest result, so viewers add no load to the fleet.
+// Only a search for a sync point reads anything more.
 package console
 
 import (
@@ -16,6 +17,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/operate/status"
+	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
@@ -30,8 +32,9 @@ const (
 
 // Console is safe for concurrent use.
 type Console struct {
-	from status.Sources
-	ages ages
+	from    status.Sources
+	ages    ages
+	finding chan struct{} // full during a search
 
 	mu     sync.Mutex
 	newest state
@@ -56,6 +59,8 @@ type state struct {
 	Points   []point         `json:"points"`
 	Handoffs []fleet.Handoff `json:"handoffs"`
 	Ages     series          `json:"ages"`
+	// Stalls are those of the last day, oldest first.
+	Stalls []store.Stall `json:"stalls"`
 }
 
 // point is a marker with what the console has checked of it.
@@ -67,7 +72,9 @@ type point struct {
 }
 
 // New gives a console that shows nothing until Run.
-func New(from status.Sources) *Console { return &Console{from: from} }
+func New(from status.Sources) *Console {
+	return &Console{from: from, finding: make(chan struct{}, 1)}
+}
 
 // Run keeps the console up to date until ctx ends.
 func (c *Console) Run(ctx context.Context) error {
@@ -75,7 +82,7 @@ func (c *Console) Run(ctx context.Context) error {
 	var before *status.Survey
 	return supervise.Every(ctx, lookEvery, func(ctx context.Context) error {
 		survey := status.Take(ctx, c.from.Reloaded(), status.Patience)
-		redactSurvey(survey)
+		survey.Redact()
 		next := c.state() // the ledger and the handoffs stay on the page while etcd is away
 		next.Report = status.Diagnose(survey)
 		redactReport(next.Report)
@@ -116,6 +123,23 @@ func (c *Console) readRecords(ctx context.Context, head fleet.Marker, into *stat
 	if handoffs, err := c.from.Store.Handoffs(ctx, shownHandoffs); err == nil {
 		into.Handoffs = append([]fleet.Handoff{}, redactHandoffs(handoffs)...)
 	}
+	into.Stalls = c.readStalls(ctx, into.Stalls)
+}
+
+// readStalls reads on from the last that is known, since only that one can have changed.
+func (c *Console) readStalls(ctx context.Context, known []store.Stall) []store.Stall {
+	dayAgo := time.Now().Add(-24 * time.Hour)
+	since := dayAgo
+	if len(known) > 0 {
+		since = known[len(known)-1].Began
+	}
+	fresh, err := c.from.Store.Stalls(ctx, since)
+	if err != nil {
+		return known
+	}
+	return append(slices.DeleteFunc(append([]store.Stall{}, known...), func(s store.Stall) bool {
+		return s.End().Before(dayAgo) || len(fresh) > 0 && !s.Began.Before(fresh[0].Began)
+	}), fresh...)
 }
 
 // chain checks each marker against the one before, and gives them newest first.
@@ -155,6 +179,7 @@ func (c *Console) Handler(localOnly bool) http.Handler {
 	files, _ := fs.Sub(page, "page")
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))
+	mux.HandleFunc("GET /point.json", c.servePoint)
 	mux.HandleFunc("GET /state.json", func(w http.ResponseWriter, _ *http.Request) {
 		s := c.state()
 		s.Overtaken = s.Report != nil && s.Report.Verdict == status.Healthy && c.ages.silence().Milliseconds() > s.LateMillis

@@ -17,7 +17,7 @@ func TestTheConsoleQuotesNoMessageOfPostgreSQL(t *testing.T) {
 	process := &wire.ProcessStatus{
 		LastError: message, DutyFailure: failure(), Applying: &wire.Applying{Failure: failure(), RepeatedFailure: message}, Chores: []*wire.Chore{{Failure: failure()}},
 	}
-	redactSurvey(&status.Survey{Agents: map[fleet.ServerName]status.Answer{"a": {Status: process}, "silent": {}}})
+	(&status.Survey{Agents: map[fleet.ServerName]status.Answer{"a": {Status: process}, "silent": {}}}).Redact()
 	handoffs := redactHandoffs([]fleet.Handoff{{Reason: message, Timeline: []fleet.Entry{{Note: message}}}})
 	report := &status.Report{Objections: handoff.Objections{{Reason: message}}, Automatic: handoff.AutomaticState{Withheld: handoff.Objections{{Reason: message}}}}
 	redactReport(report)

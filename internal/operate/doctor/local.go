@@ -20,7 +20,7 @@ func (c serverCheck) noteWhatStaysLocal() {
 		{c.Excluded, "excluded schemas stay local", "Create on the twin whatever of them it needs."},
 		{c.Tablespaces, "tablespaces stay local, so the twin stores a table in its default one unless it has one of the same name",
 			"If the placement matters, create them on the twin, with tidemark.internal on."},
-		{c.Publications, "publications and their slots stay local", "After a handoff, create them on the new primary, and start their consumers afresh."},
+		{c.Publications, "the slots of publications stay local", "A new primary makes the publications. List the slots under \"slots\" in the configuration, or use \"tidemark feed\"."},
 		{c.Subscriptions, "subscriptions stay local", "After a handoff, create them on the new primary."},
 	} {
 		if len(kind.names) > 0 {

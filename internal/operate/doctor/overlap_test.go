@@ -20,3 +20,12 @@ func TestItSaysWhetherCommitsWaitForAReplicaAndThePartnerAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestItNamesAServerWhoseReadersMustAskForTheTime(t *testing.T) {
+	for _, why := range []string{"", "it runs under no hypervisor"} {
+		facts := &serverFacts{Settings: map[string]string{"tidemark.no_hidden_freeze": why}}
+		c := serverCheck{facts, &Report{OK: true}, &config.Config{}, config.Server{Name: "a"}}
+		c.noteFreezes()
+		expectFinding(t, c.report, "frozen with its clocks", why == "")
+	}
+}

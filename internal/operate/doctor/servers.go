@@ -204,6 +204,7 @@ func (c serverCheck) checkReplicas() {
 	if strings.Contains(standbys, "*") {
 		c.warn(Settings, "synchronous_standby_names has *, so a server that is no part of the node can count as the synchronous replica", "Name each replica in it; then reload.")
 	}
+	c.noteFreezes()
 	if len(c.cfg.Cluster(c.server.Cluster).Node(c.server.Node).Servers) == 1 {
 		return
 	}
@@ -211,6 +212,14 @@ func (c serverCheck) checkReplicas() {
 		c.fail(Settings, "hot_standby_feedback is off, so the slot would not survive a leader move", set("hot_standby_feedback", "on", "reload"))
 	}
 	c.noteOverlap()
+}
+
+// noteFreezes names a server whose readers cannot time their permits themselves.
+func (c serverCheck) noteFreezes() {
+	if why, known := c.Settings["tidemark.no_hidden_freeze"]; known && why == "" {
+		c.report.add(Settings, Note, string(c.server.Name), "plain reads may each wait for a nearby machine, because this one might be frozen with its clocks unnoticed",
+			`On KVM or VMware, load the module ptp_kvm or ptp_vmw; then restart. Or, if its clocks always run on: `+set("tidemark.clock_freezes", "never", "restart"))
+	}
 }
 
 // noteOverlap says whether commits wait for this server, while it is a replica, and for the partner at once or in turn.

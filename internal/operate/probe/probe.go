@@ -67,6 +67,9 @@ func (s *Service) Run(ctx context.Context, from *store.Store) error {
 // Role is the role record as it was last heard.
 func (s *Service) Role() fleet.Role { return *s.role.Load() }
 
+// Overheard is the newest sync point that etcd has shown this process.
+func (s *Service) Overheard() fleet.Marker { return s.recent.newest().Value() }
+
 // Describe implements wire.StatusServer.
 func (s *Service) Describe(ctx context.Context, request *wire.StatusRequest) (*wire.ProcessStatus, error) {
 	role := s.Role()

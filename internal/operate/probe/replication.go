@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/primary/ship"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/redact"
 	"github.com/tidemark-db/tidemark/internal/standby/session"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -36,6 +37,12 @@ func Applying(p session.Progress) *wire.Applying {
 		pace := p.Copy.Start.Until(time.Now(), p.Copy.Done, p.Copy.Total, p.Copy.Bytes)
 		a.Copy = &wire.Copy{Stage: p.Copy.Stage, Done: p.Copy.Done, Total: p.Copy.Total, Rows: p.Copy.Rows, Bytes: p.Copy.Bytes, Reason: p.Gap,
 			LastFailure: Failure(p.CopyErr), BytesPerS: pace.BytesPerSecond, LeftMs: pace.LeftMillis}
+	}
+	if w := p.Work; w.Statement != "" {
+		a.Work = &wire.Work{Statement: redact.Statement(w.Statement), EndedMs: millisSince(w.Ended)}
+		if w.Table != "" {
+			a.Work.Table = w.Schema + "." + w.Table
+		}
 	}
 	var all, most int64
 	for schema, changes := range p.LastBatch {

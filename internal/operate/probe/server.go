@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/redact"
 	"github.com/tidemark-db/tidemark/internal/timekeeper"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -132,6 +133,9 @@ const aloneSQL = `
 SELECT current_setting('synchronous_standby_names') <> '' AND NOT pg_is_in_recovery()
    AND NOT EXISTS (SELECT FROM ` + database.SynchronousSQL + `)`
 
+// statementSQL leaves out text that may not be valid UTF-8, which would fail the whole look. A session's is in its own database's encoding.
+const statementSQL = `CASE WHEN datname <> current_database() THEN NULL WHEN getdatabaseencoding() = 'UTF8' THEN query ELSE substring(query FROM '^[\t-~]*') END`
+
 // describeSQL gives a wire.Database. It reads pg_locks, which is costly, only when something has been waiting.
 const describeSQL = `
 WITH log AS (SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END AS flushed)
@@ -152,7 +156,7 @@ SELECT json_build_object(
     'unconfirmed_wal_bytes', greatest(0, flushed - slot.confirmed_flush_lsn),
     'oldest_writer', (
         SELECT json_build_object('pid', pid, 'age_ms', (extract(epoch FROM now() - xact_start) * 1000)::bigint,
-                                 'name', concat_ws(', ', usename, datname, nullif(application_name, ''), state))
+                                 'name', concat_ws(', ', usename, datname, nullif(application_name, ''), state), 'statement', ` + statementSQL + `)
         FROM pg_stat_activity WHERE backend_xid IS NOT NULL AND xact_start < now() - interval '1 s' ORDER BY age(backend_xid) DESC LIMIT 1),
     'applier', (
         SELECT json_build_object('pid', pid, 'name', wait_event_type || '/' || wait_event, 'age_ms', (extract(epoch FROM now() - query_start) * 1000)::bigint)
@@ -178,7 +182,8 @@ SELECT json_build_object(
     'blocker', (
         SELECT json_build_object('pid', blocker, 'shards', array_remove(ARRAY[n.nspname], NULL), 'table', c.relname,
                                  'age_ms', (extract(epoch FROM now() - w.query_start) * 1000)::bigint,
-                                 'name', (SELECT concat_ws(', ', usename, nullif(application_name, '')) FROM pg_stat_activity WHERE pid = blocker))
+                                 'name', (SELECT concat_ws(', ', usename, nullif(application_name, '')) FROM pg_stat_activity WHERE pid = blocker),
+                                 'statement', (SELECT ` + statementSQL + ` FROM pg_stat_activity WHERE pid = blocker))
         FROM (SELECT pid, query_start, (pg_blocking_pids(pid))[1] AS blocker,
                      (SELECT relation FROM pg_locks l WHERE l.pid = a.pid AND relation IS NOT NULL AND (NOT granted OR locktype = 'tuple') LIMIT 1)
                 FROM pg_stat_activity a
@@ -215,7 +220,13 @@ func (s *Server) query(ctx context.Context, l *look) (result *wire.Database, dat
 		return nil, dataDir, err
 	}
 	result = &wire.Database{}
-	if err = protojson.Unmarshal(text, result); err != nil || result.Replica || result.MaxLoss == nil { // only a primary has that
+	err = protojson.Unmarshal(text, result)
+	for _, hold := range []*wire.Hold{result.OldestWriter, result.Blocker} {
+		if hold != nil {
+			hold.Statement = redact.Statement(hold.Statement)
+		}
+	}
+	if err != nil || result.Replica || result.MaxLoss == nil { // only a primary has that
 		return result, dataDir, err
 	}
 	updated, err := database.Updated(ctx, s.conn)

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/wire"
 	"github.com/tidemark-db/tidemark/lab/pgserver"
@@ -87,5 +89,24 @@ func TestASilenceIsCountedAcrossLooks(t *testing.T) {
 		_, text, _ := strings.Cut(status.Database.GetFailure().GetFact(), "has not answered for at least ")
 		silence, _ := time.ParseDuration(text)
 		return silence > giveUpAfter+time.Second
+	})
+}
+
+func TestAStatementInAnotherEncodingDoesNotSpoilTheLook(t *testing.T) {
+	t.Parallel()
+	s := pgtest.Start(t)
+	s.Exec(`SELECT tidemark.enrol('d', 'east', 'n0', 'primary', 1, 'shard_*', '{}')`)
+	s.Exec(`CREATE DATABASE old TEMPLATE template0 ENCODING 'LATIN1' LOCALE 'C'`)
+	writer, err := pgx.Connect(t.Context(), s.Conninfo(pgserver.Superuser)+" dbname=old client_encoding=UTF8")
+	pgtest.Must(t, err)
+	defer writer.Close(t.Context())
+	_, err = writer.Exec(t.Context(), `BEGIN; CREATE TABLE überweisung ()`)
+	pgtest.Must(t, err)
+
+	server := NewServer(config.Server{Name: "a", Conninfo: s.Conninfo(pgserver.Superuser)})
+	pgtest.Eventually(t, "the writer is named", func() bool {
+		var status wire.ProcessStatus
+		server.Describe(t.Context(), &status)
+		return status.Database.GetOldestWriter().GetPid() == int32(writer.PgConn().PID())
 	})
 }

@@ -36,7 +36,9 @@ type diagnosis struct {
 }
 
 // Diagnose judges a survey.
-func Diagnose(s *Survey) *Report {
+func Diagnose(s *Survey) *Report { return diagnose(s).report }
+
+func diagnose(s *Survey) *diagnosis {
 	r := &Report{
 		Deployment: s.Config.Deployment, Primary: s.Role.Primary, Standby: s.Role.Standby, Epoch: s.Role.Epoch, Phase: s.Role.Phase,
 		AgeMillis: Age(s.Head, s.At).Milliseconds(), Point: s.Head.Number, Marker: s.Head, Hearsay: s.EtcdErr != nil,
@@ -58,9 +60,14 @@ func Diagnose(s *Survey) *Report {
 	for _, node := range s.Config.Cluster(s.Role.Primary).Nodes {
 		if slices.Contains(s.Role.Nodes, node.Name) {
 			d.pairs = append(d.pairs, d.pairUp(node))
+		} else if s.Role.Awaits(node.Name) {
+			r.Joining = append(r.Joining, d.pairUp(node).joining())
 		}
 	}
 	d.findHoldups()
+	for i := range r.HoldingBack {
+		d.nameWork(&r.HoldingBack[i], r.Age())
+	}
 	for _, p := range d.pairs {
 		node := p.describe(r)
 		if s.Pulse != nil && !s.showsFreshLease() {
@@ -82,7 +89,7 @@ func Diagnose(s *Survey) *Report {
 		r.AgeMillis += s.stoodStill.Milliseconds()
 		r.SecuredAgeMillis += s.stoodStill.Milliseconds()
 	}
-	return r
+	return d
 }
 
 func (d *diagnosis) pairUp(node config.Node) pair {
@@ -250,6 +257,12 @@ func (d *diagnosis) commonHoldup() (Holdup, bool) {
 			return publish("etcd", "no_quorum", "etcd has no quorum, and writes that it has confirmed are missing on "+strings.Join(behind, " and "),
 				`Bring back the members that do not answer, since one of them has those writes. If their disks are gone for good, run "tidemark rebuild".`)
 		}
+		if here, alone := d.onlySite(); alone {
+			return Holdup{Region: here, Shards: []string{}, Stage: StagePublish, Code: "no_quorum",
+				Cause: fmt.Sprintf("no other site answers from here, so etcd has no quorum: %s is cut off, or both other sites are down", here),
+				Hint:  "Ask again from another site: the others may have a quorum. Mend the links. Writes stop when the leases run out. If both other sites are gone for good, see docs/runbooks/lost-etcd.md.",
+			}, true
+		}
 		return publish("etcd", "no_quorum", "etcd has no quorum that can be reached from here",
 			"Ask again from another site: the others may have a quorum. If not, bring a majority of etcd's members back in touch. Writes stop when the leases run out. If a majority is gone for good, see docs/runbooks/lost-etcd.md.")
 	case d.Role.Epoch == 0 || !d.isLate():
@@ -265,6 +278,11 @@ func (d *diagnosis) commonHoldup() (Holdup, bool) {
 		return publish("", "awaiting_rejoin", fmt.Sprintf("%s has not rejoined since the failover", d.Role.Standby), `When it is back, run "tidemark rejoin".`)
 	case d.justSwitched():
 		return publish("", "handoff", fmt.Sprintf("%s is starting to follow %s", d.Role.Standby, d.Role.Primary), "Wait a few seconds.")
+	case d.report.Coordinator == "" && d.isCutOff(d.Role.Standby):
+		return Holdup{Region: d.Role.Standby, Shards: []string{}, Stage: StagePublish, Code: "no_coordinator",
+			Cause: fmt.Sprintf("a coordinator of %s runs, but neither it nor that site's member of etcd is in touch with the other sites", d.Role.Standby),
+			Hint:  fmt.Sprintf("Mend the links of %s. %s", d.Role.Standby, d.doNotFailOver()),
+		}, true
 	case d.report.Coordinator == "":
 		return publish(d.Config.Cluster(d.Role.Standby).Coordinators[0].Name, "no_coordinator", fmt.Sprintf("no coordinator of %s is publishing", d.Role.Standby),
 			"Start one, and check that it can reach a quorum of etcd. An election takes about 2s.")
@@ -284,7 +302,7 @@ func (d *diagnosis) leastPrompt() Holdup {
 			"If it lasts more than a few seconds, read the coordinator's log.")
 	case 4*busiest.batchTime() < d.At.Sub(d.Head.Time):
 		return Holdup{
-			Server: d.report.Coordinator, Shards: []string{}, Stage: StagePublish, Code: "publish_slow",
+			Server: d.report.Coordinator, Shards: []string{}, Stage: StagePublish, Code: codePublishSlow,
 			Cause: unexplained("no node reports a fault or a backlog, but no sync point has been published", d.lastToFail()...),
 			Hint:  "Read the coordinator's log.",
 		}

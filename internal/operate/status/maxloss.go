@@ -3,6 +3,9 @@ package status
 import (
 	"fmt"
 	"time"
+
+	"github.com/tidemark-db/tidemark/internal/maxloss"
+	"github.com/tidemark-db/tidemark/internal/store"
 )
 
 // describeMaxLoss says whether tidemark.max_loss is suspended, or may be refusing commits.
@@ -10,8 +13,11 @@ func (d *diagnosis) describeMaxLoss() {
 	r := d.report
 	if s := d.Suspension; s != nil {
 		r.Suspension = s
-		d.warn("max_loss_suspended", string(d.Role.Primary), fmt.Sprintf("tidemark.max_loss has been suspended since %s, by %s", s.Began.Format(time.RFC3339), s.By),
-			`That ends by itself once commits are secured again. "tidemark max-loss enforce" ends it now.`)
+		fact := fmt.Sprintf("tidemark.max_loss has been suspended since %s, by %s", s.Began.Format(time.RFC3339), s.By)
+		if s.Reason != "" {
+			fact += fmt.Sprintf(" (%s)", oneLine(s.Reason))
+		}
+		d.warn("max_loss_suspended", string(d.Role.Primary), fact, endOf(*s, d.At)+` "tidemark max-loss enforce" ends it now.`)
 		return
 	}
 	cause := "the secured watermark is too old"
@@ -27,4 +33,16 @@ func (d *diagnosis) describeMaxLoss() {
 				`Mend what holds it back. To go on without that protection, run "tidemark max-loss suspend".`)
 		}
 	}
+}
+
+// endOf says when a suspension will end by itself.
+func endOf(s store.Suspension, now time.Time) string {
+	text := "It ends by itself once commits are secured again"
+	if s.AtLeastUntil.After(now) {
+		text += ", but not before " + s.AtLeastUntil.Format(time.RFC3339)
+	}
+	if unneeded := s.Began.Add(maxloss.UnneededFor); !s.Needed && unneeded.After(now) && unneeded.After(s.AtLeastUntil) {
+		text += ". If the watermark does not stand still first, it lasts until " + unneeded.Format(time.RFC3339)
+	}
+	return text + "."
 }

@@ -22,7 +22,9 @@ import (
 )
 
 const (
-	codeCopying = "copying"
+	codeCopying     = "copying"
+	codeLockWait    = "lock_wait"
+	codePublishSlow = "publish_slow"
 	// hotShare is the part of a slow batch from which one shard takes the blame for it.
 	hotShare = 0.4
 )
@@ -84,8 +86,12 @@ func (p pair) holdup(at side, stage Stage, code, cause, hint string, shards ...s
 }
 
 func (p pair) failed(at side, stage Stage, f *wire.Failure) Holdup {
-	return p.holdup(at, stage, cmp.Or(f.Code, "failing"), oneLine(f.Fact),
+	h := p.holdup(at, stage, cmp.Or(f.Code, "failing"), oneLine(f.Fact),
 		cmp.Or(f.Hint, "Read the agent's log. It keeps trying."), f.Shard)
+	if f.Shard != "" && f.Table != "" {
+		h.Table = f.Shard + "." + f.Table
+	}
+	return h
 }
 
 // down says why one side cannot work at all.
@@ -193,7 +199,7 @@ func (pair) passing(f *wire.Failure) bool {
 func (p pair) applying() Holdup {
 	a := p.progress()
 	if b := p.standby.database().GetBlocker(); b != nil {
-		return p.holdup(p.standby, StageApply, "lock_wait",
+		return p.holdup(p.standby, StageApply, codeLockWait,
 			fmt.Sprintf("apply has waited %s for a lock on %s, held by pid %d (%s)", span(millis(b.AgeMs)), cmp.Or(b.Table, "a row"), b.Pid, b.Name),
 			fmt.Sprintf("End that transaction on %s: SELECT pg_terminate_backend(%d).", p.standby.server, b.Pid), b.Shards...)
 	}
@@ -206,6 +212,10 @@ func (p pair) applying() Holdup {
 			"Whether it will end is not known. pg_stat_activity shows the statement, and pg_stat_progress_create_index an index build.")
 	}
 	cause, hint := "a batch takes "+span(p.batchTime()), "If the age does not fall, look at the standby server's CPU and disk, and at agent.apply_workers."
+	if w := a.GetWork(); w != nil && millis(w.EndedMs) <= p.batchTime() {
+		return p.holdup(p.standby, StageApply, "long_statement", cause+", mostly for one statement of the primary's",
+			"Wait. To keep sync points fresh next time, do such work in parts.")
+	}
 	if a.GetBusiestShare() >= hotShare && len(p.shards()) > 2 && a.GetBatchMs() <= 2*a.GetLastBatchMs() {
 		return p.holdup(p.standby, StageApply, "hot_shard", fmt.Sprintf("%s, and %.0f%% of it is this shard's", cause, 100*a.BusiestShare), hint, a.BusiestShard)
 	}

@@ -138,6 +138,21 @@ func (d *diagnosis) siteAnswers(name fleet.ClusterName) bool {
 	return slices.ContainsFunc(d.Etcd, func(m store.MemberHealth) bool { return m.Site == string(name) && m.Err == nil })
 }
 
+// onlySite gives the one region that answers, if the other is silent, and so is every member of etcd elsewhere.
+func (d *diagnosis) onlySite() (here fleet.ClusterName, alone bool) {
+	if here = d.Role.Primary; d.silent(here) {
+		here = d.Role.Standby
+	}
+	return here, d.Role.Epoch != 0 && d.silent(d.Role.Primary) != d.silent(d.Role.Standby) &&
+		!slices.ContainsFunc(d.Etcd, func(m store.MemberHealth) bool { return m.Site != string(here) && m.Err == nil })
+}
+
+// isCutOff reports whether a region's processes answer the caller, while the etcd that the primary uses has no news of that site.
+func (d *diagnosis) isCutOff(name fleet.ClusterName) bool {
+	runs := func(c config.Coordinator) bool { return d.Coordinators[c.Name].Err == nil }
+	return d.EtcdErr == nil && d.report.PrimaryState == PrimaryAlive && !d.Elected[name] && !d.siteAnswers(name) && slices.ContainsFunc(d.Config.Cluster(name).Coordinators, runs)
+}
+
 // primaryIsLost is false for a primary whose servers answer, and only lack their leases. That one is fenced, and mending its
 // way to etcd loses nothing.
 func (d *diagnosis) primaryIsLost() bool {

@@ -77,6 +77,9 @@ func (r *Report) printFacts(w io.Writer) {
 	if alone := slices.Sorted(maps.Keys(r.SecuredAlone)); len(alone) > 0 {
 		fmt.Fprintf(w, "\nOnly one machine has what is secured for %s (%s: %s)", english.Plural(len(alone), "node", ""), alone[0], r.SecuredAlone[alone[0]])
 	}
+	for _, j := range r.Joining {
+		fmt.Fprintf(w, "\n%s", j)
+	}
 	if len(r.Refills) > 0 {
 		longest := slices.MaxFunc(r.Refills, func(a, b Refill) int { return cmp.Compare(a.Millis, b.Millis) })
 		fmt.Fprintf(w, "\nIf node %s stays away, a failover needs an empty server for it, and about %s to fill that from the archive and %s",
@@ -142,6 +145,9 @@ func (r *Report) printHoldups(w io.Writer, limit int) {
 			where += fmt.Sprintf(", and %d more nodes likewise", len(group)-1)
 		}
 		fmt.Fprintf(w, "held at %s: %s [%s]\n  cause: %s\n  hint:  %s\n", h.Stage, where, h.Code, cause, h.Hint)
+		if h.Statement != "" {
+			fmt.Fprintf(w, "  work:  %s\n", h.Work())
+		}
 	}
 }
 

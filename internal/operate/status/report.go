@@ -39,6 +39,7 @@ type Stage string
 // The stages, in the order in which a change passes them.
 const (
 	StageMark    Stage = "mark"    // the primary's server promises that nothing older will commit
+	StageClock   Stage = "clock"   // it checks its clock against the timekeepers
 	StageShip    Stage = "ship"    // its agent decodes and sends
 	StageLink    Stage = "link"    // the changes cross to the twin
 	StageCopy    Stage = "copy"    // the twin makes its copy first
@@ -104,6 +105,7 @@ type Report struct {
 	EtcdMembers   int       `json:"etcd_members"`
 	EtcdAnswering int       `json:"etcd_answering"`
 	Nodes         []Node    `json:"nodes"`
+	Joining       []Joining `json:"joining,omitempty"`
 	At            time.Time `json:"at"`
 }
 
@@ -120,6 +122,9 @@ type Holdup struct {
 	Code       string   `json:"code"`
 	Cause      string   `json:"cause"`
 	Hint       string   `json:"hint"`
+	// Table and Statement are what keeps the node busy, where that is known. The statement is cut before its first constant.
+	Table     string `json:"table,omitempty"`
+	Statement string `json:"statement,omitempty"`
 }
 
 // Warning is something that needs attention, but holds no sync point back.

@@ -47,6 +47,8 @@ func (d *diagnosis) stageOf(p *wire.SlowPoint) Stage {
 	switch {
 	case p.Stage == wire.SlowPoint_PUBLISH:
 		return StagePublish
+	case p.Stage == wire.SlowPoint_VERDICT:
+		return StageClock
 	case p.Stage == wire.SlowPoint_APPLY:
 		return StageApply
 	case mark == nil:

@@ -30,6 +30,9 @@ func playPoints(s *Survey, at Stage) {
 		tail.Received(mark, "n4", u)
 		now = now.Add(take(StageLink, 400*time.Millisecond)) // the longest stage is not to blame for being so
 		tail.Received(now, "n3", u)
+		tail.Doubts(now, "n3")
+		now = now.Add(take(StageClock, 0))
+		tail.Doubts(now, "")
 		tail.Aimed(now, u)
 		tail.Sealed(now, "n4", u)
 		now = now.Add(take(StageApply, 5*time.Millisecond))
@@ -41,7 +44,7 @@ func playPoints(s *Survey, at Stage) {
 }
 
 func TestTheSlowestSyncPointsAreTracedToTheirNodeAndStage(t *testing.T) {
-	for stage, node := range map[Stage]fleet.NodeName{StageMark: "n3", StageShip: "n3", StageLink: "n3", StageApply: "n3", StagePublish: ""} {
+	for stage, node := range map[Stage]fleet.NodeName{StageMark: "n3", StageClock: "n3", StageShip: "n3", StageLink: "n3", StageApply: "n3", StagePublish: ""} {
 		s := dense(0)
 		playPoints(s, stage)
 		r := Diagnose(s)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/subscribers"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -28,6 +29,7 @@ func Register(to *grpc.Server, server config.Server, admit func(*wire.Twin) erro
 func (s service) Follow(stream wire.Builds_FollowServer) error {
 	var conn *pgx.Conn
 	var noted *wire.Backlog
+	var publications subscribers.Watch
 	for {
 		report, err := stream.Recv()
 		if err != nil {
@@ -61,6 +63,7 @@ func (s service) Follow(stream wire.Builds_FollowServer) error {
 		if err := conn.SendBatch(stream.Context(), &statements).Close(); err != nil {
 			return err
 		}
+		list.Publications = publications.News(stream.Context(), conn)
 		if err := stream.Send(&list); err != nil {
 			return err
 		}

@@ -123,7 +123,7 @@ func (c *crew) serve(ctx context.Context, name fleet.NodeName, w worker) (err er
 			h.close()
 			c.closeIdle()
 		case gids := <-w.slow:
-			if h.conn != nil || dials.allow(gids, time.Now()) {
+			if h.conn != nil || dials.allow(gids, time.Now(), c.spacing()) {
 				err = c.pass(ctx, h, gids)
 			}
 		case gids := <-w.overdue:

@@ -18,8 +18,16 @@ import (
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
-// Admitted gives the leader that etcd has on record for a node of the cluster. Its Term is 0 if there is none.
-type Admitted func(context.Context, fleet.NodeName) (store.Leader, error)
+// Home is what etcd has on record for a node of the cluster.
+type Home struct {
+	// Leader is the one that was last admitted. Its Term is 0 if there is none.
+	store.Leader
+	// Asks says that its agent has answered the operator's present consent by asking for more. It will vouch for nothing meanwhile.
+	Asks bool
+}
+
+// Admitted reads that.
+type Admitted func(context.Context, fleet.NodeName) (Home, error)
 
 // ErrNeedsGuess says that a home may have lost its decision, and that waiting will not bring it back.
 var ErrNeedsGuess = errors.New("its home shows no commit, but its disk may lack one")
@@ -138,15 +146,22 @@ func (h formerHomes) gather(ctx context.Context, gid string) (e evidence, d deci
 	if len(node.Servers) == 0 {
 		return e, d, fmt.Errorf("the configuration does not list node %q: put it back", name)
 	}
-	d, known, failure := settleAtHome(ctx, node, h.admitted, gid)
+	home, failure := h.admitted(ctx, name)
+	if failure != nil {
+		return e, d, failure
+	}
+	d, known, failure := settleAtHome(ctx, node, home.Leader, gid)
 	e.showsCommit, e.settled, e.disk = d.Timestamp != nil, failure == nil, diskStateOf(known, h.reign)
+	if home.Asks && !h.consent && e.disk != complete {
+		e.disk, e.patient = lacking, false
+	}
 	return e, d, failure
 }
 
 // settleAtHome has the home settle a transaction, since a plain read would miss a commit that still waits for the home's replica, and
 // believe one that the replica lacks. Beside an error it gives what the home shows, or else a refusal.
 // known is what tidemark.peer_settle says of the home's disk.
-func settleAtHome(ctx context.Context, node config.Node, admitted Admitted, gid string) (d decision, known int64, err error) {
+func settleAtHome(ctx context.Context, node config.Node, admitted store.Leader, gid string) (d decision, known int64, err error) {
 	conn, err := connectAdmitted(ctx, node, admitted)
 	if err != nil {
 		return decision{GID: gid}, 0, err
@@ -180,11 +195,7 @@ func readDecision(ctx context.Context, conn *pgx.Conn, gid string) (decision, er
 
 // connectAdmitted finds the leader that etcd has on record, or else the newest that has been promoted since. A leader that was
 // replaced may still be running, and lacks the decisions of its successor. Its timeline is the lower one.
-func connectAdmitted(ctx context.Context, node config.Node, admitted Admitted) (*pgx.Conn, error) {
-	leader, err := admitted(ctx, node.Name)
-	if err != nil {
-		return nil, err
-	}
+func connectAdmitted(ctx context.Context, node config.Node, leader store.Leader) (*pgx.Conn, error) {
 	var failures []error
 	var best config.Server
 	highest := leader.Timeline

@@ -38,8 +38,8 @@ func TestAFormerPrimaryDoesNotAskAReplacedLeader(t *testing.T) {
 	conn, err := database.Connect(t.Context(), p.cluster.Nodes[0].Servers[0], "test")
 	pgtest.Must(t, err)
 	defer database.Close(conn)
-	admitted := func(context.Context, fleet.NodeName) (store.Leader, error) {
-		return store.Leader{Server: "n1-b", Timeline: 2, Term: 1}, nil
+	admitted := func(context.Context, fleet.NodeName) (resolver.Home, error) {
+		return resolver.Home{Leader: store.Leader{Server: "n1-b", Timeline: 2, Term: 1}}, nil
 	}
 	successor.Crash()
 	if err := resolver.FinishDeposed(t.Context(), conn, p.cluster, bothMembers, admitted, false, slog.Default()); !problem.Has(err, problem.Unreachable) {
@@ -147,6 +147,24 @@ func (p *pair) expectRefusalToGuess(conn *pgx.Conn, role fleet.Role) {
 	if !errors.Is(err, resolver.ErrNeedsGuess) || p.lastValue(conn, `SELECT count(*) = 1 AND max(guessed_in) = 0 FROM pg_prepared_xacts, tidemark.node`) != "t" {
 		p.t.Fatalf("without consent, the part did not stay prepared: %v", err)
 	}
+}
+
+// The home's disk still says that it is a primary's, as one does that nobody has checked yet.
+func TestAPartDoesNotWaitForAHomeWhoseAgentAsksTheOperator(t *testing.T) {
+	p := startPair(t)
+	p.prepare()
+	p.home.Exec(`SET tidemark.internal = on; SELECT tidemark.void_lease(false)`)
+	conn, err := database.Connect(t.Context(), p.cluster.Nodes[0].Servers[0], "test")
+	pgtest.Must(t, err)
+	defer database.Close(conn)
+	asks := func(context.Context, fleet.NodeName) (resolver.Home, error) { return resolver.Home{Asks: true}, nil }
+	err = resolver.FinishDeposed(t.Context(), conn, p.cluster, bothMembers, asks, false, slog.Default())
+	if !errors.Is(err, resolver.ErrNeedsGuess) || p.lastValue(conn, `SELECT count(*) FROM pg_prepared_xacts`) != "1" {
+		t.Fatalf("the operator was not asked: %v", err)
+	}
+	vouch(t, p.cluster) // it may ask for the sake of a part of its own
+	pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, p.cluster, bothMembers, asks, false, slog.Default()))
+	p.expectRowsOnBoth("0")
 }
 
 // vouch does what the home's agent does once it has checked its disk.

@@ -12,7 +12,10 @@ import (
 const (
 	dialsPerSecond, dialsAtOnce = 2, 12
 	// A part that has been slow for pausedAfter needs no ration. Its client may have paused, whereas most others finish by themselves.
-	pausedAfter = 100 * time.Millisecond
+	// Where the marks are spaced widely, the fleet is either so quiet that the ration suffices, or so starved that most parts take that long.
+	// It then has to be slow for pausedAfterMarks.
+	pausedAfter      = 100 * time.Millisecond
+	pausedAfterMarks = 4
 )
 
 func newRation() *rate.Limiter { return rate.NewLimiter(dialsPerSecond, dialsAtOnce) }
@@ -25,7 +28,7 @@ type dials struct {
 }
 
 // allow reports whether some slow parts get a new connection to their home.
-func (d *dials) allow(gids []string, now time.Time) bool {
+func (d *dials) allow(gids []string, now time.Time, spacing time.Duration) bool {
 	if d.slowSince == nil {
 		d.slowSince = map[string]time.Time{}
 	}
@@ -33,7 +36,7 @@ func (d *dials) allow(gids []string, now time.Time) bool {
 	for _, gid := range gids {
 		if since, known := d.slowSince[gid]; !known {
 			d.slowSince[gid] = now
-		} else if now.Sub(since) >= pausedAfter {
+		} else if now.Sub(since) >= max(pausedAfter, pausedAfterMarks*spacing) {
 			return true
 		}
 	}

@@ -47,7 +47,16 @@ type Env struct {
 	Draining bool
 	// Published gives the U of a sync point that has been published, or 0.
 	Published func(context.Context) (fleet.Timestamp, error)
-	Log       *slog.Logger
+	// Spacing, if it is set, gives how far apart the fleet wants its marks, or 0.
+	Spacing func() time.Duration
+	Log     *slog.Logger
+}
+
+func (env Env) spacing() time.Duration {
+	if env.Spacing == nil {
+		return 0
+	}
+	return env.Spacing()
 }
 
 // Run works until ctx ends. It outlasts failures of any server.

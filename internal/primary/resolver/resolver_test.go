@@ -14,7 +14,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/primary/resolver"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/lab/pgserver"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
@@ -57,7 +56,7 @@ func abandon(t *testing.T) (cluster config.Cluster, local, home *pgtest.Server) 
 
 var bothMembers = fleet.Role{Nodes: []fleet.NodeName{"n0", "n1"}}
 
-func noRecord(context.Context, fleet.NodeName) (store.Leader, error) { return store.Leader{}, nil }
+func noRecord(context.Context, fleet.NodeName) (resolver.Home, error) { return resolver.Home{}, nil }
 
 func expectOutcomes(t *testing.T, local *pgtest.Server) {
 	conn := local.Connect("postgres")

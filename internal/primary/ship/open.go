@@ -187,5 +187,6 @@ func (c *cutter) commitOpen(commit change.Commit) (*wire.Outcome, error) {
 	}
 	return &wire.Outcome{
 		Transaction: t.id, Timestamp: int64(commit.Timestamp), Lsn: uint64(commit.LSN), Xid: commit.XID, Pieces: t.pieces, RolledBack: t.rolledBack,
+		Home: commit.Home.Name(),
 	}, nil
 }

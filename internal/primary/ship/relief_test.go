@@ -72,7 +72,7 @@ func TestAPartnersStreamIsSealedAndMovesNoSlot(t *testing.T) {
 	call := &partnersCall{}
 	stream := &sealedStream{Feed_ShipServer: call, relief: NewRelief(nil), sealer: word.NewSealer(sealing.Ring{sealing.NewMaster()})}
 	var slot release
-	if err := hearConfirms(stream, &slot); err != io.EOF || slot.confirmed != 0 {
+	if err := hearTwin(stream, &slot, nil); err != io.EOF || slot.confirmed != 0 {
 		t.Errorf("the partner has confirmed %v (%v)", slot.confirmed, err)
 	}
 	pgtest.Must(t, stream.Send(&wire.Frame{Records: []byte("a payment")}))

@@ -3,6 +3,7 @@ package ship
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 
@@ -18,6 +19,11 @@ type sampler struct {
 
 	resolved fleet.Timestamp // the server's newest mark at the end of the last sample
 	xidEpoch int64           // the last that was told
+
+	// spacing is how far apart the twin wants the marks, in microseconds. The server is told with the next sample, from format 4 on.
+	spacing     *atomic.Int64
+	spacesMarks bool
+	toldSpacing int64
 }
 
 // attach adds the sequences that have moved to the first of some cuts, unless the last sample covers them all, as it
@@ -32,6 +38,10 @@ func (s *sampler) attach(ctx context.Context, cuts []*wire.Cut) error {
 	var xidEpoch int64
 	var hasFormer bool
 	var statements pgx.Batch
+	if spacing := s.spacing.Load(); s.spacesMarks && spacing != s.toldSpacing {
+		s.toldSpacing = spacing
+		statements.Queue(`SELECT tidemark.space_marks($1)`, spacing)
+	}
 	statements.Queue(`SELECT id, value, called FROM tidemark.sequence_values(only_news => true)`).Query(func(rows pgx.Rows) (err error) {
 		sample.Sequences, err = history.CollectPositions(rows)
 		return err

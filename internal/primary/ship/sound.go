@@ -18,7 +18,7 @@ func (s *Service) Sound(ctx context.Context, twin *wire.Twin) (*wire.SoundLines,
 		return nil, err
 	}
 	defer database.Close(conn)
-	if err := s.requireAdmittedLife(ctx, conn); err != nil {
+	if _, err := s.requireAdmittedLife(ctx, conn); err != nil {
 		return nil, err
 	}
 	runs, err := timekeeper.Verdicts(ctx, conn)

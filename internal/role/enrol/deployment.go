@@ -24,7 +24,11 @@ const parallelServers = 256
 // Deployment enrols every configured node that is not a member yet, and then records it in etcd, which sets its agents
 // to work. primary names the primary of a new deployment; if it is empty, that is the first cluster.
 // acceptDifferences is the operator's consent to a copy whose extensions differ from the primary's.
-func Deployment(ctx context.Context, cfg *config.Config, s *store.Store, primary fleet.ClusterName, acceptDifferences bool) (role fleet.Role, added []fleet.NodeName, err error) {
+//
+// Nodes that come to a running deployment are copied before they are recorded, and awaitCopies returns once they have caught up.
+// If it is nil they are recorded at once, and sync points wait for their copies.
+func Deployment(ctx context.Context, cfg *config.Config, s *store.Store, primary fleet.ClusterName, acceptDifferences bool,
+	awaitCopies func(context.Context, fleet.Role, []fleet.NodeName) error) (role fleet.Role, added []fleet.NodeName, err error) {
 	if role, added, err = Plan(ctx, cfg, s, primary); err != nil || len(added) == 0 {
 		return role, nil, err
 	}
@@ -37,8 +41,13 @@ func Deployment(ctx context.Context, cfg *config.Config, s *store.Store, primary
 	if err := checkNames(ctx, cfg, role, added); err != nil {
 		return role, nil, err
 	}
+	ahead := awaitCopies != nil && role.Revision != 0 && role.Upgraded()
 	if role.Revision != 0 { // until the first sync point, each slot moves as its own twin catches up
-		if err := RequireCopyFits(ctx, cfg, role, added); err != nil {
+		held := role
+		if ahead {
+			held.Nodes = added // the other slots go on moving
+		}
+		if err := RequireCopyFits(ctx, cfg, held, added); err != nil {
 			return role, nil, err
 		}
 	}
@@ -68,7 +77,10 @@ func Deployment(ctx context.Context, cfg *config.Config, s *store.Store, primary
 				if err := prepare(ctx, conn, cfg, server, role); err != nil {
 					return err
 				}
-				return Server(ctx, conn, cfg, server, role)
+				if err := Server(ctx, conn, cfg, server, role); err != nil || role.Revision == 0 || !role.Upgraded() {
+					return err
+				}
+				return database.BeginJoining(ctx, conn)
 			})
 		}
 		if err := group.Wait(); err != nil {
@@ -86,6 +98,11 @@ func Deployment(ctx context.Context, cfg *config.Config, s *store.Store, primary
 		stored, err := s.Install(ctx, 0, contents)
 		return stored, added, err
 	}
+	if ahead {
+		if role, err = awaitAhead(ctx, cfg, s, role, added, awaitCopies); err != nil {
+			return role, nil, err
+		}
+	}
 	clocks := make([]fleet.Timestamp, len(added))
 	if err := each(added, func(i int, node fleet.NodeName) (err error) {
 		clocks[i], err = arm(ctx, cfg.Cluster(role.Primary).Node(node))
@@ -96,7 +113,7 @@ func Deployment(ctx context.Context, cfg *config.Config, s *store.Store, primary
 	role = role.NoteJoining(added, clocks)
 	stored, err := s.SwapRole(ctx, role)
 	if err == nil && (stored.Primary != role.Primary || !slices.Equal(stored.Nodes, role.Nodes)) {
-		err = problem.New(problem.Superseded, "could not record the nodes: the role record changed meanwhile").WithHint(`Run "tidemark init" again.`)
+		err = errRoleChanged()
 	}
 	return stored, added, err
 }
@@ -113,8 +130,28 @@ func arm(ctx context.Context, node config.Node) (fleet.Timestamp, error) {
 	if _, err = conn.Exec(ctx, `UPDATE tidemark.node SET armed = true WHERE NOT armed`); err != nil {
 		return 0, err
 	}
+	if err := database.NoteSlotAtJoining(ctx, conn); err != nil {
+		return 0, err
+	}
 	state, err := database.ReadState(ctx, conn)
 	return state.Clock, err
+}
+
+// awaitAhead waits for the copies, which can take hours, and then gives the record that is to be stored now.
+func awaitAhead(ctx context.Context, cfg *config.Config, s *store.Store, planned fleet.Role, added []fleet.NodeName,
+	awaitCopies func(context.Context, fleet.Role, []fleet.NodeName) error) (fleet.Role, error) {
+	if err := awaitCopies(ctx, planned, added); err != nil {
+		return planned, err
+	}
+	role, still, err := Plan(ctx, cfg, s, planned.Primary)
+	if err == nil && (role.Reign != planned.Reign || !slices.Equal(still, added)) {
+		err = errRoleChanged()
+	}
+	return role, err
+}
+
+func errRoleChanged() error {
+	return problem.New(problem.Superseded, "could not record the nodes: the role record changed meanwhile").WithHint(`Run "tidemark init" again.`)
 }
 
 // checkTwinsAlike refuses a pair of twins that differ in encoding, locale or major version. The copy would too, but by then the primary needs leases.
@@ -263,11 +300,31 @@ func followHandoff(ctx context.Context, conn *pgx.Conn, cfg *config.Config, serv
 	if side != state.Side {
 		if err := checkEmpty(ctx, conn, cfg, server); err != nil {
 			return problem.New(problem.Refused, "cannot add %q as a %s: it was enrolled as a %s before the last handoff: %w", server.Name, side, state.Side, err).
-				WithHint(`Switch back, and run "tidemark init" again. Or move its tables to the new primary's server, and drop them here.`)
+				WithHint(`Switch back, and run "tidemark init" again. Or give the node new servers, and move its tables to the one in the new primary.`)
 		}
 	}
-	_, err = conn.Exec(ctx, `SELECT tidemark.take_side($1, $2)`, side, int64(role.Reign))
-	return err
+	if state.Side == fleet.Standby && role.LastLoss().Through > state.Reign {
+		if err := checkEmpty(ctx, conn, cfg, server); err != nil {
+			return problem.New(problem.Refused, "cannot copy %q again: there has been a failover since its last copy, which may be all that is left: %w", server.Name, err).
+				WithHint(`If its twin still has the rows, give the node an empty server here, and run "tidemark init" again. If not, dump them first, with tidemark.internal on.`)
+		}
+	}
+	if state.Side == fleet.Standby && role.Upgraded() {
+		if err := initcopy.DiscardAhead(ctx, conn, side); err != nil {
+			return err
+		}
+	}
+	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+		var armed bool
+		if err := tx.QueryRow(ctx, `SELECT armed FROM tidemark.node`).Scan(&armed); err != nil {
+			return err
+		}
+		if _, err := tx.Exec(ctx, `SELECT tidemark.take_side($1, $2)`, side, int64(role.Reign)); err != nil || armed || side == fleet.Standby {
+			return err
+		}
+		_, err := tx.Exec(ctx, `UPDATE tidemark.node SET armed = false`) // it has no lease while it is copied
+		return err
+	})
 }
 
 // requireCurrentEtcd refuses to act on the word of an etcd that has gone back.

@@ -50,7 +50,7 @@ func (o operator) addNodeThatIsNeverCopied() {
 	adding, giveUp := context.WithCancel(ctx)
 	added := make(chan error, 1)
 	go func() {
-		_, err := o.AddNode(adding)
+		_, err := o.AddNode(adding, "--join-now")
 		added <- err
 	}()
 	pgtest.Eventually(t, "the new node is a member", func() bool { return slices.Contains(o.role().Nodes, "n1") })
@@ -232,7 +232,7 @@ func (o operator) addNodeWithoutItsAgent() {
 	pgtest.Must(t, o.Kill(ctx, "agent:east-n1"))
 	pgtest.Must(t, o.Start(ctx, "server:west-n0"))
 	pgtest.Eventually(t, "the node joins without its agent", func() bool {
-		_, err := o.Output(ctx, "init")
+		_, err := o.Output(ctx, "init", "--join-now")
 		return err == nil
 	})
 }

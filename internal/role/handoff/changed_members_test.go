@@ -53,7 +53,7 @@ func TestTheCommitsOfANodeThatWasAddedToAStuckFailoverAreListed(t *testing.T) {
 	adding, giveUp := context.WithCancel(ctx)
 	added := make(chan error, 1)
 	go func() {
-		_, err := o.AddNode(adding) // it waits for a sync point
+		_, err := o.AddNode(adding, "--join-now") // it waits for a sync point
 		added <- err
 	}()
 	pgtest.Eventually(t, "the new node is a member", func() bool { return len(added) > 0 || slices.Contains(o.role().Nodes, "n2") })

@@ -36,7 +36,7 @@ func (o operator) replaceNode(leaving, coming fleet.NodeName) {
 	defer giveUp()
 	added := make(chan error, 1)
 	go func() {
-		_, err := o.AddNode(adding)
+		_, err := o.AddNode(adding, "--join-now")
 		added <- err
 	}()
 	pgtest.Eventually(t, "the new node is a member", func() bool { return slices.Contains(o.role().Nodes, coming) })

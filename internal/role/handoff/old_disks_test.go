@@ -233,3 +233,18 @@ func TestARejoinAsksOnceIfAPartWaitsForAHomeWithAnOldDisk(t *testing.T) {
 	})
 	o.must("rejoin --yes --discard-unreported --deadline " + trial.Patience.String())
 }
+
+func TestARejoinDoesNotWaitOutItsDeadlineForAHomeThatHasAsked(t *testing.T) {
+	o, ctx := withNotes(t, 2), t.Context()
+	pgtest.Must(t, o.SnapshotDisk(ctx, "server:east-n1"))
+	o.transferLeftPrepared()
+	pgtest.Must(t, o.Kill(ctx, "east"))
+	o.insist("failover --yes --accept-loss --to west")
+	pgtest.Must(t, o.RollBackDisk(ctx, "server:east-n1"))
+	pgtest.Must(t, o.Start(ctx, "east"))
+	// At the deadline it would ask for the home alone, and name the other node as unfinished.
+	_, err := o.Output(ctx, "rejoin", "--yes", "--deadline", trial.Patience.String())
+	if err == nil || !strings.Contains(err.Error(), "(unreported_writes)") || strings.Contains(err.Error(), "First make sure") {
+		t.Fatalf("the rejoin did not ask for both nodes: %v", err)
+	}
+}

@@ -246,3 +246,16 @@ func TestARejoinAfterAForkNoticesASlotThatSomebodyElseMadeAnew(t *testing.T) {
 	pgtest.Must(t, o.Start(ctx, "east"))
 	o.expectStopped("slot was made anew")
 }
+
+func TestARejoinReadsEverySpanOfALargeTable(t *testing.T) {
+	o, ctx := start(t, rig.Options{Nodes: 1, Shards: 1, Tune: shortLease}), t.Context()
+	// Each row has a page to itself.
+	o.run("east", 0, "CREATE TABLE public.wide (id int, note text) WITH (fillfactor = 10)",
+		"INSERT INTO public.wide SELECT i, repeat('x', 800) FROM generate_series(1, 5000) i",
+		"CREATE TABLE public.parted (id int) PARTITION BY RANGE (id)")
+	o.awaitPoint("east")
+	pgtest.Must(t, o.Kill(ctx, "east"))
+	o.insist("failover --yes --accept-loss --to west")
+	pgtest.Must(t, o.Start(ctx, "east"))
+	o.rejoinWithoutCopy("west")
+}

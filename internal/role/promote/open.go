@@ -19,6 +19,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/subscribers"
 )
 
 // NotAtBase is the code for a node that does not hold the sync point from which a reign starts.
@@ -159,6 +160,9 @@ func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, a
 		return err
 	}
 	if err := moveSequences(ctx, env, conn, term, role, contents); err != nil {
+		return err
+	}
+	if err := subscribers.Open(ctx, conn, env.Log, env.Config.Slots, role); err != nil {
 		return err
 	}
 

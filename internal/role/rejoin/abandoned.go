@@ -32,12 +32,8 @@ func describeSchemaChange(text []byte, definitions map[change.TableID]change.Def
 	return statementsOf(statement), err
 }
 
-// statementsOf gives a change for each statement. The first alone can mislead: that of a new user mapping drops any old one.
 func statementsOf(s change.SchemaChange) (changes []Change) {
-	if s.OnlyForRestores() {
-		return nil
-	}
-	for _, sql := range append([]string{s.SQL}, s.Then...) {
+	for _, sql := range s.Statements() {
 		changes = append(changes, Change{Operation: "schema", SQL: sql})
 	}
 	return changes

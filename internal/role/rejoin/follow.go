@@ -55,6 +55,11 @@ const (
 // discard them.
 const Unreported problem.Code = "unreported_writes"
 
+// AsksForMore reports whether a node has answered the consent of a revision with that code.
+func AsksForMore(r store.Report, consent int64) bool {
+	return r.Obstacle != nil && r.Obstacle.Code == Unreported && r.Revision > consent
+}
+
 // follower is one attempt, on the leader of one node.
 type follower struct {
 	lease.Env

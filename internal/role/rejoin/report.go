@@ -6,9 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"slices"
 	"time"
-	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5"
 
@@ -34,49 +32,36 @@ type Change struct {
 // Text is a column's value as a row image holds it. That is UTF-8, unless the database has no encoding or the value cannot be converted.
 type Text string
 
-// MarshalJSON gives a text that is not UTF-8 as {"hex": "..."}. In a JSON string each stray byte would become U+FFFD, and the report may
-// be the only record of the value.
-func (t Text) MarshalJSON() ([]byte, error) {
-	if utf8.ValidString(string(t)) {
-		return json.Marshal(string(t))
-	}
-	return fmt.Appendf(nil, `{"hex":"%x"}`, string(t)), nil
-}
+// MarshalJSON gives a text that is not UTF-8 as {"hex": "..."}. The report may be the only record of the value.
+func (t Text) MarshalJSON() ([]byte, error) { return change.AppendJSON(nil, string(t)), nil }
 
 // describe loses nothing if the definition is unknown or out of date: ids stand in for the names.
 func describe(id change.TableID, d change.Definition, p change.Pair) Change {
-	c := Change{Operation: "update", Schema: d.Schema, Table: d.Name, Before: columns(d, p.Old), After: columns(d, p.New)}
+	c := Change{Operation: p.Operation(), Schema: d.Schema, Table: d.Name}
 	if d.ID == 0 {
 		c.Table = fmt.Sprintf("#%d", id)
 	}
-	for e := range p.New.Entries() {
-		if e.Kind == change.OmittedEntry {
-			name := fmt.Sprintf("#%d", e.ID)
-			if i := slices.IndexFunc(d.Columns, func(c change.Column) bool { return c.ID == e.ID }); i >= 0 {
-				name = d.Columns[i].Name
-			}
-			delete(c.Before, name)
-			delete(c.After, name)
-			c.Unchanged = append(c.Unchanged, name)
-		}
-	}
-	if p.Old == nil {
-		c.Operation = "insert"
-	} else if p.New == nil {
-		c.Operation = "delete"
-	}
+	c.Before, _ = columns(d, p.Old)
+	c.After, c.Unchanged = columns(d, p.New)
 	return c
 }
 
-func columns(d change.Definition, image change.Image) map[string]*Text {
+func columns(d change.Definition, image change.Image) (row map[string]*Text, omitted []string) {
 	if image == nil {
-		return nil
+		return nil, nil
 	}
-	values := map[change.ColumnID]*Text{}
-	for id, text := range d.Values(image) {
-		values[id] = new(Text(text))
+	row = make(map[string]*Text, len(d.Columns))
+	for f := range d.Fields(image) {
+		switch {
+		case f.Omitted:
+			omitted = append(omitted, f.Name)
+		case f.Text == nil:
+			row[f.Name] = nil
+		default:
+			row[f.Name] = new(Text(f.Text))
+		}
 	}
-	return byName(d, values)
+	return row, omitted
 }
 
 // byName gives every column of the definition, and every value. It changes values.

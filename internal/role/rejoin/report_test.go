@@ -2,7 +2,6 @@ package rejoin
 
 import (
 	"bytes"
-	"encoding/binary"
 	"encoding/json"
 	"strings"
 	"testing"
@@ -59,8 +58,8 @@ func TestAChangeThatIsTooLongToHoldReadsLikeAnyOther(t *testing.T) {
 	for padding := range 5 {
 		for _, end := range []string{"", "\"\n\u2028", "\xfc", "\x80\x80\x80\x80\x80\x80"} {
 			value := strings.Repeat("x", textPiece-padding) + "\U0001F30A" + end
-			long := append(binary.AppendUvarint([]byte("\x09\x00\x01"), uint64(len(value))), value+"\x00N\x0b"...)
-			omitting := change.Image(string(long) + "\x00L\x02")
+			first := string(change.Image{}.AppendText(1, []byte(value)))
+			long, omitting := change.Image(first+"\x09\x00\x00N\x0b"), change.Image(first+"\x00L\x02\x09\x00\x00N\x0b")
 			for _, p := range []change.Pair{{New: long}, {Old: long}, {Old: change.Image{}, New: long}, {Old: omitting, New: omitting}} {
 				var got bytes.Buffer
 				err := writeLongChange(&got, 7, known, stored(p.Old), stored(p.New))

@@ -2,7 +2,6 @@ package rejoin
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -10,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/checksum"
@@ -146,36 +144,4 @@ func (f *follower) compareDefinitions(ctx context.Context, base history.State) e
 		return mismatch(fmt.Sprintf("it lacks %v", d))
 	}
 	return nil
-}
-
-func (f *follower) compareRows(ctx context.Context, definitions map[change.TableID]change.Definition, expected checksum.Tables) error {
-	tables := make(chan change.Definition, len(definitions))
-	for _, d := range definitions {
-		if d.IsTable() {
-			tables <- d
-		}
-	}
-	close(tables)
-	group, ctx := errgroup.WithContext(ctx)
-	for range f.Config.Agent.CopyWorkers {
-		group.Go(func() error {
-			conn, err := database.Connect(ctx, f.Server, "rejoin")
-			if err != nil {
-				return err
-			}
-			defer database.Close(conn)
-			for d := range tables {
-				want := cmp.Or(expected[d.ID], checksum.NewTable(nil))
-				sum := checksum.NewTable(want.Binding())
-				if err := history.HashRows(ctx, conn, d.ID, f.Config.Agent.CopyWorkers, sum); err != nil {
-					return fmt.Errorf("could not scan %v: %w", d, err)
-				}
-				if sum.Digest() != want.Digest() {
-					return mismatch(fmt.Sprintf("with its log undone, %v still differs from sync point %d", d, f.role.Origin().Number))
-				}
-			}
-			return nil
-		})
-	}
-	return group.Wait()
 }

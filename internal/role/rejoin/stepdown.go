@@ -200,8 +200,13 @@ func (f *follower) endsAtBase(ctx context.Context, o lease.Observation) (bool, e
 // finishPrepared ends the node's prepared transactions as their homes decided. After a failover all of them lie above the base, so
 // the rewind takes back those that are committed here. But their clients may have been told of success, so the report must have them.
 func (f *follower) finishPrepared(ctx context.Context) error {
-	admitted := func(ctx context.Context, node fleet.NodeName) (store.Leader, error) {
-		return f.Store.Leader(ctx, f.Server.Cluster, node)
+	admitted := func(ctx context.Context, node fleet.NodeName) (home resolver.Home, err error) {
+		if home.Leader, err = f.Store.Leader(ctx, f.Server.Cluster, node); err != nil {
+			return home, err
+		}
+		reports, err := f.Store.Reports(ctx, f.role.Reign, store.Following)
+		home.Asks = AsksForMore(reports[node], f.consent.Revision)
+		return home, err
 	}
 	err := resolver.FinishDeposed(ctx, f.conn, f.configured(), f.role, admitted, f.consent.Discard, f.Log)
 	if errors.Is(err, resolver.ErrNeedsGuess) {

@@ -37,6 +37,8 @@ type batch struct {
 
 	schemaChanges checksum.Sum // of those that were replayed, as rows of change.SchemaChanges
 	schemaOrder   change.SchemaOrder
+	// defined and dropped have the ids that those changes list.
+	defined, dropped []change.TableID
 	// inTransaction is set from the first schema change on. All that follows goes into one transaction on conn.
 	inTransaction bool
 	// rewritten has the tables whose next rows a schema change has logged.
@@ -159,6 +161,7 @@ func (b *batch) addMessage(ctx context.Context, f *wire.Frame) error {
 
 // take gives the chunk, as the next step, and begins another.
 func (b *batch) take(ctx context.Context) (chunk, error) {
+	b.turnToChunk()
 	whole, err := b.takeWholeTables()
 	if err == nil {
 		err = b.replace(ctx, whole)
@@ -198,6 +201,10 @@ func (b *batch) changeSchema(ctx context.Context, committed fleet.Timestamp, tex
 	if err := b.join(); err != nil {
 		return err
 	}
+	shadows, err := b.awaitShadows(ctx, s)
+	if err != nil {
+		return err
+	}
 	if !b.inTransaction {
 		// Few of them are in a statement's way, so a failure to drop them must not stop the batch.
 		_, _ = b.conn.Exec(ctx, `SELECT tidemark.drop_orphaned_temporary_objects()`)
@@ -211,13 +218,22 @@ func (b *batch) changeSchema(ctx context.Context, committed fleet.Timestamp, tex
 		return err
 	}
 	b.step++
+	b.turnToSchemaChange(s)
 	if err := b.turnSums(ctx, s); err != nil {
 		return err
 	}
-	if err := b.replay(ctx, committed, s, text); err != nil {
+	done, err := b.replayOntoShadows(ctx, shadows, committed, text)
+	if err == nil && !done {
+		err = b.replay(ctx, committed, s, text)
+	}
+	if err != nil {
 		return err
 	}
 	b.state.Redefine(s)
+	b.dropped = append(b.dropped, s.Dropped...)
+	for _, d := range s.Defined {
+		b.defined = append(b.defined, d.ID)
+	}
 	b.lookups = nil
 	b.expectRows(s.Emptied)
 	return nil

@@ -15,7 +15,7 @@ import (
 )
 
 // History is folded, so it cannot give the rows at an instant inside a batch. For that, a batch also stores its commits as they came, in
-// tidemark.commits, and the archive copies them from there. They are rows like those of history, so a replica has them, settling undoes
+// tidemark.commits, and the archive and the feed read them there. They are rows like those of history, so a replica has them, settling undoes
 // them, and a batch that is applied again from any spool makes them again.
 
 const (
@@ -66,7 +66,7 @@ func (pages pages) store(ctx context.Context, conn *pgx.Conn, term history.Term,
 // commitLog hashes the commits of a batch, or the one of a guess, and cuts their records into pages.
 type commitLog struct {
 	checksum.Commits
-	keeps    bool // else it only hashes
+	keeps    bool // else it only hashes, since a repair has made them incomplete
 	chain    checksum.ChainEnd
 	unlinked int // commits
 	current  change.Commit
@@ -85,7 +85,7 @@ func (l *commitLog) begin(commit change.Commit) {
 	l.unlinked++
 	l.Begin(commit.Timestamp)
 	if l.keeps {
-		l.filling = change.Kept{Kind: change.KindBegin, At: commit.Timestamp}.AppendTo(append(l.filling, l.samples...))
+		l.filling = change.Kept{Kind: change.KindBegin, At: commit.Timestamp, Home: commit.Home}.AppendTo(append(l.filling, l.samples...))
 		l.samples = l.samples[:0]
 	}
 }

@@ -79,7 +79,9 @@ type guess struct {
 	giveUp context.CancelCauseFunc
 	// reliesOn is the schema under which it first wrote to one of codedTables, or nil.
 	reliesOn *earlySchema
+	rewrite  *rewrite                      // nil unless it is known to be one: see earlyrewrite.go
 	progress atomic.Pointer[earlyProgress] // nil until it has dealt a piece
+	subject  atomic.Pointer[Subject]       // of its newest rows
 
 	adopter   *batch        // set before reached is closed; it then stands still until ended is
 	reached   chan struct{} // closed once all that precedes the commit has been applied
@@ -91,20 +93,28 @@ type guess struct {
 // ApplyEarly applies a transaction until a batch has adopted it, and then gives nil. An error only says why it gave up. Several
 // goroutines may call it, while another applies the batches.
 func (a *Applier) ApplyEarly(ctx context.Context, source OpenTransaction) error {
+	err := a.guess(ctx, source, nil)
+	if errors.Is(err, errRewrites) {
+		err = a.guess(ctx, source, &rewrite{room: a.limits.ChunkBytes})
+	}
+	return err
+}
+
+func (a *Applier) guess(ctx context.Context, source OpenTransaction, r *rewrite) error {
 	guessing, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
-	g := &guess{Applier: a, source: source, giveUp: giveUp, reached: make(chan struct{}), ended: make(chan struct{})}
-	g.log.keeps = a.limits.KeepsCommits
+	g := &guess{Applier: a, source: source, rewrite: r, giveUp: giveUp, reached: make(chan struct{}), ended: make(chan struct{})}
+	g.log.keeps = true
 	defer close(g.ended)
-	for range a.limits.Lanes {
-		lane := newEarlyLane(chunksOfSums * a.limits.ChunkBytes / a.limits.Lanes)
-		defer lane.close()
-		g.lanes = append(g.lanes, lane)
-	}
 	defer a.early.enter(g)()
-	watcher, err := a.connectWatcher(guessing)
+	watcher, lanes, err := a.connectWatcher(guessing)
 	if err != nil {
 		return err
+	}
+	for range lanes {
+		lane := newEarlyLane(chunksOfSums * a.limits.ChunkBytes / lanes)
+		defer lane.close()
+		g.lanes = append(g.lanes, lane)
 	}
 	go func() { giveUp(g.watchWaits(guessing, watcher)) }()
 	go func() { giveUp(source.Watch(guessing)) }()
@@ -138,6 +148,11 @@ func (g *guess) prepare(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	if g.rewrite != nil {
+		if err := g.proveShadows(ctx); err != nil {
+			return err
+		}
+	}
 	select {
 	case <-g.reached:
 	case <-ctx.Done():
@@ -147,13 +162,19 @@ func (g *guess) prepare(ctx context.Context) error {
 		return err
 	}
 	b := g.adopter
+	if g.rewrite != nil {
+		if err := b.requireNoSubscribers(context.WithoutCancel(ctx)); err != nil { // it is the batch's connection
+			return err
+		}
+	}
+	u, step := g.filing()
 	for _, lane := range g.lanes {
 		for id, effect := range lane.effects {
-			if d, exists := b.state.Definitions[id]; !exists || !slices.Equal(d.Binding, effect.Table.Binding()) {
+			if d, exists := b.state.Definitions[id]; g.rewrite == nil && (!exists || !slices.Equal(d.Binding, effect.Table.Binding())) {
 				return errors.New("one of its tables is hashed in another way by now")
 			}
 		}
-		if err := lane.file(ctx, b.end.U, b.step, b.log.count); err != nil {
+		if err := lane.file(ctx, u, step, b.log.count); err != nil {
 			return err
 		}
 	}
@@ -164,9 +185,17 @@ func (g *guess) prepare(ctx context.Context) error {
 func (g *guess) commit(ctx context.Context) error {
 	b := g.adopter
 	var commits errgroup.Group
-	var steps int32
 	for _, lane := range g.lanes {
 		commits.Go(func() error { return lane.commit(ctx) })
+	}
+	b.log.Open, b.log.count = g.log.Open, b.log.count+g.log.count
+	return commits.Wait()
+}
+
+// countIn makes the lanes' steps the batch's next.
+func (g *guess) countIn(b *batch) {
+	var steps int32
+	for _, lane := range g.lanes {
 		steps = max(steps, lane.steps)
 		b.count(lane.effects)
 		for id, rows := range lane.rows {
@@ -174,8 +203,6 @@ func (g *guess) commit(ctx context.Context) error {
 		}
 	}
 	b.step += steps
-	b.log.Open, b.log.count = g.log.Open, b.log.count+g.log.count
-	return commits.Wait()
 }
 
 // adopt is called where the batch comes to the commit of a transaction that was sent in pieces. It gives wire.ErrSkipPieces if an early
@@ -198,6 +225,9 @@ func (b *batch) adopt(ctx context.Context, outcome *wire.Outcome) error {
 		if err := b.join(); err != nil {
 			return err
 		}
+		if subject := g.subject.Load(); subject != nil {
+			b.time.turnTo(*subject)
+		}
 		g.adopter = b
 		close(g.reached)
 	}
@@ -206,6 +236,12 @@ func (b *batch) adopt(ctx context.Context, outcome *wire.Outcome) error {
 		return nil
 	case g.err != nil:
 		return fmt.Errorf("could not commit a transaction that was applied early: %w", g.err)
+	case g.rewrite == nil:
+		g.countIn(b)
+	default:
+		if err := b.finishRewrite(ctx, g, outcome.Commit()); err != nil {
+			return err
+		}
 	}
 	return wire.ErrSkipPieces
 }

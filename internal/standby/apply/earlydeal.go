@@ -31,6 +31,7 @@ type dealer struct {
 	coded   map[change.TableID]bool // see codedTables
 	hands   [][]dealtRow            // for each lane
 	bytes   int                     // of the messages that those point into
+	turn    int                     // see dealRewrite
 	xid     uint32                  // the transaction's, on the primary
 }
 
@@ -47,6 +48,10 @@ func (g *guess) deal(ctx context.Context) error {
 	}
 	defer decompressor.Close()
 	d := &dealer{guess: g, hands: make([][]dealtRow, len(g.lanes))}
+	deal := d.dealMessage
+	if g.rewrite != nil {
+		deal = d.dealRewrite
+	}
 	var message []byte
 	var took time.Duration
 	for i := 0; ; i++ {
@@ -64,8 +69,13 @@ func (g *guess) deal(ctx context.Context) error {
 			return err
 		}
 		if frame.Remaining == 0 {
-			if err := d.dealMessage(ctx, message); err != nil {
+			if err := deal(message); err != nil {
 				return err
+			}
+			if d.bytes += cap(message); d.bytes >= d.limits.ChunkBytes/4 {
+				if err := d.handOver(ctx); err != nil {
+					return err
+				}
 			}
 			message = nil
 		}
@@ -153,14 +163,16 @@ func (d *dealer) classifyTables(ctx context.Context) error {
 
 // dealMessage gives all changes to one key to one lane, because no lane can see what another has stored. Where a table has a
 // second unique index, lanes may still meet. One of them then fails or waits, which ends the guess.
-func (d *dealer) dealMessage(ctx context.Context, message []byte) error {
+func (d *dealer) dealMessage(message []byte) error {
 	var table change.Definition
 	handOf := func(image change.Image) *[]dealtRow {
 		return &d.hands[(uint64(table.ID)+neighbourhood(image, table.Key))%uint64(len(d.hands))]
 	}
 	give := func(hand *[]dealtRow, p change.Pair) { *hand = append(*hand, dealtRow{table.ID, p}) }
-	err := change.EachRecord(message, func(r *change.Record) error {
+	return change.EachRecord(message, func(r *change.Record) error {
 		switch {
+		case r.Kind == change.KindSchema && mayHaveShadows(r.Schema):
+			return errRewrites
 		case r.Kind == change.KindSchema:
 			return errors.New("it changes the schema")
 		case r.Kind != change.KindRow:
@@ -172,6 +184,7 @@ func (d *dealer) dealMessage(ctx context.Context, message []byte) error {
 				return errors.New("it writes a table that is new, or whose rows depend on those of another")
 			}
 			d.noteTable(r.Table)
+			d.subject.Store(new(subjectOfRows(table, r.Row)))
 		}
 		d.log.add(r.Raw)
 		switch p := r.Row; {
@@ -187,10 +200,6 @@ func (d *dealer) dealMessage(ctx context.Context, message []byte) error {
 		}
 		return nil
 	})
-	if d.bytes += cap(message); err != nil || d.bytes < d.limits.ChunkBytes/4 {
-		return err
-	}
-	return d.handOver(ctx)
 }
 
 // neighbourhood is the same for keys that differ only in the last three characters of each column, and rises by one from one
@@ -220,13 +229,17 @@ func (d *dealer) handOver(ctx context.Context) error {
 	for _, rows := range d.hands {
 		busy += min(len(rows), 1)
 	}
-	pages := d.log.deal(busy)
+	onlyPages := busy == 0 && len(d.log.full) > 0 // of records that a rewrite has kept
+	pages, schema := d.log.deal(max(busy, 1)), d.schema
+	if d.rewrite != nil {
+		schema = d.rewrite.schema
+	}
 	for i, rows := range d.hands {
-		if len(rows) == 0 {
+		if len(rows) == 0 && !(onlyPages && i == 0) {
 			continue
 		}
 		select {
-		case d.lanes[i].work <- earlyStep{rows, pages[0], d.schema}:
+		case d.lanes[i].work <- earlyStep{rows, pages[0], schema, d.rewrite != nil}:
 			pages = pages[1:]
 			d.hands[i] = make([]dealtRow, 0, len(rows))
 		case <-ctx.Done():

@@ -39,6 +39,7 @@ type earlyLane struct {
 	conn    *pgx.Conn // opened for the first step
 	pid     atomic.Uint32
 	steps   int32
+	deltas  int64 // in history
 	effects checksum.Effects
 	rows    map[change.TableID]int64 // before folding
 	room    int                      // for more effects, in bytes
@@ -49,6 +50,8 @@ type earlyStep struct {
 	rows   []dealtRow
 	pages  pages
 	schema *earlySchema
+	// onlyHistory says that a shadow has the rows.
+	onlyHistory bool
 }
 
 func newEarlyLane(room int) *earlyLane {
@@ -100,13 +103,19 @@ func (l *earlyLane) apply(ctx context.Context, server config.Server, term histor
 		return err
 	}
 	l.steps++
-	var statements pgx.Batch
+	statements := term.Statements()
 	for _, s := range shares {
-		s.queue(&statements, term, unknownBatch, l.steps)
+		if l.deltas += int64(len(s.tables)); !step.onlyHistory {
+			s.queue(statements, term, unknownBatch, l.steps)
+			continue
+		}
+		for i, table := range s.tables {
+			statements.Queue(`INSERT INTO tidemark.history (u, step, table_id, delta) VALUES ($1, $2, $3, $4)`, int64(unknownBatch), l.steps, table, s.deltas[i])
+		}
 	}
 	// A query's portal keeps its snapshot until the next statement. This one takes none.
 	statements.Queue(`SET LOCAL lock_timeout = 0`)
-	results := l.conn.SendBatch(ctx, &statements)
+	results := l.conn.SendBatch(ctx, statements)
 	for _, s := range shares {
 		s.hash(l.effects) // while the server works
 	}
@@ -126,14 +135,20 @@ func (l *earlyLane) begin(ctx context.Context, server config.Server) (err error)
 	return err
 }
 
-// file moves the lane's history into batch u, after a step and a page of it. That rewrites no large delta, since those are stored out of line.
+// file moves the lane's history into batch u, after a step and a page of it.
 func (l *earlyLane) file(ctx context.Context, u fleet.Timestamp, afterStep, afterPage int32) (err error) {
 	if l.conn != nil {
-		_, err = l.conn.Exec(ctx, `
-			WITH pages AS (UPDATE tidemark.commits SET u = $1, page = page + $4 WHERE u = $3)
-			UPDATE tidemark.history SET u = $1, step = step + $2 WHERE u = $3`, int64(u), afterStep, int64(unknownBatch), afterPage)
+		_, err = refile(ctx, l.conn, unknownBatch, u, afterStep, afterPage)
 	}
 	return err
+}
+
+// refile counts the deltas that it has moved. It rewrites no large one, since those are stored out of line.
+func refile(ctx context.Context, conn *pgx.Conn, from, to fleet.Timestamp, afterStep, afterPage int32) (int64, error) {
+	moved, err := conn.Exec(ctx, `
+		WITH pages AS (UPDATE tidemark.commits SET u = $1, page = page + $4 WHERE u = $3)
+		UPDATE tidemark.history SET u = $1, step = step + $2 WHERE u = $3`, int64(to), afterStep, int64(from), afterPage)
+	return moved.RowsAffected(), err
 }
 
 func (l *earlyLane) commit(ctx context.Context) (err error) {
@@ -150,10 +165,11 @@ func (l *earlyLane) close() {
 }
 
 // connectWatcher fails unless the lanes can do without the connections that are reserved for the agent, which the batches may need.
-func (a *Applier) connectWatcher(ctx context.Context) (*pgx.Conn, error) {
+// It also gives their number. More than the least take only a small part of the connections that are free.
+func (a *Applier) connectWatcher(ctx context.Context) (_ *pgx.Conn, lanes int, _ error) {
 	conn, err := database.Connect(ctx, a.server, "early watch")
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	var free int
 	err = conn.QueryRow(ctx, `
@@ -164,9 +180,9 @@ func (a *Applier) connectWatcher(ctx context.Context) (*pgx.Conn, error) {
 	}
 	if err != nil {
 		database.Close(conn)
-		return nil, err
+		return nil, 0, err
 	}
-	return conn, nil
+	return conn, max(a.limits.Lanes, min(a.limits.EarlyLanes, free/4)), nil
 }
 
 // waitsSQL gives a session that waits for one of some processes, and whether one of those waits itself. The locks for extending a file

@@ -74,12 +74,6 @@ func (f *FailedStatement) reason() string {
 
 // replay runs a logged schema change in the batch's transaction, or what an operator has put in its place.
 func (b *batch) replay(ctx context.Context, committed fleet.Timestamp, s change.SchemaChange, text []byte) (err error) {
-	// A failure ends the Applier, so the next one sees any replacement that is given for it.
-	if b.replacements == nil {
-		if b.replacements, err = history.Replacements(ctx, b.conn); err != nil {
-			return err
-		}
-	}
 	id := history.ChangeID(committed, text)
 	err = b.sealAndRun(ctx, id, text)
 	if e := database.ServerError(err); e.SeverityUnlocalized != "ERROR" || e.Code == database.StaleTerm {
@@ -103,6 +97,12 @@ func (b *batch) replay(ctx context.Context, committed fleet.Timestamp, s change.
 
 // sealAndRun hands the extension a change together with its sealed secrets, which are all that history keeps of those.
 func (b *batch) sealAndRun(ctx context.Context, id string, text []byte) (err error) {
+	// A failure ends the Applier, so the next one sees any replacement that is given for it.
+	if b.replacements == nil {
+		if b.replacements, err = history.Replacements(ctx, b.conn); err != nil {
+			return err
+		}
+	}
 	if b.replacements[id] != nil {
 		if err := b.conn.QueryRow(ctx, `SELECT tidemark.replacement_of($1, $2)`, text, id).Scan(&text); err != nil {
 			return err
@@ -126,14 +126,8 @@ func (b *batch) describeFailure(id string, s change.SchemaChange, cause error) *
 	if _, sql, found := strings.Cut(e.Where, "replaying the primary's statement: "); found {
 		f.SQL, _, _ = strings.Cut(sql, "\nSQL statement \"SELECT tidemark.apply_schema_change(")
 	}
-	concerned := s.Defined
-	for _, dropped := range s.Dropped {
-		concerned = append(concerned, b.state.Definitions[dropped])
-	}
-	for _, d := range concerned {
-		if f.Table == "" && d.IsTable() {
-			f.Shard, f.Table = d.Schema, d.Name
-		}
+	if schema, table := b.tableOf(s); f.Table == "" && table != "" {
+		f.Shard, f.Table = schema, table
 	}
 	return f
 }

@@ -148,6 +148,9 @@ func (k *Keeper) serve(ctx context.Context, role fleet.Role) error {
 			if w.node != k.Node {
 				working.Go(func() { _ = w.frames.KeepSynced(ctx, k.Log, k.Store.Awaited) })
 			}
+			if role.Standby == k.Cluster {
+				working.Go(func() { w.frames.FollowEnded(ctx, k.Store.WatchEnded(ctx, role, w.node)) })
+			}
 			if w.node != k.Node && role.Standby == k.Cluster && role.Publishes() {
 				working.Go(func() { w.fill(ctx, role) })
 			}

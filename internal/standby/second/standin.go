@@ -97,7 +97,7 @@ func (w *ward) twinsWord() *wire.Word {
 
 // claim secures nothing before the twin has let the partner stand in, since only the twin knows that the node is not being copied.
 func (w *ward) claim() *wire.Secured {
-	report := &wire.Secured{Node: string(w.node), StandsIn: true, Word: w.twinsWord()}
+	report := &wire.Secured{Node: string(w.node), StandsIn: true, Ended: w.frames.Ended(), Word: w.twinsWord()}
 	if kept := w.kept(); kept.Grounded {
 		report.Through = min(int64(kept.Durable), report.Word.GetThrough())
 		report.Sound = w.frames.Sound(w.frames.Holding().Final).Encode()

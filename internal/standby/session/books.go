@@ -19,9 +19,12 @@ import (
 )
 
 const (
-	// tidyEvery also paces checkpoints, and so bounds the history that the next session hashes again.
-	tidyEvery   = time.Second
-	markersPage = 1000
+	tidyEvery = time.Second
+	// A checkpoint bounds the history that the next session hashes again. It takes 2 KiB or more for each table that has changed, so
+	// it waits for checkpointRows, or else for checkpointAfter. No history is pruned beyond it, so a short retention shortens that.
+	checkpointRows  = 10_000
+	checkpointAfter = 5 * time.Second
+	markersPage     = 1000
 )
 
 // books does what may be done only once a batch is final, which means that no later session will undo it: freeing its frames,
@@ -36,6 +39,8 @@ type books struct {
 	sealed     []fleet.Position // not yet final; the barrier bounds how many
 	finalU     fleet.Timestamp
 	checkpoint *history.Checkpoint // taken, and not yet saved
+	takenAt    time.Time
+	rowsSince  int64
 }
 
 func newBooks(s *session, seat *seat, frames *attachment) *books {
@@ -43,13 +48,14 @@ func newBooks(s *session, seat *seat, frames *attachment) *books {
 }
 
 // note records a seal. It runs on the applier's goroutine.
-func (b *books) note(position fleet.Position, applier *apply.Applier) {
+func (b *books) note(sealed apply.Sealed, applier *apply.Applier) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.sealed = append(b.sealed, position)
-	if b.checkpoint == nil {
+	b.sealed = append(b.sealed, sealed.Position)
+	b.rowsSince += int64(rowsOf(sealed))
+	if b.checkpoint == nil && (b.rowsSince >= checkpointRows || time.Since(b.takenAt) >= min(checkpointAfter, b.Config.Retention.History/8)) {
 		checkpoint := applier.Checkpoint()
-		b.checkpoint = &checkpoint
+		b.checkpoint, b.takenAt, b.rowsSince = &checkpoint, time.Now(), 0
 	}
 }
 
@@ -198,10 +204,10 @@ func (b *books) storeProposals(ctx context.Context) error {
 // skipRest is the inverse of the share of its time that tidy may spend on the slot, while a transaction is applied early.
 const skipRest = 10
 
-// Each advance of the slot empties all of its backend's caches, so that every statement is planned anew. A slot that is no
-// more than littleLog behind is therefore advanced only once in skipAtLeastEvery.
+// Each advance of the slot reads the last second or two of the log again, and empties all of its backend's caches, so that every statement
+// is planned anew. A slot that is no more than littleLog behind is therefore advanced only once in skipAtLeastEvery.
 const (
-	littleLog        = 1 << 20
+	littleLog        = 16 << 20
 	skipAtLeastEvery = 5 * time.Second
 )
 

@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/standby/apply"
+	"github.com/tidemark-db/tidemark/internal/standby/spares"
 	"github.com/tidemark-db/tidemark/internal/standby/spool"
 )
 
@@ -49,6 +50,7 @@ type Progress struct {
 	// LastBatch has the changes to each schema in the last batch.
 	LastBatch     map[string]int64
 	LastBatchTook time.Duration
+	Work          apply.Work
 	// Err ended the last stream, until the next frame comes, or the last session, until the next seal.
 	Err error
 	// CopyErr ended the last attempt at a copy, until one succeeds.
@@ -94,6 +96,7 @@ type Monitor struct {
 	progress  Progress
 	receiver  *Receiver                     // set once, before the Monitor is shared
 	applier   atomic.Pointer[apply.Applier] // nil unless a session may apply early
+	builder   atomic.Pointer[spares.Builder]
 	streaming bool
 	streamErr error
 	rate      float64 // of applying a backlog, in bytes of records a second; 0 until there has been one
@@ -120,9 +123,14 @@ func (m *Monitor) Progress() Progress {
 		sound = m.receiver.spool.Sound(held.Final)
 		secured, alone = m.receiver.secured(held), m.receiver.securedAlone(held, claimed)
 	}
+	var work apply.Work
+	if applier := m.applier.Load(); applier != nil {
+		work = applier.LongWork()
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	p := m.progress
+	p.Work = work
 	p.Changes = maps.Clone(p.Changes)
 	p.Received, p.Spooled, p.Secured, p.SpoolBytes, p.SpoolFull = held.Received, held.Durable, secured, held.Bytes, held.Full
 	p.SecuredAlone, p.Sound = alone, sound

@@ -74,7 +74,14 @@ func (r *Receiver) receiveFromTwin(ctx context.Context, cfg *config.Config, role
 		go r.fetchVerdicts(ctx, wire.NewFeedClient(twin), twinID(cfg, r.server, role))
 	}
 	var confirmed fleet.LSN
+	var asked time.Duration
 	go supervise.Every(ctx, confirmEvery, func(context.Context) error {
+		if spacing := r.spacing.get(); spacing != asked {
+			asked = spacing
+			if err := stream.Send(&wire.ShipRequest{Request: &wire.ShipRequest_SpacingUs{SpacingUs: spacing.Microseconds()}}); err != nil {
+				return err
+			}
+		}
 		if lsn := r.confirmable(); lsn > confirmed {
 			confirmed = lsn
 			return stream.Send(&wire.ShipRequest{Request: &wire.ShipRequest_Confirm{Confirm: uint64(lsn)}})

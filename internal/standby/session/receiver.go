@@ -43,6 +43,7 @@ type Receiver struct {
 	monitor   *Monitor
 	spool     *spool.Spool
 	keeper    *second.Keeper
+	spacing   spacing
 
 	mu        sync.Mutex
 	reign     fleet.Epoch      // the newest that has been heard of; sessions of earlier ones are ignored
@@ -93,9 +94,17 @@ func (r *Receiver) Serve(ctx context.Context, role fleet.Role) error {
 	if err := r.enterReign(role); err != nil {
 		return err
 	}
-	if role.Standby != r.server.Cluster || !role.Publishes() || !slices.Contains(role.Nodes, r.server.Node) {
+	if role.Standby != r.server.Cluster || !role.Publishes() {
 		return nil
 	}
+	if !slices.Contains(role.Nodes, r.server.Node) {
+		return r.serveAhead(ctx, role)
+	}
+	var following sync.WaitGroup
+	defer following.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	following.Go(func() { r.spool.FollowEnded(ctx, r.store.WatchEnded(ctx, role, r.server.Node)) })
 	return supervise.Follow(ctx, r.leaderChanges(ctx), func(ctx context.Context, leader fleet.ServerName) error {
 		return supervise.Follow(ctx, r.serverChanges(ctx), func(ctx context.Context, cfg *config.Config) error {
 			return r.serveUnder(ctx, cfg, role, leader)
@@ -221,16 +230,7 @@ func (r *Receiver) lead(ctx context.Context, cfg *config.Config, role fleet.Role
 		group.Go(func() error { return copies.Run(ctx, done) })
 	}
 	tried.Wait()
-	group.Go(func() error {
-		return supervise.Retry(ctx, r.log, "replication", func(ctx context.Context) error {
-			err := r.fetch(ctx, cfg, role)
-			if errors.Is(err, context.Canceled) {
-				err = nil // it was hung up on, in order to start elsewhere
-			}
-			r.monitor.streamEnded(err)
-			return err
-		})
-	})
+	group.Go(func() error { return r.keepFetching(ctx, cfg, role) })
 	if role.CatchingUp {
 		group.Go(func() error {
 			return supervise.Retry(ctx, r.log, "reporting to the failover", func(ctx context.Context) error { return r.reportHolding(ctx, role) })
@@ -239,6 +239,17 @@ func (r *Receiver) lead(ctx context.Context, cfg *config.Config, role fleet.Role
 		group.Go(func() error { return r.reportSecured(ctx, cfg, role) })
 	}
 	return group.Wait()
+}
+
+func (r *Receiver) keepFetching(ctx context.Context, cfg *config.Config, role fleet.Role) error {
+	return supervise.Retry(ctx, r.log, "replication", func(ctx context.Context) error {
+		err := r.fetch(ctx, cfg, role)
+		if errors.Is(err, context.Canceled) {
+			err = nil // it was hung up on, in order to start elsewhere
+		}
+		r.monitor.streamEnded(err)
+		return err
+	})
 }
 
 // fetch runs one stream into the leader's spool. It first takes what other spools of the node hold beyond it, as after a leader

@@ -55,11 +55,12 @@ func (r *Receiver) reportSecured(ctx context.Context, cfg *config.Config, role f
 	}
 	changes := func() (here, elsewhere <-chan struct{}) { return r.spool.Synced(), r.secondSpools().Changed }
 	return coordinator.Reporter{Config: cfg, Store: r.store, Transport: r.transport, Log: r.log, Changes: changes}.Run(ctx, role, func() *wire.Secured {
+		ended := r.spool.Ended()
 		through, earliest := r.claim()
 		r.monitor.update(func(p *Progress) { p.MostSecured = max(p.MostSecured, through) })
 		twice := r.securedTwice(r.spool.Holding(), through)
 		return &wire.Secured{Node: string(r.server.Node), Earliest: int64(earliest), Through: int64(through), Twice: int64(twice),
-			Sound: r.spool.Sound(r.spool.Holding().Final).Encode()}
+			Sound: r.spool.Sound(r.spool.Holding().Final).Encode(), Ended: ended}
 	})
 }
 

@@ -7,9 +7,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/standby/spares"
 	"github.com/tidemark-db/tidemark/internal/standby/spool"
+	"github.com/tidemark-db/tidemark/internal/subscribers"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -20,12 +22,20 @@ const askEvery = 100 * time.Millisecond
 // BuildSpares builds a spare for each of the twin's index builds, and reports the node's backlog to it, until ctx ends. It runs on
 // from one session to the next.
 func BuildSpares(ctx context.Context, env Env, role fleet.Role) error {
-	builder := spares.NewBuilder(env.Server, env.Log, env.Monitor.appliedInSession)
+	_, hashers := env.Config.Agent.ApplyRange()
+	builder := spares.NewBuilder(env.Server, env.Log, env.Monitor.appliedInSession, hashers)
+	env.Monitor.builder.Store(builder)
+	defer env.Monitor.builder.CompareAndSwap(builder, nil)
 	var group errgroup.Group
 	group.Go(func() error { return builder.Run(ctx) })
+	publications := make(chan subscribers.Heard, 1)
+	group.Go(func() error {
+		subscribers.Remember(ctx, env.Server, env.Log, publications)
+		return nil
+	})
 	group.Go(func() error {
 		return supervise.Retry(ctx, env.Log, "following the twin's index builds", func(ctx context.Context) error {
-			err := followBuilds(ctx, env, role, builder)
+			err := followBuilds(ctx, env, role, builder, publications)
 			if supervise.Pause(ctx, askEvery) != nil || env.Monitor.Progress().Stage != Streaming {
 				return nil // the stream reports what is wrong with the twin
 			}
@@ -35,7 +45,7 @@ func BuildSpares(ctx context.Context, env Env, role fleet.Role) error {
 	return group.Wait()
 }
 
-func followBuilds(ctx context.Context, env Env, role fleet.Role, builder *spares.Builder) error {
+func followBuilds(ctx context.Context, env Env, role fleet.Role, builder *spares.Builder, publications chan subscribers.Heard) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	silence := time.AfterFunc(silenceTimeout, func() { fail(errors.New("the twin is silent")) })
@@ -66,9 +76,24 @@ func followBuilds(ctx context.Context, env Env, role fleet.Role, builder *spares
 		}
 		silence.Reset(silenceTimeout)
 		builder.Hear(list)
+		if list.Publications != nil {
+			select {
+			case <-publications: // it is out of date
+			default:
+			}
+			publications <- subscribers.Heard{List: list.Publications, At: fleet.Timestamp(list.Clock)}
+		}
 		due = role.Grid.Floor(fleet.Timestamp(list.Clock))
 		return nil
 	})
+}
+
+// shadow implements apply.Applier.Shadow.
+func (m *Monitor) shadow(builds []int64, table change.TableID) *spares.Shadow {
+	if builder := m.builder.Load(); builder != nil {
+		return builder.Shadow(builds, table)
+	}
+	return nil
 }
 
 // appliedInSession gives the newest seal, or 0 unless a session is applying.

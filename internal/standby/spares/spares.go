@@ -1,5 +1,5 @@
 // Package spares builds an index on a standby while its twin builds the same one. The batch that replays the
-// statement then adopts that spare, and holds no sync point back.
+// statement then adopts that spare, and holds no sync point back. Likewise it fills a shadow while the twin rewrites a table.
 //
 // A spare is only a guess. Whatever goes wrong here, the batch builds the index itself. Nothing is remembered but in the
 // server's catalogs: each round compares them with the twin's newest list of builds.
@@ -16,6 +16,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -41,6 +42,7 @@ type Builder struct {
 	server  config.Server
 	log     *slog.Logger
 	applied func() fleet.Timestamp
+	hashers int // for each shadow
 	list    atomic.Pointer[wire.BuildList]
 	heard   chan struct{} // holds a token after each list
 	untidy  atomic.Bool   // the server may have spares
@@ -52,13 +54,14 @@ type Builder struct {
 type worker struct {
 	stop    context.CancelFunc
 	settled atomic.Bool
+	shadow  *Shadow // nil for an index
 	// endedBy is 0 while the twin lists the build, and then a time by which that has committed or never will.
 	endedBy atomic.Int64
 }
 
 // NewBuilder gives a Builder that does nothing until Run. applied tells how far apply has come, or gives 0 while it is not running.
-func NewBuilder(server config.Server, log *slog.Logger, applied func() fleet.Timestamp) *Builder {
-	b := &Builder{server: server, log: log, applied: applied, heard: make(chan struct{}, 1), workers: map[int64]*worker{}}
+func NewBuilder(server config.Server, log *slog.Logger, applied func() fleet.Timestamp, hashers int) *Builder {
+	b := &Builder{server: server, log: log, applied: applied, hashers: hashers, heard: make(chan struct{}, 1), workers: map[int64]*worker{}}
 	b.untidy.Store(true)
 	return b
 }
@@ -139,22 +142,40 @@ func (b *Builder) assign(ctx context.Context, running *sync.WaitGroup) {
 		if endedBy := fleet.Timestamp(w.endedBy.Load()); applied == 0 || endedBy != 0 && applied >= endedBy {
 			w.stop()
 			delete(b.workers, number)
+			b.untidy.Store(true)
 		}
 	}
 	for _, build := range list.GetBuilds() {
-		if b.workers[build.Number] != nil || len(b.workers) == maxWorkers || applied < fleet.Timestamp(build.Number) {
+		if b.workers[build.Number] != nil || b.connected() == maxWorkers || applied < fleet.Timestamp(build.Number) {
 			continue
 		}
 		ctx, stop := context.WithCancel(ctx)
 		w := &worker{stop: stop}
 		b.workers[build.Number] = w
+		if isRewrite(build) {
+			w.shadow = &Shadow{table: change.TableID(build.Table), done: make(chan struct{})}
+		}
 		running.Go(func() { b.work(ctx, build, w) })
 	}
+}
+
+// connected counts the workers that have a connection. That of a shadow ends with its work.
+func (b *Builder) connected() (n int) {
+	for _, w := range b.workers {
+		if w.shadow == nil || !w.settled.Load() {
+			n++
+		}
+	}
+	return n
 }
 
 func (b *Builder) work(ctx context.Context, build *wire.Build, w *worker) {
 	defer b.untidy.Store(true)
 	defer w.settled.Store(true)
+	if w.shadow != nil {
+		b.castShadow(ctx, build, w)
+		return
+	}
 	for failures := 1; ; failures++ {
 		err := b.keepComplete(ctx, build, w)
 		if w.rest(ctx) != nil {

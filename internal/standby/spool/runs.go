@@ -48,6 +48,9 @@ func (e *entry) join(next entry, largest int64) bool {
 	if e.of != nil || next.of != nil || e.missing != next.missing || e.shed != next.shed || e.segment != next.segment || int64(e.size)+int64(next.size) > largest {
 		return false
 	}
+	if e.cut.U != 0 && next.cut.U != 0 && e.life != next.life {
+		return false
+	}
 	switch {
 	case e.low == 0: // it has no commits
 		e.low = next.low
@@ -59,7 +62,7 @@ func (e *entry) join(next entry, largest int64) bool {
 	e.weight += next.weight
 	e.samples = e.samples || next.samples
 	if next.cut.U != 0 {
-		e.cut = next.cut
+		e.cut, e.life = next.cut, next.life
 	}
 	return true
 }

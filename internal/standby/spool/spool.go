@@ -78,7 +78,8 @@ type Spool struct {
 	lastWithin  fleet.Timestamp
 	overflowing bool
 
-	sound   fleet.Runs // the twin's verdicts
+	ended   fleet.Ended // see Exclude
+	sound   fleet.Runs  // the twin's verdicts
 	wanting chan struct{}
 
 	index         []entry
@@ -109,6 +110,7 @@ type entry struct {
 	weight    int64           // what it adds to the size of a batch
 	low, high fleet.Timestamp // the window of its commits that count
 	cut       fleet.Position  // its last, or zero
+	life      int64           // that has shipped the cut
 	samples   bool            // its cuts have samples of sequences
 	missing   bool            // it is a hole: the frame is not on disk
 	shed      bool            // it was dropped although a later batch needs it

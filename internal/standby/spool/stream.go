@@ -81,6 +81,9 @@ func (t *Stream) Append(ctx context.Context, frame *wire.Frame) error {
 	s.reviewOverflow()
 	defer func() { s.diskFull = false }()
 	for s.stream == t {
+		if s.ended.Excludes(frame.Life, frame.LastCut()) {
+			return errReplaced
+		}
 		err := t.write(frame)
 		if err == nil {
 			return nil
@@ -222,7 +225,7 @@ func (s *Spool) add(at location, frame *wire.Frame) {
 func entryOf(at location, frame *wire.Frame) entry {
 	e := entry{
 		location: at, weight: int64(frame.RecordsSize) + int64(frame.SchemaChanges)*schemaChangeBytes,
-		low: fleet.Timestamp(frame.Low), high: fleet.Timestamp(frame.High), samples: len(frame.EarlierSamples) > 0,
+		life: frame.Life, low: fleet.Timestamp(frame.Low), high: fleet.Timestamp(frame.High), samples: len(frame.EarlierSamples) > 0,
 	}
 	for _, cut := range frame.Cuts {
 		e.cut = cut.GetPosition().Value()

@@ -2,6 +2,7 @@ package barrier
 
 import (
 	"math"
+	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 )
@@ -52,4 +53,20 @@ func (o Order) Near(ofNodes []fleet.Runs, earliest, wanted, furthest fleet.Times
 		return line
 	}
 	return o.sound(ofNodes).Lowest(o.grid, earliest-1, min(furthest, math.MaxInt64/2))
+}
+
+// doubter gives the place of a node that has not found a line sound against the life that most of them have.
+func doubter(ofNodes []fleet.Runs, line fleet.Timestamp) int {
+	has := func(r fleet.Run) bool { return r.From < line && line <= r.Through }
+	served, best := map[int64]int{}, int64(0)
+	for _, run := range slices.Concat(ofNodes...) {
+		if has(run) {
+			if served[run.Life]++; served[run.Life] > served[best] {
+				best = run.Life
+			}
+		}
+	}
+	return max(0, slices.IndexFunc(ofNodes, func(runs fleet.Runs) bool {
+		return !slices.ContainsFunc(runs, func(r fleet.Run) bool { return r.Life == best && has(r) })
+	}))
 }

@@ -45,3 +45,22 @@ func TestTargetsAndTheWatermarkLieOnlyOnLinesThatAllHaveFoundSoundAgainstOneLife
 		}
 	}
 }
+
+func TestTheNodeThatLacksTheOthersTimekeeperIsNamed(t *testing.T) {
+	role := fleet.Role{Nodes: []fleet.NodeName{"a", "b", "c"}, Grid: fleet.Grid(10 * time.Microsecond)}.Upgrade()
+	b := New(role.Nodes, 100, 1)
+	b.KeepOrder(OrderOf(role, 0))
+	report := func(node fleet.NodeName, life int64) {
+		b.Step(Reported{Node: node, Report: Report{Copied: true, Earliest: 110, Offer: 150, Received: 150, Sound: fleet.Runs{{Life: life, Through: 150}}}})
+	}
+	for node, life := range map[fleet.NodeName]int64{"a": 1, "b": 2, "c": 1} {
+		b.Step(Joined{node})
+		report(node, life)
+	}
+	if b.Doubter() != "b" {
+		t.Errorf("it names %q", b.Doubter())
+	}
+	if report("b", 1); b.Doubter() != "" {
+		t.Errorf("it names %q, though there is a target", b.Doubter())
+	}
+}

@@ -28,6 +28,8 @@ type Coordinator struct {
 	wire.UnimplementedBarrierServer
 	// OnPublish is told of each marker once it is in the ledger, and of the one before. It must not block, or be changed after Run.
 	OnPublish func(previous, m fleet.Marker)
+	// OnTurn, if set, is told that the coordinator begins to publish after a head. It gives what to call when that ends.
+	OnTurn func(role fleet.Role, head fleet.Marker) (end func())
 	// OnPropose is told of each marker before it is first sent to the ledger, which waits for it. It must not be changed after Run.
 	// It is also given earlier ones that will never be sent. An error says that the marker could not be recorded. See recorded.go.
 	OnPropose func(m fleet.Marker, retracted ...fleet.Marker) error
@@ -83,7 +85,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 					return nil
 				}
 				role.Nodes = role.Covering()
-				return c.publish(ctx, store.Authority{Role: role, Term: term, Coordinator: c.self.Name})
+				return c.publishBetweenTakeovers(ctx, store.Authority{Role: role, Term: term, Coordinator: c.self.Name})
 			})
 		})
 	})
@@ -105,6 +107,9 @@ func (c *Coordinator) publish(ctx context.Context, authority store.Authority) er
 		defer cancel()
 		r := newRound(ctx, c.store, c.log, authority, head)
 		r.barrier.KeepOrder(barrier.OrderOf(authority.Role, frozen.Through))
+		if c.OnTurn != nil {
+			defer c.OnTurn(authority.Role, head)()
+		}
 		published := head
 		r.onPublish = func(m fleet.Marker) {
 			c.OnPublish(published, m)
@@ -219,6 +224,10 @@ func (c *Coordinator) Attend(stream wire.Barrier_AttendServer) error {
 	}
 	// The node has yet to hear of the upgrade. A marker covers the tables' ids of all its nodes, or of none.
 	if hello.LacksIds && r.authority.Role.Upgraded() {
+		return c.idle()
+	}
+	// One of the two has yet to hear of a takeover.
+	if hello.Ended != r.authority.Takeovers.Ended[fleet.NodeName(hello.Node)] {
 		return c.idle()
 	}
 	if hello.Withdraws {

@@ -151,7 +151,8 @@ func (c *Coordinator) Secure(stream wire.Barrier_SecureServer) error {
 			}
 		}
 		// The caller repeats itself, so a report that comes between two rounds can be dropped.
-		if r = c.round.Load(); r == nil || r.authority.Role.Reign != fleet.Epoch(report.Reign) || !slices.Contains(r.authority.Role.Nodes, node) {
+		if r = c.round.Load(); r == nil || r.authority.Role.Reign != fleet.Epoch(report.Reign) || !slices.Contains(r.authority.Role.Nodes, node) ||
+			report.Ended != r.authority.Takeovers.Ended[node] {
 			continue
 		}
 		if role := r.authority.Role; !known && report.StandsIn {

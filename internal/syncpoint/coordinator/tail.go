@@ -17,6 +17,7 @@ func (r *round) trace(event barrier.Event, orders barrier.Orders) {
 	case barrier.Published:
 		r.traces.Published(now, r.head.U)
 	}
+	r.traces.Doubts(now, r.barrier.Doubter())
 	for _, u := range orders.Targets {
 		r.traces.Aimed(now, u)
 	}
@@ -26,6 +27,14 @@ func (r *round) trace(event barrier.Event, orders barrier.Orders) {
 func (c *Coordinator) SlowPoints() []*wire.SlowPoint {
 	if r := c.round.Load(); r != nil {
 		return r.traces.Slowest()
+	}
+	return nil
+}
+
+// LatePoints gives those that have just ended an age of over a second.
+func (c *Coordinator) LatePoints() []*wire.SlowPoint {
+	if r := c.round.Load(); r != nil {
+		return r.traces.Late(c.Now())
 	}
 	return nil
 }

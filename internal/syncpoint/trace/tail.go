@@ -7,7 +7,7 @@ package trace
 
 import (
 	"cmp"
-	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +19,8 @@ import (
 const (
 	// Window is how far back from the newest sync point the others count.
 	Window = 2 * time.Minute
+	// lateWindow outlasts the look at the fleet that follows a stall.
+	lateWindow = 10 * time.Second
 	// maxArrivals bounds what is remembered while nothing is published.
 	maxArrivals = 4096
 )
@@ -34,6 +36,7 @@ type passage struct {
 type batch struct {
 	passage
 	began time.Time
+	doubt wait // for a sound line, before it could be named
 }
 
 type wait struct {
@@ -44,7 +47,7 @@ type wait struct {
 type point struct {
 	after fleet.Timestamp
 	at    time.Time
-	waits [wire.SlowPoint_PUBLISH + 1]wait
+	waits [wire.SlowPoint_VERDICT + 1]wait
 }
 
 func (p point) age() time.Duration { return p.at.Sub(p.after.Time()) }
@@ -52,9 +55,16 @@ func (p point) age() time.Duration { return p.at.Sub(p.after.Time()) }
 // Tail follows the sync points of one barrier. Slowest may be called at any time, and the rest belongs to one goroutine.
 type Tail struct {
 	received map[fleet.NodeName]fleet.Timestamp
+	// byAll is the least of those, and lagging is how many nodes are there. So the nodes are searched once for each sync point.
+	byAll    fleet.Timestamp
+	lagging  int
 	arrivals []passage // rising, all above the head
 	batches  []batch   // likewise
 	head     passage
+	// doubts say for how long the next target has waited for each node's verdict. It has waited for doubter's since doubted.
+	doubts  map[fleet.NodeName]time.Duration
+	doubter fleet.NodeName
+	doubted time.Time
 
 	mu     sync.Mutex
 	points []point
@@ -62,29 +72,39 @@ type Tail struct {
 
 // NewTail starts from the ledger's head.
 func NewTail(nodes []fleet.NodeName, head fleet.Timestamp) *Tail {
-	t := &Tail{received: map[fleet.NodeName]fleet.Timestamp{}, head: passage{through: head}}
+	t := &Tail{received: map[fleet.NodeName]fleet.Timestamp{}, head: passage{through: head}, doubts: map[fleet.NodeName]time.Duration{}}
 	for _, node := range nodes {
 		t.received[node] = head
 	}
+	t.findLeast()
 	return t
 }
 
-func (t *Tail) receivedByAll() fleet.Timestamp {
-	least := fleet.Timestamp(1<<63 - 1)
-	for through := range maps.Values(t.received) {
-		least = min(least, through)
+func (t *Tail) findLeast() {
+	t.byAll, t.lagging = math.MaxInt64, 0
+	for _, through := range t.received {
+		if through < t.byAll {
+			t.byAll, t.lagging = through, 0
+		}
+		if through == t.byAll {
+			t.lagging++
+		}
 	}
-	return least
 }
 
 // Received notes how far a node has its changes.
 func (t *Tail) Received(now time.Time, node fleet.NodeName, through fleet.Timestamp) {
-	if through <= t.received[node] {
+	had, before := t.received[node], t.byAll
+	if through <= had {
 		return
 	}
-	before := t.receivedByAll()
-	t.received[node] = through
-	switch all := t.receivedByAll(); {
+	if t.received[node] = through; had == before {
+		t.lagging--
+	}
+	if t.lagging == 0 {
+		t.findLeast()
+	}
+	switch all := t.byAll; {
 	case all <= max(before, t.head.through):
 	case len(t.arrivals) == maxArrivals:
 		t.arrivals[maxArrivals-1].through = all
@@ -93,9 +113,24 @@ func (t *Tail) Received(now time.Time, node fleet.NodeName, through fleet.Timest
 	}
 }
 
+// Doubts notes whose verdict the barrier lacks now, if anybody's.
+func (t *Tail) Doubts(now time.Time, node fleet.NodeName) {
+	if t.doubter != "" {
+		t.doubts[t.doubter] += now.Sub(t.doubted)
+	}
+	t.doubter, t.doubted = node, now
+}
+
 // Aimed notes a new target.
 func (t *Tail) Aimed(now time.Time, u fleet.Timestamp) {
-	t.batches = append(slices.DeleteFunc(t.batches, func(b batch) bool { return b.through >= u }), batch{passage{through: u}, now})
+	var doubt wait
+	for node, span := range t.doubts {
+		if doubt.span += span; span >= t.doubts[doubt.node] {
+			doubt.node = node
+		}
+	}
+	clear(t.doubts)
+	t.batches = append(slices.DeleteFunc(t.batches, func(b batch) bool { return b.through >= u }), batch{passage{through: u}, now, doubt})
 }
 
 // Sealed notes a node's seal.
@@ -105,8 +140,12 @@ func (t *Tail) Sealed(now time.Time, node fleet.NodeName, u fleet.Timestamp) {
 	}
 }
 
+func (t *Tail) indexOf(u fleet.Timestamp) int {
+	return slices.IndexFunc(t.batches, func(b batch) bool { return b.through == u })
+}
+
 func (t *Tail) batchAt(u fleet.Timestamp) *batch {
-	if i := slices.IndexFunc(t.batches, func(b batch) bool { return b.through == u }); i >= 0 {
+	if i := t.indexOf(u); i >= 0 {
 		return &t.batches[i]
 	}
 	return nil
@@ -131,7 +170,10 @@ func (t *Tail) Published(now time.Time, u fleet.Timestamp) {
 	p := point{after: before.through, at: now}
 	p.waits[wire.SlowPoint_ARRIVE] = wait{arrival.at.Sub(before.through.Time()), arrival.node}
 	p.waits[wire.SlowPoint_APPLY] = wait{queued + applying, sealed.node}
-	p.waits[wire.SlowPoint_PUBLISH] = wait{span: now.Sub(arrival.at) - queued - applying}
+	doubt := slices.MaxFunc(t.batches[:t.indexOf(u)+1], func(a, b batch) int { return cmp.Compare(a.doubt.span, b.doubt.span) }).doubt
+	rest := now.Sub(arrival.at) - queued - applying
+	doubt.span = max(min(doubt.span, rest), 0)
+	p.waits[wire.SlowPoint_VERDICT], p.waits[wire.SlowPoint_PUBLISH] = doubt, wait{span: rest - doubt.span}
 
 	t.head = sealed
 	t.arrivals = slices.DeleteFunc(t.arrivals, func(a passage) bool { return a.through <= u })
@@ -148,7 +190,19 @@ func (t *Tail) Published(now time.Time, u fleet.Timestamp) {
 }
 
 // Slowest gives one in a hundred of the recent sync points, the slowest first. Each has the stage that exceeded its median the most.
-func (t *Tail) Slowest() (slowest []*wire.SlowPoint) {
+func (t *Tail) Slowest() []*wire.SlowPoint {
+	return t.explain(func(all []point) []point { return all[:(len(all)+99)/100] })
+}
+
+// Late is Slowest for the sync points of the last few seconds that have ended an age of over a second.
+func (t *Tail) Late(now time.Time) []*wire.SlowPoint {
+	return t.explain(func(all []point) []point {
+		return slices.DeleteFunc(all, func(p point) bool { return p.age() <= time.Second || now.Sub(p.at) > lateWindow })
+	})
+}
+
+// explain gives those that choose picks from all the recent sync points, the slowest first.
+func (t *Tail) explain(choose func([]point) []point) (slowest []*wire.SlowPoint) {
 	t.mu.Lock()
 	points := slices.Clone(t.points)
 	t.mu.Unlock()
@@ -165,7 +219,7 @@ func (t *Tail) Slowest() (slowest []*wire.SlowPoint) {
 		usual[stage] = spans[(len(spans)-1)/2]
 	}
 	slices.SortFunc(points, func(a, b point) int { return cmp.Compare(b.age(), a.age()) })
-	for _, p := range points[:(len(points)+99)/100] {
+	for _, p := range choose(points) {
 		excess := func(stage int) time.Duration { return p.waits[stage].span - usual[stage] }
 		worst := 0
 		for stage := range usual {

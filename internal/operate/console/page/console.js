@@ -82,16 +82,16 @@ const oldAfterMs = 30_000;
 let state;
 
 // Old figures must not pass for present ones.
-function drawStale(why) {
+function drawStale(why, verdict = "no answer") {
   state = undefined;
   document.body.classList.add("stale");
-  drawVerdict("no answer", `${why}, so what is shown is old`);
+  drawVerdict(verdict, `${why}, so what is shown is old`);
 }
 
 function draw() {
   if (!state?.report) return;
   if (state.stale_ms > oldAfterMs) return drawStale(`the console has not finished a look at the fleet for ${span(state.stale_ms)}`);
-  if (state.overtaken) return drawStale("sync points have stopped since the last look at the fleet, and the next has not ended");
+  if (state.overtaken) return drawStale("sync points have stopped since the last look at the fleet, and the next has not ended", "stalled");
   show("deployment", state.report.deployment);
   show("clock", `${utc(state.report.at)} UTC`);
   for (const part of [drawRoles, drawChart, drawMap, drawFocus, drawPoints, drawHandoffs]) part(state);

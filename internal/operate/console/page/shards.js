@@ -3,11 +3,18 @@ import { byId, counted, el, facts, number, show, size, span, unknown } from "./d
 
 const tiles = new Map(); // by node; kept between updates, so that hover and focus stay
 let layout = "";
+let drawn; // the state that the map shows
 
-function chosen(report) {
+const shownMatches = 12;
+
+// The address names a node, a shard, or both as NODE/SHARD, since every node may have a shard of the same name.
+function choice(report) {
   const name = new URLSearchParams(`name=${location.hash.slice(1).replaceAll("+", "%2B").replaceAll("&", "%26")}`).get("name"); // which takes a stray % too
-  return report.nodes.find((node) => node.name === name || node.shards.includes(name));
+  const node = report.nodes.find((n) => n.name === name);
+  return node ? { node } : everyShard(report).find((s) => s.shard === name || `${s.node.name}/${s.shard}` === name) ?? {};
 }
+
+const everyShard = (report) => report.nodes.flatMap((node) => node.shards.map((shard) => ({ node, shard })));
 
 // What is not one node's fault, such as a lost region, holds back every node.
 const holdupOf = (report, node) => report.holding_back.find((h) => h.node === node.name) ?? report.holding_back.find((h) => !h.node);
@@ -35,25 +42,52 @@ function layOut(nodes) {
   }));
 }
 
-export function drawMap({ report, rates, rates_are_old }) {
+const isUnlisted = (node) => !node.shards.length && node.writable === null && isSilent(node);
+
+// Gives the names that match. A whole name comes first, so that Enter takes shard_1 and not shard_10.
+function drawMatches(report) {
+  const text = byId("shard-query").value.trim(), sought = text.toLowerCase();
+  const found = everyShard(report).filter(({ shard }) => text && shard.toLowerCase().includes(sought)).sort((a, b) => (b.shard === text) - (a.shard === text));
+  const reveal = () => byId("focus-title").scrollIntoView({ block: "nearest" });
+  show("matches",
+    found.slice(0, shownMatches).map(({ node, shard }) =>
+      el("a", { href: `#${node.name}/${encodeURIComponent(shard)}`, onclick: reveal }, shard, el("span", { class: "faint" }, ` on ${node.name}`))),
+    found.length > shownMatches && el("span", { class: "faint" }, `and ${number(found.length - shownMatches)} more`),
+    text !== "" && !found.length && el("span", { class: "warn" }, `No shard's name has "${text}"${report.nodes.length && !report.nodes.some(isUnlisted) ? "" : ", of those that are known"}.`));
+  return new Set(found.map(({ shard }) => shard));
+}
+
+// The matches follow the text even while the console does not answer. Otherwise Enter would take a match of an earlier text.
+byId("shard-query").oninput = () => drawn && drawMap(drawn);
+
+byId("find-shard").onsubmit = (event) => {
+  event.preventDefault();
+  byId("matches").querySelector("a")?.click();
+};
+
+export function drawMap(state) {
+  drawn = state;
+  const { report, rates_are_old } = state, rates = state.rates ?? {};
   layOut(report.nodes);
-  rates ??= {};
-  const all = Object.values(rates).flat(), busiest = all.reduce((a, b) => Math.max(a, b), 0), picked = chosen(report);
+  const all = Object.values(rates).flat(), busiest = all.reduce((a, b) => Math.max(a, b), 0), picked = choice(report);
+  const matches = drawMatches(report);
   for (const node of report.nodes) {
     const { button, lag, cells } = tiles.get(node.name);
     const holdup = holdupOf(report, node);
     button.classList.toggle("late", Boolean(holdup));
-    button.classList.toggle("chosen", node === picked);
+    button.classList.toggle("chosen", node === picked.node);
     lag.textContent = lagOf(report, node);
     node.shards.forEach((shard, i) => {
       const rate = rates[node.name]?.[i] ?? 0;
       cells[i].className = !holdup ? "" : holdup.pinpointed && holdup.shards.includes(shard) ? "culprit" : "slow";
+      cells[i].classList.toggle("unsought", matches.size > 0 && !matches.has(shard));
+      cells[i].classList.toggle("found", (node === picked.node && shard === picked.shard) || (matches.size <= shownMatches && matches.has(shard)));
       cells[i].style.setProperty("--heat", `${Math.round(100 * Math.sqrt(rate / Math.max(busiest, 1)))}%`);
       cells[i].title = rates[node.name] && !rates_are_old ? `${shard}: ${number(rate)} changes/s` : shard;
     });
   }
   const shards = report.nodes.reduce((n, node) => n + node.shards.length, 0);
-  const unlisted = report.nodes.some((node) => !node.shards.length && node.writable === null && isSilent(node));
+  const unlisted = report.nodes.some(isUnlisted);
   show("shard-count", !report.epoch ? unknown() : `${unlisted ? "at least " : ""}${number(shards)} on ${counted(report.nodes.length, "node")}`,
     all.length > 0 && `, applying ${number(all.reduce((a, b) => a + b, 0))} changes/s${rates_are_old ? " when last seen moving" : ""}`);
   show("ramp-range", busiest ? `up to ${number(busiest)} changes/s` : "changes/s");
@@ -64,14 +98,15 @@ function explain(holdup, who) {
   return [
     el("p", { class: "who bad" }, holdup.pinpointed ? who : who[0].toUpperCase() + who.slice(1)),
     el("ol", { class: "path", "aria-label": `held at ${holdup.stage}` }, stages.map((stage) => el("li", { class: stage === holdup.stage ? "held" : "" }, stage))),
-    el("p", {}, holdup.node ? `${holdup.server}: ${holdup.cause}.` : `${holdup.cause}.`),
+    el("p", {}, holdup.node && `${holdup.server}: `, `${holdup.cause}. [${holdup.code}]`),
     el("p", { class: "hint" }, holdup.hint),
   ];
 }
 
-function describe(report, node) {
+function describe(report, node, shard, rate) {
   const lease = node.writable === null ? (node.renewing ? "renewed in etcd" : unknown()) : node.writable ? `${span(node.lease_ms)} left` : el("b", { class: "bad" }, "fenced");
   return facts([
+    shard && ["Shard", el("b", {}, shard), rate !== undefined && `, ${number(rate)} changes/s`],
     ["Leaders", `${node.primary} → ${node.standby}`],
     ["Lease", lease],
     ["Standby", node.copy ? `copying ${node.copy.stage}, ${number(node.copy.done)} of ${number(node.copy.total)}` : isSilent(node) ? unknown() : node.activity],
@@ -95,8 +130,9 @@ function unhindered(report, late_ms, node, picked) {
   ];
 }
 
-export function drawFocus({ report, culprits, late_ms }) {
-  const picked = chosen(report);
+export function drawFocus({ report, culprits, late_ms, rates, rates_are_old }) {
+  const { node: picked, shard } = choice(report);
+  const rate = shard && !rates_are_old ? rates?.[picked.name]?.[picked.shards.indexOf(shard)] : undefined;
   const holdup = picked ? holdupOf(report, picked) : report.holding_back[0];
   const slowest = report.nodes.reduce((a, b) => (b.lag_ms > a.lag_ms ? b : a), report.nodes[0]);
   const node = picked ?? (holdup ? report.nodes.find((n) => n.name === holdup.node) : slowest);
@@ -104,7 +140,7 @@ export function drawFocus({ report, culprits, late_ms }) {
   show("focus-title", picked ? `Node ${picked.name}` : "Holding back", picked && el("a", { class: "aside", href: "#" }, "back"));
   show("focus",
     holdup ? explain(holdup, culprits[report.holding_back.indexOf(holdup)]) : unhindered(report, late_ms, node, picked),
-    node && describe(report, node),
+    node && describe(report, node, shard, rate),
     others.length > 0 && el("p", { class: "warning" }, "Also late: ", others.flatMap((h) => [el("a", { href: `#${h.node}` }, h.node), " "])),
     report.warnings.slice(0, 4).map((w) => el("div", { class: "warning" },
       el("p", {}, el("b", { class: "warn" }, "Warning: "), `${w.fact}: ${w.subjects.slice(0, 4).join(", ")}${w.subjects.length > 4 ? ` and ${w.subjects.length - 4} more` : ""}`),

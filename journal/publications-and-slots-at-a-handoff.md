@@ -1,0 +1,34 @@
+# Publications and slots at a handoff
+
+## The problem
+
+After a switchover an ordinary subscriber got nothing from either side. The former primary retires its publications, and the new one had neither those nor a slot. The manual said to create publications ahead, which the fence refused (U103).
+A replication connection that listed both regions settled on the fenced one, since only ordinary sessions were told of the fence at login (U102).
+
+## Publications
+
+| Option | Verdict |
+|---|---|
+| Replicate the statements | A standby must rename any publication that it cannot keep right, and drop entries that are in a statement's way. It would not have them when it opens. |
+| Let the fence pass them, as the manual said | The same, and it is work for the user on 60 nodes. |
+| Name them in the configuration | A list of tables differs on each node, and changes with each move of a shard. |
+| Keep their definitions in etcd | One more read in the gap in writes, and a forced failover would have none. |
+| **The twin hears the definitions on the stream that tells it of index builds, and keeps them in a table** | Chosen. It needs no new connection to the primary, and works when that is lost. |
+
+The definitions are not tied to a sync point. One that names a table which the base lacks fails whole, so its subscriber fails too. At first the twin heard only of changes, and a model's review found that nothing bounded the age of its list.
+The primary now repeats it every second, and a definition that was not confirmed within 10 s of the base is left out. A change in that time can still be missing. Closing that for a switchover needs the list to travel with the seal.
+
+## Slots
+
+The first plan made a slot of the same name. But a subscriber keeps its position in the former primary's log, and sends it when it connects. PostgreSQL skips every commit below that, and the subscriber then confirms it.
+With U102 mended, a subscription would have come to the new primary by itself, and lost rows in silence whenever the other log was the longer.
+
+| Option | Verdict |
+|---|---|
+| Refuse a foreign position | A subscriber is often rightly ahead of its slot, so this needs a record of the slot's first use, and a hook at `START_REPLICATION`, which PostgreSQL lacks. |
+| Make the new primary's log the longer | That can be terabytes. |
+| **Put the epoch into the slot's name** | Chosen. The old subscription fails, and a new one has no position. The hook `after_open` is told that number. |
+
+Nothing can tell whether the subscriber had read the former primary to its end. The manual says to see to that. Whoever needs a guarantee uses [the change feed](a-change-feed.md).
+
+A slot or a publication that cannot be made does not keep the node from opening, and neither waits for a lock for more than a second.
