@@ -1,6 +1,6 @@
 # Work that waits in the history
 
-2027-01-10. These commits were not part of fa278fb5, and no run of the whole suite has had them. Take them with `git cherry-pick`, in this order.
+2027-01-10. fa278fb5 passed 2,738 tests of the whole suite and failed one, `TestImplicitCastsToTextMakeNoneOfOurQueriesAmbiguous`. 882d94d7 mends that, and only that test was run on it. The commits below are in neither. Take them with `git cherry-pick`, in this order.
 
 | What | Commits | State |
 |---|---|---|
