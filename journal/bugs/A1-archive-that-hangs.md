@@ -1,5 +1,7 @@
 # A1: an archive that stopped answering blocked a failover
 
+State: mended. Harm: stops writes. Mechanism: the archive.
+
 2027-01-05
 
 With the archive in a folder whose file server hung, a failover never opened a node (A1), and after a switchover sync points stopped (A1b). With an

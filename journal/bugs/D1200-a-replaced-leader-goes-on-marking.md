@@ -1,5 +1,7 @@
 # D1200: a replaced leader goes on marking, and a twin that hears late can take that
 
+State: mended. Harm: wrong answer. Mechanism: disks, partners and leaders.
+
 2027-01-10. **Mended.** A model's review found it by reading. A test then showed it: the secured watermark stood 5.4 s above the place where the successor's commits begin.
 
 **The cause.** Marks are bounded only by the clock's ceiling, which rises for as long as any synchronous replica follows the server. So a leader that has been replaced, and keeps a second replica, logs marks above its successor's commits.

@@ -1,5 +1,7 @@
 # V1901: an old disk cannot be rewound, and the lab took it for a replica
 
+State: mended. Harm: misleads. Mechanism: disks, partners and leaders.
+
 2027-01-10. **The refusal was right.** The lab and the advice were wrong, and are mended.
 
 **How it showed.** A leader came back with an old disk, and was refused. Its replica was promoted, and the lab rewound the old leader. That one never followed, so a node with one replica took no writes.

@@ -1,5 +1,7 @@
 # Y9: a planned leader move stopped writes for 6 to 8 s
 
+State: mended. Harm: stops writes. Mechanism: leases and the fence.
+
 2027-01-09. Mended. Found by a model's rerun of the earlier cases on a busy machine.
 
 **How it showed.** In three runs of four, the new leader took no write for several seconds after the move.
