@@ -12,7 +12,7 @@ import (
 	"testing"
 )
 
-var update = flag.Bool("update", false, "write the generated pages of docs/reference")
+var update = flag.Bool("update", false, "write the generated pages of docs/reference, and the index of journal/bugs")
 
 // The source already describes each metric, setting, refusal and SQL object. These pages are made from those words, so
 // that they cannot fall behind it.
@@ -21,15 +21,20 @@ func TestTheGeneratedReferenceIsCurrent(t *testing.T) {
 		"metrics.md": metricsPage(t), "settings.md": settingsPage(t), "refusals.md": refusalsPage(t), "catalog.md": catalogPage(t),
 	} {
 		page = strings.Replace(page, "\n\n", "\n\n`go test ./test/layout -update` generates this page from the source.\n\n", 1)
-		path := filepath.Join(root, "docs/reference", name)
-		if *update {
-			if err := os.WriteFile(path, []byte(page), 0o644); err != nil {
-				t.Fatal(err)
-			}
+		expectGenerated(t, "docs/reference/"+name, page)
+	}
+}
+
+// expectGenerated compares a file with what was generated for it, and with -update writes it first.
+func expectGenerated(t *testing.T, file, page string) {
+	path := filepath.Join(root, file)
+	if *update {
+		if err := os.WriteFile(path, []byte(page), 0o644); err != nil {
+			t.Fatal(err)
 		}
-		if stored, _ := os.ReadFile(path); string(stored) != page {
-			t.Errorf(`docs/reference/%s is out of date: run "go test ./test/layout -update"`, name)
-		}
+	}
+	if stored, _ := os.ReadFile(path); string(stored) != page {
+		t.Errorf(`%s is out of date: run "go test ./test/layout -update"`, file)
 	}
 }
 
