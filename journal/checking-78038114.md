@@ -32,6 +32,7 @@ moving floors and tickets; the commit's phases; `runs.c` and `timekeepers.c`; th
 | `--join-now` in four places of the handoff's tests, in `failoverWhileAdding` and in the outside check | They test what they did. But that is no longer the default, so no seeded scenario aims a failover at the default join. |
 | `TestAnIdleFleetHasFewerSyncPointsUntilItChanges`, deleted with its mechanism | A little weaker. Its successors check the spacer alone, and that one write arrives. Neither sees the full rate of sync points come back. |
 | The names of waits, `trial.Stale` before a rebuild, the writes in `trimAfter`, eight lanes for four | As strict |
+| `TestALargeTransactionIsAppliedWhileItRuns`, as changed later in efc04270 | As strict. It chose a timestamp without asking for the ticket, which the protocol does not allow. No assertion, limit or workload changed. |
 | The region's round trip, a replica's end of a page, the console's verdict | Stricter |
 
 ## The promises
