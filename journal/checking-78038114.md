@@ -13,7 +13,7 @@ It found no lost write and no second writer. It found these wrong answers:
 |---|---|---|
 | V2800 | A feed with `--table` or `--shard` gives no rows and no error for a table that is filled, and then renamed or attached into the wanted ones, in one transaction. The manual says that it stops. | `filter.see` judges a transaction's renames before its rows, and only judging a row sets `skipped`. The rows bear the former name, and so are left out. The test fills and attaches in separate transactions. |
 | V2801 | The same in separate transactions, if the feed is resumed between them | `skipped` lives only in the process. An `undo` also empties it, whatever point it goes back to. |
-| None | The successor of a standby's leader can be read without a published sync point | [The permits' entry](permits-for-reads.md#what-is-left) admits it, but the known issues lacked it, and `sql.md` promises the opposite. |
+| None | The successor of a standby's leader can be read without a published sync point | [The permits' entry](permits-for-reads.md#what-is-left) admits it, but at this commit the known issues lacked it, and `sql.md` promises the opposite. |
 
 To stop at every table that enters the wanted ones, unless it is a move or is known to be empty, would mend the first two.
 
