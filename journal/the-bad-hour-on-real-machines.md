@@ -69,5 +69,7 @@ What would lift the rest, in the order of gain:
 2. A narrower window for pacing by the twin, at the price of a longer statement.
 3. A new standby that prepares its stream during the switchover, and a record of what its first sync point waits for.
 
+[The first is built, and the others were looked at](a-starved-server-lets-nobody-in.md).
+
 `tidemark stalls` named the right node and cause for every spell over a second but the switchover's. It had no cause for a third of the short ones, because it looked only at the slowest 1% of sync points. It now looks at every late one.
 The machines cost 109 core-hours.
