@@ -13,7 +13,7 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 |---|---|---|
 | open | 17 | It is among [the known issues](../../docs/known-issues.md). |
 | an assumption | 9 | What is left of it is among [the assumptions](../../docs/concepts/promises.md#what-they-assume). |
-| mended | 710 | By a fix or a refusal. The report says whether anything is left. |
+| mended | 711 | By a fix or a refusal. The report says whether anything is left. |
 | not a bug | 2 | PostgreSQL does the same, or it is one of [the limits](../../docs/limits.md). |
 
 | Harm | Reports | Meaning |
@@ -25,7 +25,7 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 | wrong rights | 21 | A role or a key could do what it may not. |
 | no restore | 58 | A sync point could not be restored or proved. |
 | crash | 8 | A server of PostgreSQL ended. |
-| stops writes | 49 | Writes failed or hung, or a handoff left no side open. |
+| stops writes | 50 | Writes failed or hung, or a handoff left no side open. |
 | stops sync points | 90 | The stream or a copy could not go on. |
 | refuses good work | 53 | A sound statement or command failed. |
 | misleads | 31 | An operator got a false alarm, a wrong cause or bad advice. |
@@ -53,7 +53,7 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 | [copies](#copies) | 20 | Copying a node, and what that drops. |
 | [the schema as a dump](#the-schema-as-a-dump) | 33 | What `pg_dump`'s text leaves out or changes. |
 | [changes by hand](#changes-by-hand) | 14 | What is done with `tidemark.internal` on. |
-| [leases and the fence](#leases-and-the-fence) | 23 | The right to write. |
+| [leases and the fence](#leases-and-the-fence) | 24 | The right to write. |
 | [disks, partners and leaders](#disks-partners-and-leaders) | 29 | Which server may lead a node, and with which disk. |
 | [handoffs](#handoffs) | 29 | The plan and the steps of a switchover or a failover. |
 | [rejoins](#rejoins) | 37 | Undoing and reporting lost writes. |
@@ -530,6 +530,7 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 | [F13: a node that was added had no backup for its lease](F13-a-backup-for-an-added-node.md) | stops writes | mended |
 | [F17: after an aborted switchover, one node took the old epoch beside another's new one](F17-the-epoch-after-an-abort.md) | wrong answer | mended |
 | [F18: `GET /primary` stayed 200 while no commit could return](F18-a-primary-that-cannot-commit.md) | misleads | mended |
+| [M3500: a promoted leader took no writes for 34 s](M3500-a-successor-that-took-no-writes-for-34-s.md) | stops writes | mended |
 | [N22: after an aborted switchover, etcd's guard refused the agents' reports](N22-an-agents-report-after-an-abort.md) | stops writes | mended |
 | [N58: a primary whose clocks were all frozen with it wakes with the rest of its lease](N58-a-machine-whose-clocks-were-frozen.md) | two writers | **an assumption** |
 | [N58b: a primary woke with the rest of its lease, although its wall clock showed the pause](N58b-a-pause-that-only-the-wall-clock-shows.md) | two writers | mended |
