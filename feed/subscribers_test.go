@@ -92,11 +92,11 @@ func TestASubscriberFindsItsPublicationAndASlotOnTheNewPrimary(t *testing.T) {
 	}
 
 	t.Log("A switchover waits for changes that are made at the last moment, also if the twin is slow to store them.")
-	must(t, os.WriteFile(beforeSeal, fmt.Appendf(nil, `psql -X %q -c 'ALTER PUBLICATION empty ADD TABLE public.t; ALTER PUBLICATION everything RENAME TO late'`, admin("east")), 0o600))
+	must(t, os.WriteFile(beforeSeal, fmt.Appendf(nil, `psql -X %q -c 'ALTER PUBLICATION reports DROP TABLE public.t; ALTER PUBLICATION everything RENAME TO late'`, admin("east")), 0o600))
 	blocker, err := pgx.Connect(ctx, admin("west")+" application_name='tidemark test'")
 	must(t, err)
 	defer blocker.Close(ctx)
-	_, err = blocker.Exec(ctx, `BEGIN; LOCK tidemark.twin_publications IN SHARE MODE`)
+	_, err = blocker.Exec(ctx, `SET tidemark.internal = on; BEGIN; LOCK tidemark.twin_publications IN SHARE MODE`)
 	must(t, err)
 	switchover := f.Tidemark(ctx, "switchover", "--yes", "--to", "west")
 	must(t, switchover.Start())
@@ -109,27 +109,23 @@ func TestASubscriberFindsItsPublicationAndASlotOnTheNewPrimary(t *testing.T) {
 	const membersSQL = `
 		SELECT coalesce(string_agg(pubname || (SELECT count(*) FROM pg_publication_rel WHERE prpubid = p.oid), ' ' ORDER BY pubname), '')
 		FROM pg_publication p WHERE pubname NOT LIKE 'retired%'`
-	if got := ask(admin("west"), membersSQL); got != "empty1 late0 o'dd1 reports1" {
+	if got := ask(admin("west"), membersSQL); got != "empty0 late0 o'dd1 reports0" {
 		t.Errorf("west has the publications %s", got)
 	}
 	must(t, os.WriteFile(beforeSeal, nil, 0o600))
-	must(t, trial.Exec(ctx, admin("west"), `ALTER PUBLICATION empty DROP TABLE public.t`))
 	f.primary = "west"
 	f.point()
-	f.tidemark("switchover", "--yes", "--to", "east")
-	f.primary = "east"
-	f.point()
-	awaitHeard("west", "4")
+	awaitHeard("east", "4")
 
 	t.Log("A definition that the twin could not confirm for long is left out.")
-	must(t, trial.Exec(ctx, admin("west"), `SET tidemark.internal = on`, `SET application_name = 'tidemark test'`, `
+	must(t, trial.Exec(ctx, admin("east"), `SET tidemark.internal = on`, `SET application_name = 'tidemark test'`, `
 		ALTER TABLE tidemark.twin_publications ADD CHECK (heard_at = 1) NOT VALID; UPDATE tidemark.twin_publications SET heard_at = 1`))
-	f.tidemark("switchover", "--yes", "--to", "west")
-	// One with no table has never been retired, and must not pass for east's.
-	if got := ask(admin("west"), publicationsSQL); got != "" {
-		t.Errorf("west has the publications\n%s", got)
+	f.tidemark("switchover", "--yes", "--to", "east")
+	// One with no table has never been retired, and must not pass for west's.
+	if got := ask(admin("east"), publicationsSQL); got != "" {
+		t.Errorf("east has the publications\n%s", got)
 	}
-	if got := ask(admin("west"), `SELECT string_agg(slot_name, ' ') FROM pg_replication_slots WHERE plugin = 'pgoutput'`); strings.Count(got, "reports_") != 1 {
-		t.Errorf("west has the slots %s", got)
+	if got := ask(admin("east"), `SELECT string_agg(slot_name, ' ') FROM pg_replication_slots WHERE plugin = 'pgoutput'`); strings.Count(got, "reports_") != 1 {
+		t.Errorf("east has the slots %s", got)
 	}
 }

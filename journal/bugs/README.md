@@ -13,14 +13,14 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 |---|---|---|
 | open | 17 | It is among [the known issues](../../docs/known-issues.md). |
 | an assumption | 9 | What is left of it is among [the assumptions](../../docs/concepts/promises.md#what-they-assume). |
-| mended | 710 | By a fix or a refusal. The report says whether anything is left. |
+| mended | 711 | By a fix or a refusal. The report says whether anything is left. |
 | not a bug | 2 | PostgreSQL does the same, or it is one of [the limits](../../docs/limits.md). |
 
 | Harm | Reports | Meaning |
 |---|---|---|
 | two writers | 24 | Both clusters could take writes. |
 | loses data | 116 | Rows, commits, secrets or sync points could be gone for good. |
-| wrong answer | 226 | A read, a reply, a copy, a report or a check was wrong. |
+| wrong answer | 227 | A read, a reply, a copy, a report or a check was wrong. |
 | leak | 22 | Rows or secrets were shown to somebody who may not see them. |
 | wrong rights | 21 | A role or a key could do what it may not. |
 | no restore | 58 | A sync point could not be restored or proved. |
@@ -45,7 +45,7 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 | [large tables](#large-tables) | 16 | The shortcuts: files that are set aside, columns without rows, and early apply. |
 | [sequences and transaction ids](#sequences-and-transaction-ids) | 27 | Their samples, and their gaps at a handoff. |
 | [roles and secrets](#roles-and-secrets) | 40 | Roles, grants and passwords in the stream, a copy or the archive. |
-| [subscribers and foreign tables](#subscribers-and-foreign-tables) | 28 | Others' publications, slots and subscriptions, and `postgres_fdw`. |
+| [subscribers and foreign tables](#subscribers-and-foreign-tables) | 29 | Others' publications, slots and subscriptions, and `postgres_fdw`. |
 | [shard moves](#shard-moves) | 8 | Writes that meet a schema which has left. |
 | [clients and poolers](#clients-and-poolers) | 16 | The Go package, drivers and PgBouncer. |
 | [plain reads](#plain-reads) | 12 | Which servers may be read, and under which snapshots. |
@@ -366,6 +366,7 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 | [T9902: postgres_fdw still split some transactions](T9902-postgres-fdw-still-split-transactions.md) | wrong answer | mended |
 | [T9903: the check of postgres_fdw refused a write to one node alone](T9903-a-write-to-one-node-was-refused.md) | refuses good work | mended |
 | [T9971: a schema change beside a write through postgres_fdw was not refused](T9971-ddl-beside-a-foreign-write.md) | wrong answer | mended |
+| [V2800, V2801: a table enters a filtered feed without its rows](V2800-a-table-that-enters-a-feed-with-rows.md) | wrong answer | mended |
 
 ## Shard moves
 
