@@ -57,6 +57,9 @@ func TestATableEntersTheWantedOnesOnlyIfItIsEmptyOrMoves(t *testing.T) {
 		{"renamed and back", "$.t", []string{table, "-", "ALTER TABLE $.t RENAME TO u", "ALTER TABLE $.u ALTER id TYPE text", "ALTER TABLE $.u RENAME TO t"},
 			"n0 delete $.u {id:1}, n0 insert $.u {id:1}"},
 		{"moved after the feed is resumed", "$", []string{table + "|" + copied, "-", move, "DROP SCHEMA $_out CASCADE", "|DELETE FROM $.t"}, "n1 delete $.t {id:1}"},
+		{"moved and altered at once", "$", []string{table + "|" + copied, "-", move + "; ALTER TABLE $.t ADD v int", "|DELETE FROM $.t"}, "n1 delete $.t {id:1,v:null}"},
+		{"a namesake stays out", "$.t", []string{table + "|CREATE SCHEMA $;" + fill, "-", "ALTER TABLE $.t RENAME TO new", "|ALTER TABLE $.new ADD v int",
+			"DELETE FROM $.new | DELETE FROM $.new"}, "n0 delete $.new {id:1}"},
 		{"moved without another table", "$", []string{table + ";" + fill + "|" + copied, "-", move, "DROP SCHEMA $_out CASCADE"}, "n0 delete $_out.new {id:2}"},
 	}
 	named := func(i int, text string) string { return strings.ReplaceAll(text, "$", fmt.Sprint("c", i)) }

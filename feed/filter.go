@@ -86,9 +86,9 @@ func (f *filter) start(ctx context.Context, r *commits.Reader, s span) error {
 		return err
 	}
 	atFirst, err := r.TablesAt(ctx, first)
-	for _, d := range eachTable(atFirst) {
+	for node, d := range eachTable(atFirst) {
 		for _, follower := range f.followers {
-			follower.meet(d)
+			follower.meetFirst(node, d)
 		}
 	}
 	if err != nil || f.requireKnown() == nil {
@@ -113,7 +113,7 @@ func (f *filter) start(ctx context.Context, r *commits.Reader, s span) error {
 	// Who goes on after a sync point has the rows of the names that are asked for. Who asks about a span of time has no rows at all.
 	for node, d := range eachTable(atFirst) {
 		for _, follower := range f.followers {
-			if s.since == 0 && atFirst[node].Counts[d.ID] != 0 && f.wants(node, d) && !matches(follower.asked, namesOf(d)...) {
+			if s.since == 0 && atFirst[node].Counts[d.ID] != 0 && f.wants(node, d) && follower.others[nodeTable{node, d.ID}] {
 				return badOptions("cannot follow %v on node %q by a later name: it has rows at sync point %d",
 					"Load those rows, and give "+follower.flag+" its name of that sync point.", d, node, first.Number)
 			}
@@ -174,7 +174,11 @@ func (f *filter) see(t *commits.Transaction) error {
 	}
 	for _, s := range lacking {
 		if f.wants(s.node, s.Is) {
-			return problem.New(problem.BadConfig, "cannot follow %v: its rows have been left out, since it was not wanted as %v", s.Is, s.Was).
+			former := s.Was.String()
+			if !slices.Equal(s.Was.Parents, s.Is.Parents) && nameOf(s.Was) == nameOf(s.Is) {
+				former += " before its parent changed"
+			}
+			return problem.New(problem.BadConfig, "cannot follow %v: its rows have been left out, since it was not wanted as %s", s.Is, former).
 				WithDetail("It had %d on node %q when it entered the wanted tables, in the commit at %s.", s.Rows, s.node, t.At.Time().Format(time.RFC3339Nano)).
 				WithHint("Load the rows of a later sync point, and go on after that. Or read again from before it was filled, and ask for its former name too.")
 		}

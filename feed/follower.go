@@ -25,8 +25,8 @@ type follower struct {
 	unknown map[name]bool
 	// ids are tables that will have a wanted name at the end of the feed.
 	ids map[nodeTable]bool
-	// whole has the tables whose rows the reader was last seen to have. A namesake of one, on another node, is not among them.
-	whole map[nodeTable]bool
+	// others are tables that have never been wanted. One does not become so just because a wanted one takes its name on another node.
+	others map[nodeTable]bool
 }
 
 type nodeTable struct {
@@ -52,12 +52,21 @@ func matches(patterns map[name]bool, names ...name) bool {
 }
 
 func (f *follower) wants(node fleet.NodeName, d *change.Definition) bool {
-	return d != nil && (f.ids[nodeTable{node, d.ID}] || matches(f.patterns, namesOf(d)...))
+	if d == nil {
+		return false
+	}
+	table, patterns := nodeTable{node, d.ID}, f.patterns
+	if f.others[table] {
+		patterns = f.asked // an undo may give it back such a name
+	}
+	return f.ids[table] || matches(patterns, namesOf(d)...)
 }
 
-// has reports whether the reader has a table's rows.
-func (f *follower) has(node fleet.NodeName, d *change.Definition) bool {
-	return d != nil && (f.ids[nodeTable{node, d.ID}] || f.whole[nodeTable{node, d.ID}] && f.wants(node, d) || matches(f.asked, namesOf(d)...))
+// meetFirst notes a table as it is at the start.
+func (f *follower) meetFirst(node fleet.NodeName, d *change.Definition) {
+	if f.meet(d); !f.wants(node, d) {
+		f.others[nodeTable{node, d.ID}] = true
+	}
 }
 
 // meet notes a table that exists.
@@ -95,23 +104,31 @@ func (f *follower) follow(steps []redefined) (lacking []redefined) {
 		if s.Is == nil {
 			continue
 		}
-		is := nodeTable{s.node, s.Is.ID}
-		whole := s.Rows == 0 || f.has(s.node, s.Was) || moved.in[is]
-		switch {
-		case moved.away[i] || !f.wants(s.node, s.Was):
+		switch is := (nodeTable{s.node, s.Is.ID}); {
+		case moved.away[i]:
+		case !f.wants(s.node, s.Was):
+			if !f.enters(s) {
+				f.others[is] = s.Was == nil || f.others[nodeTable{s.node, s.Was.ID}]
+			} else if delete(f.others, is); s.Rows != 0 && !moved.in[is] {
+				lacking = append(lacking, s)
+			}
 		case moved.from[nodeSchema{s.node, s.Was.Schema}] && s.Is.Schema != s.Was.Schema:
 			f.patterns[nameOf(s.Is)] = true // it stays behind, among tables whose drop must not show
 		default:
 			f.keep(s)
 		}
-		if wanted := f.wants(s.node, s.Is); wanted && whole {
-			f.whole[is] = true
-		} else if delete(f.whole, is); wanted {
-			lacking = append(lacking, s)
-		}
 		f.meet(s.Is)
 	}
 	return lacking
+}
+
+// enters reports whether a step gives a wanted name or parent to a table that was not wanted.
+func (f *follower) enters(s redefined) bool {
+	gained := namesOf(s.Is)
+	if s.Was != nil {
+		gained = slices.DeleteFunc(gained, func(n name) bool { return slices.Contains(namesOf(s.Was), n) })
+	}
+	return f.ids[nodeTable{s.node, s.Is.ID}] || matches(f.patterns, gained...)
 }
 
 // keep makes sure that a wanted table is still wanted after a step, and with it those that it has been renamed with.

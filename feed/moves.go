@@ -22,8 +22,10 @@ type nodeSchema struct {
 func (f *follower) findMoves(steps []redefined) moves {
 	givenUp, taken, had := map[name][]int{}, map[name][]int{}, map[nodeTable]bool{}
 	for i, s := range steps {
-		if f.has(s.node, s.Was) {
-			had[nodeTable{s.node, s.Was.ID}] = true
+		if s.Was != nil {
+			if _, isJudged := had[nodeTable{s.node, s.Was.ID}]; !isJudged { // by its first step
+				had[nodeTable{s.node, s.Was.ID}] = f.wants(s.node, s.Was)
+			}
 		}
 		if s.Was != nil && s.Is != nil && nameOf(s.Was) == nameOf(s.Is) {
 			continue

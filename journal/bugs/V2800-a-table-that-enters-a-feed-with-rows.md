@@ -32,3 +32,6 @@ A table may enter only with a count of 0, or in a move. A move is now found in i
 One more update of a map for each insert and delete that the feed reads. A filled partition that is detached and attached again now stops the feed even if nothing changed it meanwhile, and so does a move in two transactions.
 
 The counts at the start are the standby's or the archive's word, as the columns' names are. The chain of commits does not cover them. A move whose copy has as many rows, but others, is not noticed.
+
+An independent test of 42 more cases found no missing row. It found that a move stopped the feed if its transaction then altered the copy, and that the first mend still gave the changes of a namesake. Both are mended.
+A table that is asked for by a later name still stops the feed if it is truncated as a large one before it gets that name, since it is known only by its last id.
