@@ -29,6 +29,7 @@ A twin that had received marks which the successor lacks used to stop as `forked
 **What is left.**
 
 - A rebuild of etcd forgets the record. To matter, the twin must have heard nothing from the takeover until the rebuild, and the rival's frames must be in its spool. That is why a successor still opens early only once the twin has turned to it.
+  It was later shown, and mended for a successor that answers the rebuild: [R3101](R3101-a-rebuild-forgot-a-takeover.md).
 - Until `tidemark upgrade` has raised the format, nothing is recorded.
 - A successor whose checks take longer than the pause is not admitted until the head stands still by itself.
 - A frame's life is not signed, and frames of release 0.3.0 have none.
