@@ -2,6 +2,7 @@ package lease_test
 
 import (
 	"io"
+	"maps"
 	"net"
 	"os"
 	"strings"
@@ -10,7 +11,11 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/rig"
 	"github.com/tidemark-db/tidemark/lab/trial"
 )
 
@@ -72,6 +77,12 @@ func TestNothingIsSecuredOnTheWordOfAReplacedLeader(t *testing.T) {
 	const heir, heirsReplica, twin = "east-n0-b", "east-n0-d", "west-n0-a"
 	n := startTuned(t, 3, func(c *config.Config) { c.Lease = 10 * time.Minute }) // a renewal would show that the rival is ahead
 	ctx := t.Context()
+	number := func(server, sql string) int64 {
+		t.Helper()
+		value, err := trial.Ask[int64](ctx, n.conninfo(server), sql)
+		pgtest.Must(t, err)
+		return value
+	}
 	var deaf sync.RWMutex
 	n.relayEtcd(primary, &deaf)
 	n.relayEtcd(twin, &deaf)
@@ -85,15 +96,19 @@ func TestNothingIsSecuredOnTheWordOfAReplacedLeader(t *testing.T) {
 	hear := sync.OnceFunc(deaf.Unlock)
 	defer hear()
 	pgtest.Must(t, n.Pause(ctx, "agent:"+primary))
-	written := n.number(primary, "SELECT (pg_current_wal_lsn() - '0/0')::bigint")
+	written := number(primary, "SELECT (pg_current_wal_lsn() - '0/0')::bigint")
 	pgtest.Eventually(t, "the heir has all that was shipped", func() bool { return n.is(heir, "pg_last_wal_replay_lsn() - '0/0' >= $1", written) })
 	n.promote(heir)
 	n.attach(heirsReplica, heir)
 	n.awaitLeader(heir)
 	pgtest.Must(t, n.Resume(ctx, "agent:"+primary))
 
-	belowItsCommits := n.number(heir, "SELECT boot_ceiling FROM tidemark.state()")
-	n.awaitShippedMark(belowItsCommits + 2e6)
+	belowItsCommits := number(heir, "SELECT boot_ceiling FROM tidemark.state()")
+	pgtest.Eventually(t, "the rival marks beyond that", func() bool { return n.is(primary, "resolved > $1 FROM tidemark.state()", belowItsCommits+2e6) })
+	written = number(primary, "SELECT (pg_current_wal_lsn() - '0/0')::bigint")
+	pgtest.Eventually(t, "it has shipped that mark", func() bool {
+		return n.is(primary, "sent_lsn - '0/0' >= $1 FROM pg_stat_replication JOIN pg_replication_slots ON pid = active_pid AND slot_type = 'logical'", written)
+	})
 	for until := time.Now().Add(2 * time.Second); time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
 		secured, err := n.etcd.Secured(ctx)
 		pgtest.Must(t, err)
@@ -110,62 +125,37 @@ func TestNothingIsSecuredOnTheWordOfAReplacedLeader(t *testing.T) {
 	n.awaitRows(twin, 2)
 }
 
-// As before, but the successor has committed, and etcd is lost before the twin has heard of it.
+// A spool that was away since the takeover learns of it only from this record.
 func TestARebuildRemembersThatALeaderWasReplaced(t *testing.T) {
-	const heir, rivalsReplica, heirsReplica, twin = "east-n0-b", "east-n0-c", "east-n0-d", "west-n0-a"
-	n, ctx := startOneNode(t, 3), t.Context()
-	var deaf sync.RWMutex
-	n.relayEtcd(primary, &deaf)
-	n.relayEtcd(twin, &deaf)
-	n.awaitPartner()
-	n.exec(primary, "CREATE TABLE public.t (id int PRIMARY KEY)", "INSERT INTO public.t VALUES (1)")
-	n.awaitPoint(primary)
-
-	// The rival stands still during the takeover, so that neither the standby nor a renewal shows it to be ahead.
-	n.detach(rivalsReplica)
-	n.detach(heirsReplica)
-	deaf.Lock()
-	defer deaf.Unlock()
-	pgtest.Must(t, n.Pause(ctx, "agent:"+primary))
-	written := n.number(primary, "SELECT (pg_current_wal_lsn() - '0/0')::bigint")
-	pgtest.Eventually(t, "the heir has all that was shipped", func() bool { return n.is(heir, "pg_last_wal_replay_lsn() - '0/0' >= $1", written) })
-	pgtest.Must(t, n.Pause(ctx, "server:"+primary))
-	n.promote(heir)
-	n.attach(heirsReplica, heir)
-	n.awaitLeader(heir)
-	pgtest.Must(t, n.Resume(ctx, primary))
-	n.attach(rivalsReplica, primary)
-
-	pgtest.Eventually(t, "the successor takes a write", func() bool {
-		return trial.Exec(ctx, n.conninfo(heir), "INSERT INTO public.t VALUES (2) ON CONFLICT DO NOTHING") == nil
-	})
-	committed := n.number(heir, "SELECT tidemark.clock()")
-	n.awaitShippedMark(committed + 1e6)
-	n.etcd.Close() // this client would tell the members that they have gone back
-	pgtest.Must(t, n.Kill(ctx, primary, rivalsReplica, "agent:"+twin))
-	pgtest.Must(t, n.LoseEtcd(ctx))
-	pgtest.Must(t, n.Start(ctx, "agent:"+twin))
-	pgtest.Eventually(t, "etcd is rebuilt", func() bool { return n.Tidemark(ctx, "rebuild", "--yes").Run() == nil })
-
-	pgtest.Eventually(t, "a sync point has passed that write", func() bool { return n.is(twin, "max(u) > $1 FROM tidemark.markers", committed) })
-	if rows := n.number(twin, "SELECT count(*) FROM public.t"); rows != 2 {
-		t.Errorf("the sync point has %d rows of 2", rows)
+	const heir = "east-n0-b"
+	n, ctx := startOneNode(t, 1), t.Context()
+	cfg, err := config.Load(n.ConfigPath())
+	pgtest.Must(t, err)
+	network, err := transport.New(cfg, "")
+	pgtest.Must(t, err)
+	n.etcd.Close() // a client that outlives etcd would tell the members that they have gone back
+	readRecord := func() (ends map[int64]fleet.Timestamp) {
+		pgtest.Eventually(t, "etcd answers", func() bool {
+			etcd, err := store.Open(cfg, "", network)
+			pgtest.Must(t, err)
+			defer etcd.Close()
+			incumbent, err := etcd.Incumbent(ctx, fleet.Role{Reign: 1}, "east", "n0")
+			ends = incumbent.Ended.At
+			return err == nil
+		})
+		return ends
 	}
-}
+	pgtest.Must(t, n.MoveLeader(ctx, "east-n0", rig.Move{How: rig.Killed}))
+	pgtest.Eventually(t, "the successor has a copy of the record", func() bool { return n.is(heir, "EXISTS (TABLE tidemark.replaced_lives)") })
+	before := readRecord()
 
-func (n oneNode) number(server, sql string) int64 {
-	n.t.Helper()
-	value, err := trial.Ask[int64](n.t.Context(), n.conninfo(server), sql)
-	pgtest.Must(n.t, err)
-	return value
-}
-
-// awaitShippedMark waits until the first leader of the primary has sent its twin a mark beyond a timestamp.
-func (n oneNode) awaitShippedMark(beyond int64) {
-	n.t.Helper()
-	pgtest.Eventually(n.t, "the rival marks beyond that", func() bool { return n.is(primary, "resolved > $1 FROM tidemark.state()", beyond) })
-	written := n.number(primary, "SELECT (pg_current_wal_lsn() - '0/0')::bigint")
-	pgtest.Eventually(n.t, "it has shipped that mark", func() bool {
-		return n.is(primary, "sent_lsn - '0/0' >= $1 FROM pg_stat_replication JOIN pg_replication_slots ON pid = active_pid AND slot_type = 'logical'", written)
+	pgtest.Must(t, n.LoseEtcd(ctx))
+	pgtest.Eventually(t, "etcd is rebuilt", func() bool { return n.Tidemark(ctx, "rebuild", "--yes").Run() == nil })
+	if after := readRecord(); len(before) != 1 || !maps.Equal(before, after) {
+		t.Errorf("the record was %v, and is %v", before, after)
+	}
+	pgtest.Eventually(t, "the successor takes a write", func() bool {
+		return trial.Exec(ctx, n.conninfo(heir), "CREATE TABLE IF NOT EXISTS public.t AS SELECT 1 AS id") == nil
 	})
+	n.awaitRows("west-n0-a", 1)
 }

@@ -31,5 +31,7 @@ A node's only server is not read in that time if its agent or etcd is away, wher
 
 **What is left.** Until `tidemark upgrade` has run, readers cannot ask, and a leader keeps the head of its admission.
 
-**The tests** are in `internal/lease/standing_seals_test.go`. The first has a former leader that is deaf to etcd seal the row, while its successor is kept from the coordinator. The old disk's case is tested only by its rule, that each read asks.
+**The tests** are in `internal/lease/standing_seals_test.go`. The bug was shown with a former leader that was deaf to etcd and sealed the row, while its successor was kept from the coordinator. That test failed without the mend and passed with it.
+But on starved cores the deaf agent found its way back to etcd before it had sealed anything, so the fault was not made. The test that is kept publishes the later sync point itself, and requires the same refusal.
+The old disk's case is tested only by its rule, that each read asks.
 The late join is tested in `internal/store`, and the third rule has no test.

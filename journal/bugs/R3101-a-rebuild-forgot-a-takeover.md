@@ -23,4 +23,5 @@ The rebuild wrote no record of the takeover, so the twin's spool counted in full
 - A rebuild may adopt a batch that was sealed on the rival's word and not published. The coordinator sets at most twelve such targets. The node then stops as `forked`, and the batch passes a commit of the successor only if it reaches above that one's first ceiling.
 - Until `tidemark upgrade` has run there is no record at all, and only the wait for the rival's lease protects. It cannot be written earlier: members of etcd of release 0.3.0 refuse the key, and its frames name no life.
 
-**The test** is `TestARebuildRemembersThatALeaderWasReplaced`.
+**The test** is `TestARebuildRemembersThatALeaderWasReplaced`. Its first form played the whole story, and its sync point had 1 row of 2 without the mend, and both with it.
+That needs two agents to stay deaf for longer than a lease, and on starved cores they found their way back to etcd. So the test now compares the record before and after a rebuild, and D1200's tests show what the record does.

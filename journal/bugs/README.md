@@ -13,14 +13,14 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 |---|---|---|
 | open | 17 | It is among [the known issues](../../docs/known-issues.md). |
 | an assumption | 9 | What is left of it is among [the assumptions](../../docs/concepts/promises.md#what-they-assume). |
-| mended | 710 | By a fix or a refusal. The report says whether anything is left. |
+| mended | 712 | By a fix or a refusal. The report says whether anything is left. |
 | not a bug | 2 | PostgreSQL does the same, or it is one of [the limits](../../docs/limits.md). |
 
 | Harm | Reports | Meaning |
 |---|---|---|
 | two writers | 24 | Both clusters could take writes. |
 | loses data | 116 | Rows, commits, secrets or sync points could be gone for good. |
-| wrong answer | 226 | A read, a reply, a copy, a report or a check was wrong. |
+| wrong answer | 228 | A read, a reply, a copy, a report or a check was wrong. |
 | leak | 22 | Rows or secrets were shown to somebody who may not see them. |
 | wrong rights | 21 | A role or a key could do what it may not. |
 | no restore | 58 | A sync point could not be restored or proved. |
@@ -48,13 +48,13 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 | [subscribers and foreign tables](#subscribers-and-foreign-tables) | 28 | Others' publications, slots and subscriptions, and `postgres_fdw`. |
 | [shard moves](#shard-moves) | 8 | Writes that meet a schema which has left. |
 | [clients and poolers](#clients-and-poolers) | 16 | The Go package, drivers and PgBouncer. |
-| [plain reads](#plain-reads) | 12 | Which servers may be read, and under which snapshots. |
+| [plain reads](#plain-reads) | 13 | Which servers may be read, and under which snapshots. |
 | [reads at a sync point](#reads-at-a-sync-point) | 17 | `tidemark.at` and `tidemark.rows_at`. |
 | [copies](#copies) | 20 | Copying a node, and what that drops. |
 | [the schema as a dump](#the-schema-as-a-dump) | 33 | What `pg_dump`'s text leaves out or changes. |
 | [changes by hand](#changes-by-hand) | 14 | What is done with `tidemark.internal` on. |
 | [leases and the fence](#leases-and-the-fence) | 23 | The right to write. |
-| [disks, partners and leaders](#disks-partners-and-leaders) | 29 | Which server may lead a node, and with which disk. |
+| [disks, partners and leaders](#disks-partners-and-leaders) | 30 | Which server may lead a node, and with which disk. |
 | [handoffs](#handoffs) | 29 | The plan and the steps of a switchover or a failover. |
 | [rejoins](#rejoins) | 37 | Undoing and reporting lost writes. |
 | [a lost or restored etcd](#a-lost-or-restored-etcd) | 48 | Its members, rebuilds and forced failovers. |
@@ -411,6 +411,7 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 | [N99: a standby's server that was cut off went on giving old rows](N99-a-standby-that-is-cut-off-was-still-read.md) | wrong answer | mended |
 | [R2100: a reader that waited for replay held it up](R2100-a-waiting-reader-held-up-replay.md) | stops writes | mended |
 | [R2101: a permit beside a batch that an earlier life had prepared](R2101-a-permit-beside-a-recovered-batch.md) | wrong answer | mended |
+| [R3100: a standby's new leader was read without the newest sync point](R3100-a-new-leader-was-read-without-a-sync-point.md) | wrong answer | mended |
 | [T203: a repeatable read on a former primary saw half of a transfer](T203-a-snapshot-moved-on-a-former-primary.md) | wrong answer | mended |
 | [T1013: after failover --point, an open transaction found an untouched table empty](T1013-an-old-snapshot-found-a-refilled-table-empty.md) | wrong answer | mended |
 | [T5001: the read guard stays off after an outage](T5001-the-read-guard-stays-off-after-an-outage.md) | wrong answer | mended |
@@ -573,6 +574,7 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 | [R5: the server with every commit stayed deposed by a dead one](R5-two-timelines-of-one-number.md) | stops writes | mended |
 | [R103: a disk from amid a switchover's drain passed for the base](R103-a-disk-from-amid-the-drain.md) | wrong answer | mended |
 | [R104: a node opened twice, and its twin skipped its commits](R104-a-node-opens-twice.md) | loses data | mended |
+| [R3101: a rebuild forgot that a leader had been replaced](R3101-a-rebuild-forgot-a-takeover.md) | wrong answer | mended |
 | [T101: a short disk was admitted because Patroni promoted it](T101-a-promoted-old-disk.md) | loses data | mended |
 | [T103: another consumer of the log passed for the replica](T103-a-consumer-passed-for-the-replica.md) | loses data | mended |
 | [T105: a replica was asked only what it had replayed](T105-a-replica-that-had-not-replayed.md) | loses data | mended |
