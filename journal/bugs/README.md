@@ -13,8 +13,7 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 |---|---|---|
 | open | 17 | It is among [the known issues](../../docs/known-issues.md). |
 | an assumption | 9 | What is left of it is among [the assumptions](../../docs/concepts/promises.md#what-they-assume). |
-| mended | 712 | By a fix or a refusal. The report says whether anything is left. |
-| mended | 711 | By a fix or a refusal. The report says whether anything is left. |
+| mended | 713 | By a fix or a refusal. The report says whether anything is left. |
 | not a bug | 2 | PostgreSQL does the same, or it is one of [the limits](../../docs/limits.md). |
 
 | Harm | Reports | Meaning |
@@ -54,10 +53,8 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 | [copies](#copies) | 20 | Copying a node, and what that drops. |
 | [the schema as a dump](#the-schema-as-a-dump) | 33 | What `pg_dump`'s text leaves out or changes. |
 | [changes by hand](#changes-by-hand) | 14 | What is done with `tidemark.internal` on. |
-| [leases and the fence](#leases-and-the-fence) | 23 | The right to write. |
-| [disks, partners and leaders](#disks-partners-and-leaders) | 30 | Which server may lead a node, and with which disk. |
 | [leases and the fence](#leases-and-the-fence) | 24 | The right to write. |
-| [disks, partners and leaders](#disks-partners-and-leaders) | 29 | Which server may lead a node, and with which disk. |
+| [disks, partners and leaders](#disks-partners-and-leaders) | 30 | Which server may lead a node, and with which disk. |
 | [handoffs](#handoffs) | 29 | The plan and the steps of a switchover or a failover. |
 | [rejoins](#rejoins) | 37 | Undoing and reporting lost writes. |
 | [a lost or restored etcd](#a-lost-or-restored-etcd) | 48 | Its members, rebuilds and forced failovers. |
