@@ -13,15 +13,14 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 |---|---|---|
 | open | 17 | It is among [the known issues](../../docs/known-issues.md). |
 | an assumption | 9 | What is left of it is among [the assumptions](../../docs/concepts/promises.md#what-they-assume). |
-| mended | 713 | By a fix or a refusal. The report says whether anything is left. |
+| mended | 715 | By a fix or a refusal. The report says whether anything is left. |
 | not a bug | 2 | PostgreSQL does the same, or it is one of [the limits](../../docs/limits.md). |
 
 | Harm | Reports | Meaning |
 |---|---|---|
 | two writers | 24 | Both clusters could take writes. |
 | loses data | 116 | Rows, commits, secrets or sync points could be gone for good. |
-| wrong answer | 227 | A read, a reply, a copy, a report or a check was wrong. |
-| wrong answer | 228 | A read, a reply, a copy, a report or a check was wrong. |
+| wrong answer | 229 | A read, a reply, a copy, a report or a check was wrong. |
 | leak | 22 | Rows or secrets were shown to somebody who may not see them. |
 | wrong rights | 21 | A role or a key could do what it may not. |
 | no restore | 58 | A sync point could not be restored or proved. |
