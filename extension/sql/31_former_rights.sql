@@ -96,7 +96,7 @@ DECLARE
 BEGIN
     SELECT * INTO former FROM tidemark.former_readers WHERE relid = table_oid AND NOT is_schema AND u > batch ORDER BY u LIMIT 1;
     SELECT readers INTO users FROM tidemark.former_readers
-    WHERE relid = coalesce(former.namespace, present_schema) AND is_schema AND u > batch ORDER BY u LIMIT 1;
+    WHERE relid IN (coalesce(former.namespace, present_schema), 0) AND is_schema AND u > batch ORDER BY u LIMIT 1;
     IF former.u IS NULL AND users IS NULL AND NOT EXISTS (SELECT FROM tidemark.new_memberships WHERE u > batch) THEN
         RETURN NULL;
     END IF;

@@ -235,4 +235,11 @@
 #define tm_cluster_rel(relid, options) cluster_rel(relid, InvalidOid, options)
 #endif
 
+/* From 16 on a column's definition may have STORAGE. */
+#if PG_VERSION_NUM >= 160000
+#define tm_names_storage(column) ((column)->storage_name != NULL)
+#else
+#define tm_names_storage(column) false
+#endif
+
 #endif							/* TIDEMARK_COMPAT_H */

@@ -164,6 +164,11 @@ extern void tm_check_foreign_key(Oid referring, Oid referred);
 pg_noreturn extern void tm_refuse(const char *what, const char *detail, const char *hint);
 extern const char *tm_require_utf8(const char *json);
 
+/* major.c */
+extern void tm_major_init(void);
+extern bool tm_major_upgrade_is_on(void);
+extern void tm_check_across_versions(TmStatement *statement);
+
 /* retyped.c */
 extern void tm_allow_new_label(AlterEnumStmt *alter);
 extern void tm_allow_new_shape(Oid relid);

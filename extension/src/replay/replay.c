@@ -303,13 +303,14 @@ read_statement(JsonbContainer *record, const char *sql)
 /*
  * The same text can leave other rights or constraints in another major version, with no error.  A copy refuses
  * such a twin, but a node can also be filled from the archive.  A record of format 2, or an operator's, names no version.
+ * During an upgrade the primary has vouched for the statement: see ddl/major.c.
  */
 static void
 require_same_major(JsonbContainer *record)
 {
 	char	   *major = optional_string(record, "postgres");
 
-	if (!restoring && major != NULL && strcmp(major, PG_MAJORVERSION) != 0)
+	if (!restoring && major != NULL && strcmp(major, PG_MAJORVERSION) != 0 && !tm_major_upgrade_is_on())
 		ereport(ERROR,
 				(errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
 				 errmsg("cannot repeat a statement of PostgreSQL %s on PostgreSQL %s", major, PG_MAJORVERSION),

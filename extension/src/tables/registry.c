@@ -68,11 +68,10 @@ open_own_table(const char *name, LOCKMODE mode)
 	return table_open(relid, NoLock);
 }
 
-/* pg_upgrade makes the extension's objects one by one, so the table can exist without its indexes and its rows. */
 bool
 tm_has_registry(void)
 {
-	return !IsBinaryUpgrade && OidIsValid(get_relname_relid("tables", tm_own_schema()));
+	return OidIsValid(get_relname_relid("tables", tm_own_schema()));
 }
 
 /* A column of one of our tables that has at most one row.  False if NULL. */

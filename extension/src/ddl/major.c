@@ -1,0 +1,249 @@
+/*
+ * major.c
+ *		The time in which twins may run different major versions of PostgreSQL.
+ *
+ * The standby repeats a schema change by its text, which can mean something else
+ * in another version.  So an upgrade begins with a schema change of its own:
+ *
+ *		ALTER DATABASE ... SET tidemark.major_upgrade = on
+ *
+ * From there on the primary takes only statements that mean the same in every
+ * version.  A standby's disk that has the setting has applied all the others, so
+ * only such a disk may be upgraded, and only such a standby takes a statement
+ * from another version.  The database's row counts, and no session's value.
+ */
+#include "postgres.h"
+
+#include "access/genam.h"
+#include "access/htup_details.h"
+#include "access/table.h"
+#include "catalog/namespace.h"
+#include "catalog/pg_db_role_setting.h"
+#include "commands/dbcommands.h"
+#include "executor/executor.h"
+#include "executor/spi.h"
+#include "miscadmin.h"
+#include "tcop/utility.h"
+#include "utils/array.h"
+#include "utils/builtins.h"
+#include "utils/fmgroids.h"
+#include "utils/guc.h"
+#include "utils/rel.h"
+
+#include "ddl/ddl.h"
+#include "node/node.h"
+
+#define SETTING "tidemark.major_upgrade"
+
+static ExecutorStart_hook_type next_executor_start;
+
+bool
+tm_major_upgrade_is_on(void)
+{
+	Relation	table = table_open(DbRoleSettingRelationId, AccessShareLock);
+	ScanKeyData keys[2];
+	SysScanDesc scan;
+	HeapTuple	row;
+	Datum	   *settings = NULL;
+	int			count = 0;
+	bool		isnull = true;
+	Datum		array = 0;
+	bool		on = false;
+
+	ScanKeyInit(&keys[0], Anum_pg_db_role_setting_setdatabase, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(get_database_oid(tm_database, false)));
+	ScanKeyInit(&keys[1], Anum_pg_db_role_setting_setrole, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(InvalidOid));
+	scan = systable_beginscan(table, DbRoleSettingDatidRolidIndexId, true, NULL, lengthof(keys), keys);
+	if ((row = systable_getnext(scan)) != NULL)
+		array = heap_getattr(row, Anum_pg_db_role_setting_setconfig, RelationGetDescr(table), &isnull);
+	if (!isnull)
+		deconstruct_array(DatumGetArrayTypeP(array), TEXTOID, -1, false, TYPALIGN_INT, &settings, NULL, &count);
+	for (int i = 0; i < count; i++)
+	{
+		char	   *setting = TextDatumGetCString(settings[i]);
+
+		if (strncmp(setting, SETTING "=", sizeof(SETTING)) == 0)
+			(void) parse_bool(setting + sizeof(SETTING), &on);
+	}
+	systable_endscan(scan);
+	table_close(table, AccessShareLock);
+	return on;
+}
+
+/* From 16 on a number may have underscores or another base, and from 17 on an interval may be infinite. */
+static bool
+are_plain_bounds(List *bounds, TmStatement *statement)
+{
+	ListCell   *cell;
+
+	foreach(cell, bounds)
+	{
+		A_Const    *bound = lfirst(cell);
+		const char *text;
+
+		if (IsA(bound, ColumnRef))	/* MINVALUE or MAXVALUE */
+			continue;
+		if (!IsA(bound, A_Const))
+			return false;
+		if (bound->isnull || IsA(&bound->val, Boolean))
+			continue;
+		if (IsA(&bound->val, String))
+		{
+			text = strVal(&bound->val);
+			if (text[strspn(text, "0123456789+-.:/ TZ")] != '\0' && (strpbrk(text, "0123456789") != NULL || strcasestr(text, "inf") != NULL))
+				return false;
+			continue;
+		}
+		text = statement->sql + bound->location - statement->location;
+		if (strchr(",) \t\n", text[strspn(text, "0123456789+-.")]) == NULL)
+			return false;
+	}
+	return true;
+}
+
+/* A partition shares its parent's identity columns only from 17 on. */
+static bool
+has_identity_column(RangeVar *name)
+{
+	Relation	table = table_openrv(name, AccessShareLock);
+	bool		found = false;
+
+	for (int i = 0; i < RelationGetDescr(table)->natts; i++)
+		found |= TupleDescAttr(RelationGetDescr(table), i)->attidentity != '\0';
+	table_close(table, AccessShareLock);
+	return found;
+}
+
+static bool
+is_plain_partition(CreateStmt *create, TmStatement *statement)
+{
+	PartitionBoundSpec *bound = create->partbound;
+
+	return bound != NULL && bound->strategy != PARTITION_STRATEGY_HASH && create->tableElts == NIL && create->partspec == NULL && create->options == NIL &&
+		create->accessMethod == NULL && are_plain_bounds(bound->listdatums, statement) && are_plain_bounds(bound->lowerdatums, statement) &&
+		are_plain_bounds(bound->upperdatums, statement) && !has_identity_column(linitial(create->inhRelations));
+}
+
+static bool
+is_plain_index(IndexStmt *index)
+{
+	ListCell   *cell;
+
+	foreach(cell, list_concat_copy(index->indexParams, index->indexIncludingParams))
+	{
+		IndexElem  *column = lfirst(cell);
+
+		if (column->expr != NULL || column->collation != NIL || column->opclass != NIL)
+			return false;
+	}
+	return strcmp(index->accessMethod, "btree") == 0 && index->whereClause == NULL && index->options == NIL;
+}
+
+/* Without a default or a constraint.  A serial column has both. */
+static bool
+adds_plain_columns(AlterTableStmt *alter)
+{
+	ListCell   *cell;
+
+	foreach(cell, alter->cmds)
+	{
+		AlterTableCmd *command = lfirst(cell);
+		ColumnDef  *column = (ColumnDef *) command->def;
+
+		if (command->subtype != AT_AddColumn || column->constraints != NIL || column->collClause != NULL || column->compression != NULL ||
+			tm_names_storage(column) || strstr(strVal(llast(column->typeName->names)), "serial") != NULL)
+			return false;
+	}
+	return alter->objtype == OBJECT_TABLE;
+}
+
+static bool
+means_the_same_everywhere(TmStatement *statement)
+{
+	Node	   *tree = statement->tree;
+
+	switch (nodeTag(tree))
+	{
+		case T_CreateStmt:
+			return is_plain_partition((CreateStmt *) tree, statement);
+		case T_IndexStmt:
+			return is_plain_index((IndexStmt *) tree);
+		case T_AlterTableStmt:
+			return adds_plain_columns((AlterTableStmt *) tree);
+		case T_DropStmt:
+			return (((DropStmt *) tree)->removeType == OBJECT_TABLE || ((DropStmt *) tree)->removeType == OBJECT_INDEX) &&
+				((DropStmt *) tree)->behavior == DROP_RESTRICT;
+		case T_RefreshMatViewStmt:
+			return true;
+		case T_AlterDatabaseSetStmt:
+			tree = (Node *) ((AlterDatabaseSetStmt *) tree)->setstmt;
+			return ((VariableSetStmt *) tree)->name != NULL && strcmp(((VariableSetStmt *) tree)->name, SETTING) == 0;
+		default:
+			return false;
+	}
+}
+
+/* For a statement that the standby is to repeat. */
+void
+tm_check_across_versions(TmStatement *statement)
+{
+	if (tm_major_upgrade_is_on() && !means_the_same_everywhere(statement))
+		tm_refuse(psprintf("such a %s during an upgrade of PostgreSQL", CreateCommandName(statement->tree)),
+				  "The standby may run another major version, in which it could mean something else.",
+				  "Run it once " SETTING " has been reset. Until then you can create partitions with plain bounds, "
+				  "create B-tree indexes on columns, add columns with no default or constraint, and drop or truncate tables.");
+}
+
+/*
+ * pg_upgrade drops the slot, and gives the server another identity.  A primary would
+ * never be admitted again, and a former one could not list what it has lost.
+ */
+static void
+require_upgradable(void)
+{
+	TupleDesc	columns;
+
+	if (get_database_oid(tm_database, true) != MyDatabaseId || tm_read_singleton("node", &columns) == NULL)
+		return;
+	SPI_connect();
+	if (SPI_execute("SELECT FROM tidemark.node WHERE side = 'standby'"
+					" AND NOT EXISTS (SELECT FROM tidemark.reigns r WHERE r.reign = node.reign AND todo IS NOT NULL)", true, 1) != SPI_OK_SELECT ||
+		SPI_processed == 0)
+		ereport(ERROR,
+				(errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
+				 errmsg("cannot upgrade PostgreSQL on a server of Tidemark's primary, or on one that has not rejoined"),
+				 errhint("Nothing was changed. Upgrade the standby, switch over, and then upgrade this server.")));
+	SPI_finish();
+	if (!tm_major_upgrade_is_on())
+		ereport(ERROR,
+				(errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
+				 errmsg("cannot upgrade PostgreSQL on Tidemark's standby while the primary takes every schema change"),
+				 errhint("Nothing was changed. Run ALTER DATABASE %s SET " SETTING " = on on the primary, and wait until this server has it.",
+						 quote_identifier(tm_database))));
+}
+
+static void
+on_executor_start(QueryDesc *query, int flags)
+{
+	static bool checked;
+
+	if (!checked)
+	{
+		checked = true;
+		require_upgradable();
+	}
+	(next_executor_start ? next_executor_start : standard_ExecutorStart) (query, flags);
+}
+
+void
+tm_major_init(void)
+{
+	static bool unused;
+
+	DefineCustomBoolVariable("tidemark.major_upgrade", "Lets the twins run different major versions of PostgreSQL, and refuses most schema changes.",
+							 "It counts only if it is set with ALTER DATABASE.", &unused, false, PGC_SUSET, GUC_DISALLOW_IN_FILE, NULL, NULL, NULL);
+	if (IsBinaryUpgrade)
+	{
+		next_executor_start = ExecutorStart_hook;
+		ExecutorStart_hook = on_executor_start;
+	}
+}
