@@ -259,6 +259,12 @@ func (primary inventory) differences(standby inventory) map[object]string {
 			differences[o] = schema.OnStandbyOnly
 		}
 	}
+	// Each major version prints objects in its own way, and has other ones built in. The fingerprints still compare what both record alike.
+	if primary.fingerprint != nil && standby.fingerprint != nil && primary.fingerprint.Major != standby.fingerprint.Major {
+		maps.DeleteFunc(differences, func(o object, _ string) bool {
+			return !slices.Contains([]string{kindRole, kindGroupInUse, "PASSWORD", "SETTING", "OWNER", kindKeyCollation}, o.kind)
+		})
+	}
 	addCatalogDifferences(differences, primary.fingerprint, standby.fingerprint)
 	return differences
 }
