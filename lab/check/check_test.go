@@ -23,6 +23,9 @@ func TestShortFormOfEveryScenario(t *testing.T) {
 	for _, scenario := range check.Scenarios() {
 		t.Run(scenario.Name, func(t *testing.T) {
 			t.Parallel()
+			if _, err := os.Stat(filepath.Join(pgtest.BinDir(), "newer")); err != nil && scenario.TwoVersions {
+				t.Skip("there is no build for a newer PostgreSQL")
+			}
 			playShortForm(t, scenario.Name, pgtest.Seed(t))
 		})
 	}

@@ -20,6 +20,8 @@ type Scenario struct {
 	Summary string
 	// Full is how far it goes by default, and Short how far it goes in the tests.
 	Full, Short Extent
+	// TwoVersions says that it needs a second build, from "make build NEWER_PG_CONFIG=...".
+	TwoVersions bool
 	// Setup, if there is one, changes the usual lab and load.
 	Setup func(*Setup)
 	// Play does the harm, usually in a loop on Run.More. It may leave processes dead or paused and the link cut, but the
@@ -89,6 +91,7 @@ func Scenarios() []Scenario {
 		diskScenarios(),
 		partnerScenarios(),
 		successionScenarios(),
+		majorScenarios(),
 		enrolmentScenarios(),
 		settingScenarios(),
 		rebuildScenarios(),

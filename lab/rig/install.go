@@ -15,8 +15,11 @@ func installLibrary(postgres *pgserver.Install, serversDir string) (include stri
 	if err := postgres.Own(serversDir); err != nil {
 		return "", err
 	}
-	path := filepath.Join(serversDir, "library.conf")
-	return "include " + pgserver.Quote(path), postgres.WriteFile(path, []byte(strings.Join(postgres.Settings, "\n")+"\n"))
+	return includeLibrary(serversDir), postgres.WriteFile(filepath.Join(serversDir, "library.conf"), []byte(strings.Join(postgres.Settings, "\n")+"\n"))
+}
+
+func includeLibrary(serversDir string) string {
+	return "include " + pgserver.Quote(filepath.Join(serversDir, "library.conf"))
 }
 
 // installLeader makes a leader as an operator who follows the guide has it before "tidemark init". Its replicas copy its waiver.

@@ -25,7 +25,6 @@ func (l *Lab) dataDir(server topology.Process) string {
 	}
 	return filepath.Join(l.setup.ServersDir, server.Name)
 }
-func (l *Lab) templateDir() string { return filepath.Join(l.setup.ServersDir, "template") }
 
 func (l *Lab) admin(server topology.Process) string {
 	return l.Topology.Conninfo(server, pgserver.Superuser, "")
@@ -38,7 +37,7 @@ func (l *Lab) provision(ctx context.Context, o Options) error {
 		return nil
 	}
 	o.say(fmt.Sprintf("starting %d PostgreSQL servers", len(servers)))
-	if err := l.makeTemplate(!o.NoPageChecksums); err != nil {
+	if err := l.makeTemplate(l.firstVersion(), !o.NoPageChecksums); err != nil {
 		return err
 	}
 	if o.FakeClocks {
@@ -59,8 +58,8 @@ func (l *Lab) makeServers(ctx context.Context, servers []topology.Process) error
 	return inParallel(ctx, slices.DeleteFunc(servers, l.leads), l.makeReplica)
 }
 
-func (l *Lab) makeTemplate(pageChecksums bool) error {
-	template := pgserver.Server{Install: l.postgres, Dir: l.templateDir()}
+func (l *Lab) makeTemplate(v version, pageChecksums bool) error {
+	template := pgserver.Server{Install: v.Install, Dir: v.template()}
 	var more []string
 	access := "host all all 127.0.0.1/32 trust\nhost replication all 127.0.0.1/32 trust\n"
 	if l.Topology.Password != "" {
@@ -80,7 +79,7 @@ func (l *Lab) makeTemplate(pageChecksums bool) error {
 // makeLeader starts a server that has never held data. altered are lines that ALTER SYSTEM would have written.
 func (l *Lab) makeLeader(ctx context.Context, server topology.Process, altered ...string) error {
 	fresh := pgserver.Server{Install: l.postgres, Dir: l.dataDir(server)}
-	if err := fresh.CloneFrom(l.templateDir()); err != nil {
+	if err := fresh.CloneFrom(l.versionAt(server.Place()).template()); err != nil {
 		return err
 	}
 	if err := fresh.AlterSystem(altered...); err != nil {
@@ -102,7 +101,7 @@ func (l *Lab) makeLeader(ctx context.Context, server topology.Process, altered .
 
 // configure writes the lab's settings for a server. postgresql.auto.conf is read later, so ALTER SYSTEM still wins.
 func (l *Lab) configure(server topology.Process, upstream *topology.Process) error {
-	lines := slices.Concat(l.ownSettings(server, upstream), l.setup.Settings, []string{""})
+	lines := slices.Concat(l.ownSettings(server, upstream), l.settingsFor(l.versionAt(server.Place())), []string{""})
 	return l.postgres.WriteFile(filepath.Join(l.dataDir(server), "lab.conf"), []byte(strings.Join(lines, "\n")))
 }
 

@@ -28,7 +28,7 @@ func (l *Lab) makeReplica(ctx context.Context, replica topology.Process) error {
 	if err := l.postgres.MakeDir(l.dataDir(replica)); err != nil {
 		return err
 	}
-	err := l.postgres.Run("pg_basebackup", "-d", l.admin(leader), "-D", l.dataDir(replica), "--checkpoint=fast", "--no-sync", "--no-manifest")
+	err := l.versionAt(replica.Place()).Run("pg_basebackup", "-d", l.admin(leader), "-D", l.dataDir(replica), "--checkpoint=fast", "--no-sync", "--no-manifest")
 	if err != nil {
 		return err
 	}
@@ -101,7 +101,7 @@ func (l *Lab) rewind(ctx context.Context, server topology.Process) error {
 		return err
 	}
 	l.dropReusedLock(server)
-	failure := l.postgres.Run("pg_rewind", "-D", l.dataDir(server), "--source-server", l.admin(leader), "--no-sync")
+	failure := l.versionAt(server.Place()).Run("pg_rewind", "-D", l.dataDir(server), "--source-server", l.admin(leader), "--no-sync")
 	if failure == nil {
 		if failure = l.follow(ctx, server); !errors.Is(failure, errOtherLog) {
 			return failure

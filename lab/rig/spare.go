@@ -21,6 +21,6 @@ func (l *Lab) Spare(ctx context.Context, name string, settings ...string) (*Lab,
 	}
 	t.Deployment = name
 	return upOnLoopback(ctx, Options{
-		Dir: l.path("spares", name), BinDir: l.setup.BinDir, Mode: ExtensionOnly, Settings: settings, Tethered: l.tethered, onlyEast: true,
+		Dir: l.path("spares", name), BinDir: l.newestBuild(), Mode: ExtensionOnly, Settings: settings, Tethered: l.tethered, onlyEast: true,
 	}, t)
 }

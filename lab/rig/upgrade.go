@@ -119,6 +119,23 @@ func (l *Lab) noteFormat() (err error) {
 // restartServers shuts the leaders down first, so that their replicas get all of their logs. It turns page checksums on meanwhile,
 // also for the disks that the lab makes later.
 func (l *Lab) restartServers(ctx context.Context, servers []topology.Process) error {
+	if err := l.shutDown(ctx, servers); err != nil {
+		return err
+	}
+	folders := []string{l.firstVersion().template()}
+	for _, server := range servers {
+		folders = append(folders, l.dataDir(server))
+	}
+	for _, folder := range folders {
+		if err := (pgserver.Server{Install: l.postgres, Dir: folder}).SetPageChecksums(true); err != nil {
+			return errors.Join(err, l.start(ctx, servers)) // one that had crashed can be shut down cleanly the next time
+		}
+	}
+	return l.start(ctx, servers)
+}
+
+// shutDown stops servers cleanly, the leaders first.
+func (l *Lab) shutDown(ctx context.Context, servers []topology.Process) error {
 	for _, leaders := range []bool{true, false} {
 		some := slices.DeleteFunc(slices.Clone(servers), func(p topology.Process) bool { return l.leads(p) != leaders })
 		if err := inParallel(ctx, some, func(ctx context.Context, server topology.Process) error {
@@ -133,14 +150,5 @@ func (l *Lab) restartServers(ctx context.Context, servers []topology.Process) er
 			return err
 		}
 	}
-	folders := []string{l.templateDir()}
-	for _, server := range servers {
-		folders = append(folders, l.dataDir(server))
-	}
-	for _, folder := range folders {
-		if err := (pgserver.Server{Install: l.postgres, Dir: folder}).SetPageChecksums(true); err != nil {
-			return errors.Join(err, l.start(ctx, servers)) // one that had crashed can be shut down cleanly the next time
-		}
-	}
-	return l.start(ctx, servers)
+	return nil
 }

@@ -1,0 +1,117 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+func majorScenarios() []Scenario {
+	return []Scenario{{
+		Name: "major-upgrade", Summary: "both clusters go to a newer PostgreSQL by pg_upgrade, with a switchover and failovers between, and no copy",
+		Full: Extent{Faults: 1}, Short: Extent{Faults: 1}, TwoVersions: true,
+		Setup: func(s *Setup) { s.Lab.Replicas, s.Layout.Shards, s.Load.Rate = 1, 8, 300 },
+		Play:  upgradeBothClusters,
+	}}
+}
+
+// upgradeBothClusters follows docs/runbooks/major-upgrade.md.
+func upgradeBothClusters(ctx context.Context, r *Run) error {
+	if err := errors.Join(r.asApplication(ctx, `
+		CREATE TABLE IF NOT EXISTS public.fees (day date, id int, fee numeric NOT NULL CHECK (fee >= 0), PRIMARY KEY (day, id)) PARTITION BY RANGE (day);
+		CREATE OR REPLACE VIEW public.dear AS SELECT id FROM public.fees WHERE fee > 1;
+		GRANT ALL ON public.fees TO PUBLIC`), r.Recover(ctx)); err != nil {
+		return err
+	}
+	copies, err := r.copies(ctx)
+	if err != nil {
+		return err
+	}
+	old, proof := r.Points.Newest(), filepath.Join(string(r.Record), "proof.json")
+	if err := r.Tidemark(ctx, r.Standby(), new(any), "proof", "--point", strconv.FormatInt(old.Number, 10), "--out", proof); err != nil {
+		return err
+	}
+	year := 2000
+	migrate := func(ctx context.Context, r *Run) error {
+		year++
+		return r.asApplication(ctx, fmt.Sprintf(`
+			CREATE TABLE IF NOT EXISTS public.fees_%[1]d PARTITION OF public.fees FOR VALUES FROM ('%[1]d-01-01') TO ('%[1]d-12-31');
+			ALTER TABLE public.fees ADD IF NOT EXISTS note_%[1]d text;
+			CREATE INDEX IF NOT EXISTS by_note_%[1]d ON public.fees (note_%[1]d);
+			INSERT INTO public.fees VALUES ('%[1]d-02-02', 1, 2.5) ON CONFLICT DO NOTHING;
+			DO $$ BEGIN ALTER TABLE public.fees ALTER fee DROP NOT NULL; RAISE 'it was not refused'; EXCEPTION WHEN feature_not_supported THEN END $$`, year))
+	}
+	set := func(clause string) func(context.Context, *Run) error {
+		return func(ctx context.Context, r *Run) error { return r.onEachPrimary(ctx, "ALTER DATABASE postgres "+clause) }
+	}
+	for _, step := range []func(context.Context, *Run) error{
+		refusedUpgrade((*Run).Standby, "while the primary takes every schema change"),
+		set("SET tidemark.major_upgrade = on"),
+		refusedUpgrade((*Run).Primary, "on a server of Tidemark's primary"),
+		upgradeStandby, func(ctx context.Context, r *Run) error { return r.Capture(ctx, old) }, migrate, expectNoAlarm,
+		regionLoss, migrate, regionLoss, switchover, migrate, expectNoAlarm,
+		upgradeStandby, set("RESET tidemark.major_upgrade"),
+		func(ctx context.Context, r *Run) error {
+			return r.asApplication(ctx, "ALTER TABLE public.fees DROP CONSTRAINT IF EXISTS fees_fee_not_null; INSERT INTO public.fees VALUES ('2001-03-03', 1) ON CONFLICT DO NOTHING")
+		},
+		expectNoAlarm, switchover,
+	} {
+		if err := step(ctx, r); err != nil {
+			return err
+		}
+		if err := r.Recover(ctx); err != nil {
+			return err
+		}
+	}
+	now, err := r.copies(ctx)
+	for place, was := range copies {
+		if err == nil && now[place] != was {
+			err = fmt.Errorf("%s was copied again", place)
+		}
+	}
+	return errors.Join(err, r.Tidemark(ctx, r.Standby(), new(any), "proof", "check", proof),
+		r.CaptureRestored(ctx, old), r.CaptureRestored(ctx, r.Points.Newest()), r.checkArchive(ctx))
+}
+
+func refusedUpgrade(cluster func(*Run) string, words string) func(context.Context, *Run) error {
+	return func(ctx context.Context, r *Run) error {
+		if err := r.Lab.UpgradePostgres(ctx, placeOf(r.Lab.Leaders(cluster(r))[0])); err == nil || !strings.Contains(err.Error(), words) {
+			return fmt.Errorf("pg_upgrade was not refused with %q: %v", words, err)
+		}
+		return nil
+	}
+}
+
+func upgradeStandby(ctx context.Context, r *Run) error {
+	if _, err := r.orderStandby(ctx, "pause"); err != nil {
+		return err
+	}
+	for _, leader := range r.Lab.Leaders(r.Standby()) {
+		r.Fault("pg_upgrade", placeOf(leader))
+		if err := r.Lab.UpgradePostgres(ctx, placeOf(leader)); err != nil {
+			return err
+		}
+	}
+	_, err := r.orderStandby(ctx, "resume")
+	return err
+}
+
+// asApplication runs statements on each node of the primary. They must be safe to repeat.
+func (r *Run) asApplication(ctx context.Context, sql string) (err error) {
+	for _, server := range r.Lab.Leaders(r.Primary()) {
+		err = errors.Join(err, tryPatiently(ctx, func(ctx context.Context) error { return trial.Exec(ctx, server.Conninfo, sql) }))
+	}
+	return err
+}
+
+func expectNoAlarm(ctx context.Context, r *Run) error {
+	if err := r.Verify(ctx, "--deep"); err != nil {
+		return err
+	}
+	return tryPatiently(ctx, func(ctx context.Context) error { return r.Tidemark(ctx, r.Standby(), new(any), "status", "--check") })
+}
