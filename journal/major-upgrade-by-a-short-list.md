@@ -4,14 +4,25 @@
 
 **The problem.** `pg_upgrade --check` passed on an enrolled server, and the real run then stopped amid the extension's tables. Users had to remove Tidemark, and copy everything again.
 
-## Only the standby is upgraded
+## The standby, and then a switchover
+
+A handoff begins a reign with a new slot, at a base that both sides are proved to hold. So a standby may lose its log and its slot. `pg_upgrade` is refused on a former primary that has not rejoined.
+Under `pg_upgrade` the library sets only that one hook. Its others had read the extension's tables half made.
+
+## The primary in place
+
+A primary loses its slot, and gets a new system identifier and timeline 1. Each of those is what tells an old or foreign disk from the node's own. The first draft therefore refused it.
 
 | Option | Verdict |
 |---|---|
-| Upgrade both sides in place, in one window | Not built. A primary would lose its slot, and get a new system identifier and timeline 1. Each of those is what tells an old or foreign disk from the node's own, so each check would need an exception. |
-| **Upgrade the standby, and switch over** | Chosen. A handoff begins a reign with a new slot, at a base that both sides are proved to hold. It also serves for one window. `pg_upgrade` is refused on a primary, and on a former one that has not rejoined. |
+| Hold a switchover once it has closed, and upgrade both sides then | Sound, but it gains nothing: upgrading the standby beforehand gives a window just as long. |
+| Have the old server decode its slot under `pg_upgrade`, and refuse if that has a commit | It cannot record the answer, since `pg_upgrade` has read the next transaction id by then. Run without the library, it would lose commits in silence. |
+| Seal the epoch first | A seal is for good, so a failed `pg_upgrade` would need a handoff. |
+| **A clean shutdown notes where the last commit lies, if the slot has passed it** | Chosen. It needs no command. Without the note the new system is refused as any foreign disk is. |
 
-Under `pg_upgrade` the library now sets only that one hook. Its others had read the extension's tables half made.
+`extension/src/workers/log_end.c` has the rule. It costs a commit one store into its own cache line. The stream does not trust the slot: it goes by the twin's own position, and one that is too early finds a gap.
+
+The note was first three columns of `tidemark.clock_ceiling`. Adding those could have deadlocked the extension's update with the keeper, so it has a table of its own.
 
 ## How the twins know
 
@@ -34,4 +45,6 @@ The list is in `extension/src/ddl/major.c`. It goes by the parse tree, and has n
 - A value that only the newer version has is not refused. The first attempt did that in `admit/older.c`.
 - Nothing stops a `RESET` while the versions differ. The next schema change then stops the standby, as it always did.
 - A partition that is made meanwhile, under a foreign key, may get another name for that key on 18. That was not tried.
+- A failover between the upgrade of a primary and the first sync point after it makes the rejoin ask for `--discard-unreported`, as after any new slot.
+- A rebuild of etcd between the shutdown and the new system's admission was not tried.
 - Only 15 to 18 was run, with the option `pg_attver` removed first, since no 18.7 was at hand. Patroni was not tried.

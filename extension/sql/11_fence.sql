@@ -170,7 +170,7 @@ BEGIN
     IF n.side <> 'primary' OR epoch < greatest(n.epoch, n.sealed_epoch, n.reign, 1, (SELECT identity_since FROM tidemark.pins)) THEN
         RETURN false;
     END IF;
-    IF NOT tidemark.redeem_token(token, epoch, duration_ms, interval_us) THEN
+    IF tidemark.awaits_slot() OR NOT tidemark.redeem_token(token, epoch, duration_ms, interval_us) THEN
         RETURN false;
     END IF;
     IF NOT n.armed OR epoch > n.epoch THEN

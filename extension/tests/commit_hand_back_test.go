@@ -43,3 +43,39 @@ func TestACleanShutdownHandsTheLeaseAndTheClockOn(t *testing.T) {
 	s.Stop()
 	commitExpect(t, replica.Connect("postgres"), `SELECT pg_promote()`, "t", question, "t")
 }
+
+func TestAShutdownNotesTheLogsEndOnlyIfTheSlotHasPassedEveryCommit(t *testing.T) {
+	s, admin, app := commitPrimary(t)
+	s.Exec(`SELECT pg_create_logical_replication_slot('tidemark', 'tidemark')`)
+	const published = `SELECT tidemark.all_is_published()`
+	const release = `SELECT count(pg_replication_slot_advance('tidemark', pg_current_wal_flush_lsn()))`
+	commitExpect(t, admin, release, "1")
+	commitAwait(t, admin, `tidemark.all_is_published()`)
+	commitExpect(t, app, `INSERT INTO t VALUES (1)`, "")
+	commitExpect(t, admin, published, "f", release, "1")
+	commitExpect(t, app, `BEGIN; INSERT INTO t VALUES (2); PREPARE TRANSACTION 'tidemark:n0:a'`, "")
+	commitExpect(t, admin, release, "1", published, "f", `ROLLBACK PREPARED 'tidemark:n0:a'`, "")
+	commitAwait(t, admin, `tidemark.all_is_published()`)
+	commitExpect(t, admin, `SET tidemark.internal = on; INSERT INTO t VALUES (3)`, "", published, "f")
+
+	// The next life deletes the note, so a trigger keeps what it was.
+	s.Exec(`SET tidemark.internal = on; CREATE TABLE notes (LIKE tidemark.log_end);
+		CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.notes VALUES (OLD.*); RETURN OLD; END';
+		CREATE TRIGGER keep BEFORE DELETE ON tidemark.log_end FOR EACH ROW EXECUTE FUNCTION keep(); ALTER TABLE tidemark.log_end ENABLE ALWAYS TRIGGER keep`)
+	restart := func(notes string) {
+		s.Stop()
+		s.Boot()
+		admin = s.Connect("postgres")
+		commitExpect(t, admin, commitInspect, "")
+		commitAwait(t, admin, `life = tidemark.incarnation() FROM tidemark.clock_ceiling`)
+		commitExpect(t, admin, `SELECT count(*) FROM notes`, notes, `SELECT count(*) FROM tidemark.log_end`, "0", published, "f")
+	}
+	restart("0")
+	commitExpect(t, admin, release, "1")
+	restart("1")
+
+	// This is what a server finds after pg_upgrade.
+	grant := fmt.Sprintf(commitGrant, 1, 600_000)
+	commitExpect(t, admin, `SET tidemark.internal = on; INSERT INTO tidemark.log_end VALUES ('0/1', 1, 1); SELECT tidemark.finish_pg_upgrade()`, "", grant, "f",
+		`SELECT tidemark.join_logs()`, "", grant, "t")
+}

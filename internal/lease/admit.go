@@ -170,6 +170,7 @@ func MayLead(ctx context.Context, env Env, q database.Querier, role fleet.Role) 
 // mayReplace holds the rules on whether a candidate may replace a different incumbent. A primary's must pass requireAllHeard too.
 func mayReplace(ctx context.Context, env Env, q database.Querier, role fleet.Role, candidate Observation, incumbent store.Incumbent) error {
 	me := candidate.Leader
+	incumbent = acrossPgUpgrade(candidate, incumbent)
 	_, unlisted := env.Config.Server(incumbent.Server)
 	standing := unlisted == nil
 	if standing && incumbent.Server != me.Server && incumbent.System == me.System && incumbent.Timeline == me.Timeline {
@@ -204,6 +205,16 @@ func mayReplace(ctx context.Context, env Env, q database.Querier, role fleet.Rol
 		return err
 	}
 	return oldDisk(me.Server).WithDetail("It is refused because %s.", lack)
+}
+
+// acrossPgUpgrade gives the incumbent as a candidate must see it. If pg_upgrade has made the candidate from the disk on which the incumbent
+// shut down, that counts as a life of the same system, before its first timeline. Every other rule for a disk still holds.
+func acrossPgUpgrade(candidate Observation, incumbent store.Incumbent) store.Incumbent {
+	if candidate.QuietLife != "" && candidate.QuietLife == incumbent.Incarnation && candidate.QuietSystem == incumbent.System &&
+		incumbent.System != candidate.Leader.System {
+		incumbent.System, incumbent.Timeline = candidate.Leader.System, 0
+	}
+	return incumbent
 }
 
 func oldDisk(server fleet.ServerName) *problem.Error {

@@ -40,6 +40,9 @@ type Observation struct {
 	CutShort []string
 	// HandedBackBy is the incarnation before this one on its disk, if that gave its lease back as it shut down.
 	HandedBackBy string
+	// QuietLife is a life that shut down on this disk with all its commits published, and QuietSystem that life's system identifier.
+	// They are empty once a later life of that system has written to it, or one of another has a slot: see extension/src/workers/log_end.c.
+	QuietLife, QuietSystem string
 	// CommitsAwait is the setting tidemark.commit_awaits_renewal.
 	CommitsAwait bool
 	Hearing      Hearing

@@ -120,7 +120,7 @@ func (l *Lab) dropColumnVersions(ctx context.Context, leader topology.Process, t
 	if err != nil || bytes.Contains(dump, []byte("pg_attver")) {
 		return err
 	}
-	return l.exec(ctx, leader, `SET tidemark.internal = on; SET synchronous_commit = local;
+	return l.exec(ctx, leader, `SET tidemark.internal = on; SET synchronous_commit = local; SET application_name = 'tidemark lab';
 		UPDATE pg_attribute SET attoptions = (SELECT array_agg(o) FROM unnest(attoptions) o WHERE NOT o ^@ 'pg_attver=')
 		WHERE attrelid >= 16384 AND attoptions IS NOT NULL`)
 }
@@ -148,6 +148,15 @@ func (l *Lab) runPgUpgrade(leader topology.Process, to version) error {
 		if err = errors.Join(err, to.WriteFile(filepath.Join(dir, "pg_hba.conf"), append(access, "local all all trust\n"...))); err != nil {
 			return err
 		}
+	}
+	if running, err := os.ReadFile(filepath.Join(old, "PG_VERSION")); err != nil {
+		return err
+	} else if string(running) >= "17" {
+		slot, aside := filepath.Join(old, "pg_replslot", "tidemark"), filepath.Join(old, "tidemark_slot")
+		if err := os.Rename(slot, aside); err != nil {
+			return err
+		}
+		defer os.Rename(aside, slot) // it is gone if pg_upgrade has succeeded
 	}
 	upgrade := to.Command("pg_upgrade", "--link", "--no-sync", "-U", pgserver.Superuser, "-b", l.postgres.BinDir, "-B", to.BinDir, "-d", old, "-D", fresh.Dir)
 	upgrade.Dir = sockets

@@ -156,6 +156,7 @@ extern void tm_prepared_end_finish(void);
 extern int64 tm_prepared_floor(int64 limit);
 extern int64 tm_prepared_fix_floor(int64 number);
 extern bool tm_prepared_before(int64 monotonic);
+extern bool tm_prepared_any(void);
 extern int64 tm_prepared_report_slow(int64 patience, ArrayBuildState *gids);
 extern void tm_prepared_raise_floor(const char *gid, int64 floor);
 

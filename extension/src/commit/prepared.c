@@ -693,6 +693,18 @@ tm_prepared_raise_floor(const char *gid, int64 floor)
 	LWLockRelease(tm_shared->prepared_lock);
 }
 
+/* Is any part being prepared, prepared, or being finished? */
+bool
+tm_prepared_any(void)
+{
+	bool		any;
+
+	LWLockAcquire(tm_shared->prepared_lock, LW_SHARED);
+	any = participants->used > 0;
+	LWLockRelease(tm_shared->prepared_lock);
+	return any;
+}
+
 /* Is any transaction still prepared that was so at this reading of the monotonic clock? */
 bool
 tm_prepared_before(int64 monotonic)

@@ -193,9 +193,29 @@ tm_check_across_versions(TmStatement *statement)
 				  "create B-tree indexes on columns, add columns with no default or constraint, and drop or truncate tables.");
 }
 
+static bool
+finds(const char *query)
+{
+	bool		found;
+
+	SPI_connect();
+	found = SPI_execute(query, true, 1) == SPI_OK_SELECT && SPI_processed > 0;
+	SPI_finish();
+	return found;
+}
+
+static void
+refuse_upgrade(const char *when, const char *hint)
+{
+	ereport(ERROR,
+			(errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
+			 errmsg("cannot upgrade PostgreSQL %s", when),
+			 errhint("Nothing was changed. %s", hint)));
+}
+
 /*
- * pg_upgrade drops the slot, and gives the server another identity.  A primary would
- * never be admitted again, and a former one could not list what it has lost.
+ * pg_upgrade drops the log and the slot.  A primary's twin would have to be copied
+ * again if it lacked some of that, and a former primary could not list what it has lost.
  */
 static void
 require_upgradable(void)
@@ -204,21 +224,16 @@ require_upgradable(void)
 
 	if (get_database_oid(tm_database, true) != MyDatabaseId || tm_read_singleton("node", &columns) == NULL)
 		return;
-	SPI_connect();
-	if (SPI_execute("SELECT FROM tidemark.node WHERE side = 'standby'"
-					" AND NOT EXISTS (SELECT FROM tidemark.reigns r WHERE r.reign = node.reign AND todo IS NOT NULL)", true, 1) != SPI_OK_SELECT ||
-		SPI_processed == 0)
-		ereport(ERROR,
-				(errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
-				 errmsg("cannot upgrade PostgreSQL on a server of Tidemark's primary, or on one that has not rejoined"),
-				 errhint("Nothing was changed. Upgrade the standby, switch over, and then upgrade this server.")));
-	SPI_finish();
+	if (tm_read_singleton("major", &columns) == NULL)
+		refuse_upgrade("before Tidemark's own upgrade has ended", "Start this server and its agent, and run \"tidemark upgrade\".");
 	if (!tm_major_upgrade_is_on())
-		ereport(ERROR,
-				(errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
-				 errmsg("cannot upgrade PostgreSQL on Tidemark's standby while the primary takes every schema change"),
-				 errhint("Nothing was changed. Run ALTER DATABASE %s SET " SETTING " = on on the primary, and wait until this server has it.",
-						 quote_identifier(tm_database))));
+		refuse_upgrade("while Tidemark's primary takes every schema change",
+					   psprintf("Run ALTER DATABASE %s SET " SETTING " = on on the primary, and wait until this server has it.", quote_identifier(tm_database)));
+	if (finds("SELECT FROM tidemark.node JOIN tidemark.reigns USING (reign) WHERE side = 'standby' AND todo IS NOT NULL"))
+		refuse_upgrade("on a server that has not rejoined Tidemark's standby", "Start it, and run \"tidemark rejoin\".");
+	if (finds("SELECT FROM tidemark.node WHERE side = 'primary' AND (NOT EXISTS (SELECT FROM tidemark.log_end) OR EXISTS (SELECT FROM tidemark.overflow))"))
+		refuse_upgrade("on a server of Tidemark's primary whose last commits may be in no sync point",
+					   "Start it, stop the applications, and shut it down cleanly once tidemark.all_is_published() is true there.");
 }
 
 static void

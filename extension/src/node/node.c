@@ -375,6 +375,8 @@ tm_node_load(void (*load_prepared) (void))
 	/* First, so that a prepared transaction whose lock holds us up can be rolled back. */
 	load_prepared();
 	start_clock();
+	/* This stands for the commits of all earlier lives. */
+	tm_flights[MyProcNumber].last_commit = GetXLogInsertRecPtr();
 	read_node(&node);
 	PopActiveSnapshot();
 	CommitTransactionCommand();

@@ -75,6 +75,7 @@ store_final_clock(Oid relid)
 	table = table_open(relid, NoLock);
 	CatalogTupleUpdate(table, &row->t_self, heap_modify_tuple_by_cols(row, columns, 1, &column, &final, &isnull));
 	table_close(table, NoLock);
+	tm_note_log_end();
 }
 
 /* The keeper calls this as it exits. */

@@ -23,6 +23,9 @@ extern void tm_lock_waits_init(void);
 extern void tm_release_waiters(void);
 extern void tm_lock_waits_on_transaction(XactEvent event);
 
+/* log_end.c */
+extern void tm_note_log_end(void);
+
 /* logins.c */
 extern void tm_logins_init(void);
 extern void tm_skip_login_triggers(XactEvent event);

@@ -21,10 +21,15 @@ type logStart struct {
 	baseU fleet.Timestamp
 	pin   fleet.LSN
 	database.Log
+	// pgUpgrade is zero unless that has replaced the log.
+	pgUpgrade database.LogBreak
 }
 
 func readLogStart(ctx context.Context, q database.Querier) (own logStart, err error) {
 	if own.Log, err = database.ReadLog(ctx, q); err != nil {
+		return own, err
+	}
+	if own.pgUpgrade, err = database.ReadLogBreak(ctx, q); err != nil {
 		return own, err
 	}
 	err = q.QueryRow(ctx, `
@@ -47,4 +52,13 @@ func (own logStart) placeOf(from fleet.Position, copiedAt fleet.Timestamp) fleet
 		place = min(place, own.Overflow[i].From)
 	}
 	return max(own.pin, place)
+}
+
+// pastPgUpgrade takes a position to the new log, if it lies in the one that pg_upgrade threw away and beyond its last commit. Its anchor went
+// with that log. The server was admitted only because its disk had all of it.
+func (own logStart) pastPgUpgrade(from fleet.Position) fleet.Position {
+	if own.pgUpgrade.QuietFrom <= from.Resume && from.Resume < own.pgUpgrade.ResumesAt {
+		from.Resume, from.Anchor = own.pgUpgrade.ResumesAt, fleet.Mark{}
+	}
+	return from
 }

@@ -50,3 +50,17 @@ func TestAStreamSkipsOnlyTheSpansThatAreOlderThanTheTwinsTables(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyATwinThatHasEveryCommitOfTheOldLogGoesOnAfterPgUpgrade(t *testing.T) {
+	own := logStart{pgUpgrade: database.LogBreak{QuietFrom: 1000, ResumesAt: 5000}}
+	for resume, moves := range map[fleet.LSN]bool{0: false, 999: false, 1000: true, 4999: true, 5000: false} {
+		from := fleet.Position{U: 60, Resume: resume, Anchor: fleet.Mark{Resolved: 60, LSN: resume}}
+		want := from
+		if moves {
+			want = fleet.Position{U: 60, Resume: 5000}
+		}
+		if got := own.pastPgUpgrade(from); got != want {
+			t.Errorf("from %d the stream starts at %+v, want %+v", resume, got, want)
+		}
+	}
+}
