@@ -46,6 +46,9 @@ BEGIN
         DELETE FROM tidemark.former_readers;
         INSERT INTO tidemark.former_readers SELECT true, 0, last, '{}', false WHERE last IS NOT NULL;
         UPDATE tidemark.names_at_upgrade SET server = NULL, mapping = NULL;
+        -- Files that are set aside must be in the way of no DROP TYPE: see src/past/aside.c.
+        DELETE FROM pg_depend USING tidemark.set_aside_tables
+         WHERE (classid, objid, refclassid, deptype) = ('pg_class'::regclass::oid, relid::oid, 'pg_type'::regclass::oid, 'n');
         -- From 18 on a NOT NULL has a name. A new partition takes its parent's, while pg_upgrade makes one up. The twin may have done either.
         UPDATE pg_constraint k SET conname = root.conname, conislocal = false
           FROM pg_attribute a, pg_attribute above, pg_constraint root

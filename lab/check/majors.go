@@ -34,6 +34,13 @@ func majorScenarios() []Scenario {
 
 // upgradeInOneWindow follows the second way of docs/runbooks/major-upgrade.md.
 func upgradeInOneWindow(ctx context.Context, r *Run) error {
+	const moods = 30000
+	if err := r.asApplication(ctx, fmt.Sprintf(`
+		DROP TYPE IF EXISTS public.mood CASCADE; DROP TABLE IF EXISTS public.moods; CREATE TYPE public.mood AS ENUM ('calm');
+		CREATE TABLE public.moods (id int PRIMARY KEY, mood public.mood, note text);
+		INSERT INTO public.moods SELECT id, 'calm', repeat('x', 100) FROM generate_series(1, %d) id`, moods)); err != nil {
+		return err
+	}
 	return withoutCopyOrLoss(ctx, r, func(old oracle.Sighting) []step {
 		return []step{
 			alterDatabase("SET tidemark.major_upgrade = on"),
@@ -41,9 +48,19 @@ func upgradeInOneWindow(ctx context.Context, r *Run) error {
 			func(ctx context.Context, r *Run) error {
 				return r.Lab.MoveLeader(ctx, placeOf(r.Lab.Leaders(r.Primary())[0]), rig.Move{How: rig.Planned})
 			},
-			refusedWhileStandbyIsBehind, upgradeAllWithoutLoad,
+			refusedWhileStandbyIsBehind, application("TRUNCATE public.moods"), upgradeAllWithoutLoad,
 			func(ctx context.Context, r *Run) error { return r.Capture(ctx, old) },
-			alterDatabase("RESET tidemark.major_upgrade"), expectNoAlarm, regionLoss,
+			func(ctx context.Context, r *Run) error {
+				// The standby has set that table's files aside.
+				rows, err := trial.Ask[int](ctx, r.Lab.Leaders(r.Standby())[0].AdminConninfo, fmt.Sprintf(`
+					SELECT count(mood) FROM tidemark.at(NULL::public.moods, %d) WHERE EXISTS (SELECT FROM tidemark.set_aside_tables)`, old.D))
+				if err == nil && rows != moods {
+					err = fmt.Errorf("a table had %d rows before the upgrade, and its past has %d", moods, rows)
+				}
+				return err
+			},
+			alterDatabase("RESET tidemark.major_upgrade"), application("DROP TABLE IF EXISTS public.moods; DROP TYPE IF EXISTS public.mood"),
+			expectNoAlarm, regionLoss,
 		}
 	})
 }
@@ -87,6 +104,10 @@ func upgradeAllWithoutLoad(ctx context.Context, r *Run) error {
 
 type step = func(context.Context, *Run) error
 
+func application(sql string) step {
+	return func(ctx context.Context, r *Run) error { return r.asApplication(ctx, sql) }
+}
+
 func alterDatabase(clause string) step {
 	return func(ctx context.Context, r *Run) error {
 		return r.onEachPrimary(ctx, "ALTER DATABASE postgres "+clause)
@@ -112,9 +133,7 @@ func upgradeBothClusters(ctx context.Context, r *Run) error {
 			upgradeStandby, func(ctx context.Context, r *Run) error { return r.Capture(ctx, old) }, migrate, expectNoAlarm,
 			regionLoss, migrate, regionLoss, switchover, migrate, expectNoAlarm,
 			upgradeStandby, alterDatabase("RESET tidemark.major_upgrade"),
-			func(ctx context.Context, r *Run) error {
-				return r.asApplication(ctx, "ALTER TABLE public.fees DROP CONSTRAINT IF EXISTS fees_fee_not_null; INSERT INTO public.fees VALUES ('2001-03-03', 1) ON CONFLICT DO NOTHING")
-			},
+			application("ALTER TABLE public.fees DROP CONSTRAINT IF EXISTS fees_fee_not_null; INSERT INTO public.fees VALUES ('2001-03-03', 1) ON CONFLICT DO NOTHING"),
 			expectNoAlarm, switchover,
 		}
 	})
