@@ -97,6 +97,11 @@ BEGIN
     SELECT * INTO former FROM tidemark.former_readers WHERE relid = table_oid AND NOT is_schema AND u > batch ORDER BY u LIMIT 1;
     SELECT readers INTO users FROM tidemark.former_readers
     WHERE relid IN (coalesce(former.namespace, present_schema), 0) AND is_schema AND u > batch ORDER BY u LIMIT 1;
+    -- Until tidemark.finish_pg_upgrade has run, the notes have the OIDs that schemas had before.
+    IF (SELECT system FROM tidemark.major) <> (SELECT system_identifier FROM pg_control_system()) AND
+       EXISTS (SELECT FROM tidemark.former_readers WHERE u > batch) THEN
+        users := '{}';
+    END IF;
     IF former.u IS NULL AND users IS NULL AND NOT EXISTS (SELECT FROM tidemark.new_memberships WHERE u > batch) THEN
         RETURN NULL;
     END IF;

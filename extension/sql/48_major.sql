@@ -33,7 +33,7 @@ CREATE FUNCTION tidemark.join_logs() RETURNS void LANGUAGE sql SET search_path =
 $$;
 
 -- pg_upgrade keeps the OIDs of tables, types and roles, but not those of schemas, foreign servers and user mappings. What is noted of
--- former rights therefore becomes one note, of the schema 0, by which nobody could use any schema before the last of those changes.
+-- former rights on schemas therefore becomes one note, of the schema 0, by which nobody could use any schema before the last of those changes.
 CREATE FUNCTION tidemark.finish_pg_upgrade() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     present constant bigint = (SELECT system_identifier FROM pg_control_system());
@@ -43,7 +43,8 @@ BEGIN
     UPDATE tidemark.major SET system = present WHERE system <> present;
     IF FOUND THEN
         last := (SELECT max(u) FROM tidemark.former_readers);
-        DELETE FROM tidemark.former_readers;
+        DELETE FROM tidemark.former_readers WHERE is_schema;
+        UPDATE tidemark.former_readers SET namespace = NULL;
         INSERT INTO tidemark.former_readers SELECT true, 0, last, '{}', false WHERE last IS NOT NULL;
         UPDATE tidemark.names_at_upgrade SET server = NULL, mapping = NULL;
         -- Files that are set aside must be in the way of no DROP TYPE: see src/past/aside.c.

@@ -1,31 +1,44 @@
 package extension_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/database"
+)
 
 func TestDuringAMajorUpgradeOnlyAShortListOfStatementsIsTaken(t *testing.T) {
 	w := startSchemaTwins(t)
 	w.replicates(`CREATE TABLE t (k int PRIMARY KEY, v text NOT NULL) PARTITION BY RANGE (k);
 		CREATE TABLE regions (name text) PARTITION BY LIST (name);
+		CREATE TABLE days (day date) PARTITION BY LIST (day);
 		CREATE TABLE numbered (id int GENERATED ALWAYS AS IDENTITY, k int) PARTITION BY LIST (k)`)
 	w.fails(w.app, "ALTER DATABASE postgres SET tidemark.major_upgrade = on", "42501")
 	w.exec(w.admin, "ALTER DATABASE postgres SET tidemark.major_upgrade = on")
 	w.replicates()
 	for _, sql := range []string{
 		"CREATE TABLE low PARTITION OF t FOR VALUES FROM (MINVALUE) TO (-1)", "SELECT 1; CREATE TABLE high PARTITION OF t FOR VALUES FROM (0) TO (10)",
-		"CREATE TABLE rest PARTITION OF t DEFAULT", "CREATE TABLE north PARTITION OF regions FOR VALUES IN ('north', NULL)",
+		"CREATE TABLE rest PARTITION OF t DEFAULT", "CREATE TABLE north PARTITION OF regions FOR VALUES IN ('north', NULL, 'eu-1', 'info')",
 		"INSERT INTO t VALUES (1, 'a')", "CREATE INDEX ON t (v DESC)", "CREATE INDEX CONCURRENTLY by_name ON north (name)", "DROP INDEX by_name",
 		"ALTER TABLE t ADD note varchar(10), ADD more int[]", "TRUNCATE high", "REINDEX TABLE high", "DROP TABLE rest", "CREATE TEMP TABLE mine (a int NOT NULL)",
 	} {
 		w.replicates(sql)
 	}
 	for _, sql := range []string{
-		"CREATE TABLE plain (a int)", "CREATE TABLE p PARTITION OF t FOR VALUES FROM (10) TO (10 + 10)", "CREATE TABLE p PARTITION OF regions FOR VALUES IN ('1_000')",
+		"CREATE TABLE plain (a int)", "CREATE TABLE p PARTITION OF t FOR VALUES FROM (10) TO (10 + 10)", "CREATE TABLE p PARTITION OF days FOR VALUES IN ('1 Jan 2001')",
+		"ALTER TABLE t ADD n pg_stat_activity[]", "ALTER TABLE t ADD n varchar(10) COLLATE \"C\"",
 		"CREATE TABLE p PARTITION OF t (note NOT NULL) DEFAULT", "CREATE TABLE p PARTITION OF numbered DEFAULT",
 		"CREATE INDEX ON t (lower(v))", "CREATE INDEX CONCURRENTLY never ON high (v) WHERE k > 1", "CREATE INDEX ON t USING brin (k)",
 		"ALTER TABLE t ADD n int DEFAULT 1", "ALTER TABLE t ADD n serial", "ALTER TABLE t ADD n int, ALTER v DROP NOT NULL",
 		"DROP TABLE regions CASCADE", "GRANT ALL ON t TO PUBLIC", "CREATE VIEW v AS TABLE t",
 	} {
 		w.refuses(w.app, sql)
+	}
+	// Each version either cannot parse these, or must refuse them.
+	for _, sql := range []string{"ALTER TABLE t ADD system_user text", "ALTER TABLE t ADD n varchar(1_0)", "ALTER TABLE t ADD n int[0x2]"} {
+		_, err := w.app.Exec(t.Context(), sql)
+		if code := database.ServerError(err).Code; code != "0A000" && code != "42601" {
+			t.Errorf("%s: %v", sql, err)
+		}
 	}
 	w.expect(w.app, "SELECT count(to_regclass('never'))", "0")
 	w.refuses(w.admin, "CREATE ROLE somebody")

@@ -131,6 +131,7 @@ func upgradeBothClusters(ctx context.Context, r *Run) error {
 			refusedUpgrade((*Run).Standby, "primary takes every schema change"),
 			alterDatabase("SET tidemark.major_upgrade = on"),
 			upgradeStandby, func(ctx context.Context, r *Run) error { return r.Capture(ctx, old) }, migrate, expectNoAlarm,
+			alterDatabase("RESET tidemark.major_upgrade"), alterDatabase("SET tidemark.major_upgrade = on"),
 			regionLoss, migrate, regionLoss, switchover, migrate, expectNoAlarm,
 			upgradeStandby, alterDatabase("RESET tidemark.major_upgrade"),
 			application("ALTER TABLE public.fees DROP CONSTRAINT IF EXISTS fees_fee_not_null; INSERT INTO public.fees VALUES ('2001-03-03', 1) ON CONFLICT DO NOTHING"),

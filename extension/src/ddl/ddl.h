@@ -167,6 +167,7 @@ extern const char *tm_require_utf8(const char *json);
 /* major.c */
 extern void tm_major_init(void);
 extern bool tm_major_upgrade_is_on(void);
+extern bool tm_sets_major_upgrade(Node *tree);
 extern void tm_check_across_versions(TmStatement *statement);
 
 /* retyped.c */

@@ -23,17 +23,22 @@
 #include "executor/executor.h"
 #include "executor/spi.h"
 #include "miscadmin.h"
+#include "parser/parse_type.h"
+#include "parser/scanner.h"
 #include "tcop/utility.h"
 #include "utils/array.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/guc.h"
+#include "utils/lsyscache.h"
+#include "utils/partcache.h"
 #include "utils/rel.h"
 
 #include "ddl/ddl.h"
 #include "node/node.h"
 
 #define SETTING "tidemark.major_upgrade"
+#define WORD_CHARACTERS "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789_"
 
 static ExecutorStart_hook_type next_executor_start;
 
@@ -69,9 +74,34 @@ tm_major_upgrade_is_on(void)
 	return on;
 }
 
-/* From 16 on a number may have underscores or another base, and from 17 on an interval may be infinite. */
+/* From 16 on SYSTEM_USER is reserved, and a number may have underscores or another base. */
 static bool
-are_plain_bounds(List *bounds, TmStatement *statement)
+has_common_tokens(const char *sql)
+{
+	core_yy_extra_type state;
+	core_yyscan_t scanner = scanner_init(sql, &state, &ScanKeywords, ScanKeywordTokens);
+	core_YYSTYPE value;
+	YYLTYPE		location;
+	bool		common = true;
+
+	state.escape_string_warning = false;
+	while (common && core_yylex(&value, &location, scanner) != 0)
+	{
+		const char *token = sql + location;
+		size_t		length = strspn(token, WORD_CHARACTERS);
+
+		if (isdigit((unsigned char) token[token[0] == '.']))
+			common = strspn(token + strspn(token, "0123456789."), WORD_CHARACTERS) == 0;
+		else
+			common = length != strlen("system_user") || pg_strncasecmp(token, "system_user", length) != 0;
+	}
+	scanner_finish(scanner);
+	return common;
+}
+
+/* The same goes for a number in quotes, and from 17 on an interval may be infinite. */
+static bool
+are_plain_bounds(List *bounds, bool takes_any_text)
 {
 	ListCell   *cell;
 
@@ -84,43 +114,38 @@ are_plain_bounds(List *bounds, TmStatement *statement)
 			continue;
 		if (!IsA(bound, A_Const))
 			return false;
-		if (bound->isnull || IsA(&bound->val, Boolean))
+		if (bound->isnull || !IsA(&bound->val, String) || takes_any_text)
 			continue;
-		if (IsA(&bound->val, String))
-		{
-			text = strVal(&bound->val);
-			if (text[strspn(text, "0123456789+-.:/ TZ")] != '\0' && (strpbrk(text, "0123456789") != NULL || strcasestr(text, "inf") != NULL))
-				return false;
-			continue;
-		}
-		text = statement->sql + bound->location - statement->location;
-		if (strchr(",) \t\n", text[strspn(text, "0123456789+-.")]) == NULL)
+		text = strVal(&bound->val);
+		if (text[strspn(text, "0123456789+-.:/ TZ")] != '\0' && (strpbrk(text, "0123456789") != NULL || strcasestr(text, "inf") != NULL))
 			return false;
 	}
 	return true;
 }
 
-/* A partition shares its parent's identity columns only from 17 on. */
 static bool
-has_identity_column(RangeVar *name)
-{
-	Relation	table = table_openrv(name, AccessShareLock);
-	bool		found = false;
-
-	for (int i = 0; i < RelationGetDescr(table)->natts; i++)
-		found |= TupleDescAttr(RelationGetDescr(table), i)->attidentity != '\0';
-	table_close(table, AccessShareLock);
-	return found;
-}
-
-static bool
-is_plain_partition(CreateStmt *create, TmStatement *statement)
+is_plain_partition(CreateStmt *create)
 {
 	PartitionBoundSpec *bound = create->partbound;
+	Relation	parent;
+	PartitionKey key;
+	bool		any_text = true;
+	bool		has_identity = false;
 
-	return bound != NULL && bound->strategy != PARTITION_STRATEGY_HASH && create->tableElts == NIL && create->partspec == NULL && create->options == NIL &&
-		create->accessMethod == NULL && are_plain_bounds(bound->listdatums, statement) && are_plain_bounds(bound->lowerdatums, statement) &&
-		are_plain_bounds(bound->upperdatums, statement) && !has_identity_column(linitial(create->inhRelations));
+	if (bound == NULL || bound->strategy == PARTITION_STRATEGY_HASH || create->tableElts != NIL || create->partspec != NULL || create->options != NIL ||
+		create->accessMethod != NULL)
+		return false;
+	parent = table_openrv(linitial(create->inhRelations), AccessShareLock);
+	key = RelationGetPartitionKey(parent);
+	for (int i = 0; i < key->partnatts; i++)
+		any_text &= key->parttypid[i] == TEXTOID || key->parttypid[i] == VARCHAROID || key->parttypid[i] == BPCHAROID || key->parttypid[i] == UUIDOID ||
+			type_is_enum(key->parttypid[i]);
+	/* A partition shares its parent's identity columns only from 17 on. */
+	for (int i = 0; i < RelationGetDescr(parent)->natts; i++)
+		has_identity |= TupleDescAttr(RelationGetDescr(parent), i)->attidentity != '\0';
+	table_close(parent, AccessShareLock);
+	return !has_identity && are_plain_bounds(bound->listdatums, any_text) && are_plain_bounds(bound->lowerdatums, any_text) &&
+		are_plain_bounds(bound->upperdatums, any_text);
 }
 
 static bool
@@ -138,7 +163,22 @@ is_plain_index(IndexStmt *index)
 	return strcmp(index->accessMethod, "btree") == 0 && index->whereClause == NULL && index->options == NIL;
 }
 
-/* Without a default or a constraint.  A serial column has both. */
+/* A serial column has a default and a constraint.  The catalogs' row types differ, and from 16 on so do the keywords for JSON. */
+static bool
+is_plain_type(TypeName *name)
+{
+	const char *last = strVal(llast(name->names));
+	Oid			type;
+
+	if (strstr(last, "serial") != NULL || strncmp(last, "json_", strlen("json_")) == 0 || strcmp(last, "merge_action") == 0)
+		return false;
+	type = LookupTypeNameOid(NULL, name, true);
+	if (OidIsValid(get_element_type(type)))
+		type = get_element_type(type);
+	return type >= FirstNormalObjectId || (OidIsValid(type) && !type_is_rowtype(type));
+}
+
+/* Without a default or a constraint. */
 static bool
 adds_plain_columns(AlterTableStmt *alter)
 {
@@ -150,21 +190,28 @@ adds_plain_columns(AlterTableStmt *alter)
 		ColumnDef  *column = (ColumnDef *) command->def;
 
 		if (command->subtype != AT_AddColumn || column->constraints != NIL || column->collClause != NULL || column->compression != NULL ||
-			tm_names_storage(column) || strstr(strVal(llast(column->typeName->names)), "serial") != NULL)
+			tm_names_storage(column) || !is_plain_type(column->typeName))
 			return false;
 	}
 	return alter->objtype == OBJECT_TABLE;
 }
 
-static bool
-means_the_same_everywhere(TmStatement *statement)
+/* Any version repeats this statement, so that a RESET that came too early can be taken back. */
+bool
+tm_sets_major_upgrade(Node *tree)
 {
-	Node	   *tree = statement->tree;
+	const char *name = IsA(tree, AlterDatabaseSetStmt) ? ((AlterDatabaseSetStmt *) tree)->setstmt->name : NULL;
 
+	return name != NULL && strcmp(name, SETTING) == 0;
+}
+
+static bool
+means_the_same_everywhere(Node *tree)
+{
 	switch (nodeTag(tree))
 	{
 		case T_CreateStmt:
-			return is_plain_partition((CreateStmt *) tree, statement);
+			return is_plain_partition((CreateStmt *) tree);
 		case T_IndexStmt:
 			return is_plain_index((IndexStmt *) tree);
 		case T_AlterTableStmt:
@@ -174,11 +221,8 @@ means_the_same_everywhere(TmStatement *statement)
 				((DropStmt *) tree)->behavior == DROP_RESTRICT;
 		case T_RefreshMatViewStmt:
 			return true;
-		case T_AlterDatabaseSetStmt:
-			tree = (Node *) ((AlterDatabaseSetStmt *) tree)->setstmt;
-			return ((VariableSetStmt *) tree)->name != NULL && strcmp(((VariableSetStmt *) tree)->name, SETTING) == 0;
 		default:
-			return false;
+			return tm_sets_major_upgrade(tree);
 	}
 }
 
@@ -186,10 +230,10 @@ means_the_same_everywhere(TmStatement *statement)
 void
 tm_check_across_versions(TmStatement *statement)
 {
-	if (tm_major_upgrade_is_on() && !means_the_same_everywhere(statement))
+	if (tm_major_upgrade_is_on() && !(means_the_same_everywhere(statement->tree) && has_common_tokens(statement->sql)))
 		tm_refuse(psprintf("such a %s during an upgrade of PostgreSQL", CreateCommandName(statement->tree)),
 				  "The standby may run another major version, in which it could mean something else.",
-				  "Run it once " SETTING " has been reset. Until then you can create partitions with plain bounds, "
+				  "Run it once tidemark.major_upgrade has been reset. Until then you can create partitions with plain bounds, "
 				  "create B-tree indexes on columns, add columns with no default or constraint, and drop or truncate tables.");
 }
 

@@ -310,7 +310,8 @@ require_same_major(JsonbContainer *record)
 {
 	char	   *major = optional_string(record, "postgres");
 
-	if (!restoring && major != NULL && strcmp(major, PG_MAJORVERSION) != 0 && !tm_major_upgrade_is_on())
+	if (!restoring && major != NULL && strcmp(major, PG_MAJORVERSION) != 0 && !tm_major_upgrade_is_on() &&
+		!tm_sets_major_upgrade(linitial_node(RawStmt, raw_parser(string_of(member(record, "sql"), "sql"), RAW_PARSE_DEFAULT))->stmt))
 		ereport(ERROR,
 				(errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
 				 errmsg("cannot repeat a statement of PostgreSQL %s on PostgreSQL %s", major, PG_MAJORVERSION),
