@@ -4,32 +4,19 @@ import (
 	"context"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
-// FinishPgUpgrade does what pg_upgrade has left to do on a leader, if it has run. A primary gets no lease before this.
-func FinishPgUpgrade(ctx context.Context, q Querier) error {
-	// A server that was just promoted may have no replica, so the commit waits for none. A successor that lacks it makes the same call.
-	var awaitsSlot bool
-	err := q.QueryRow(ctx, `SELECT tidemark.awaits_slot() FROM tidemark.finish_pg_upgrade(), set_config('synchronous_commit', 'local', true)`).Scan(&awaitsSlot)
-	if err != nil || !awaitsSlot {
+// MajorSQL gives the major version of PostgreSQL, such as 15.
+const MajorSQL = `current_setting('server_version_num')::int / 10000`
+
+// RequireMajor refuses a server that is about to follow a twin of another major version. The standby repeats a schema change by its text,
+// and the same text can leave other rights or constraints in another version.
+func RequireMajor(ctx context.Context, q Querier, server fleet.ServerName, twin int32) error {
+	var own int32
+	if err := q.QueryRow(ctx, `SELECT `+MajorSQL).Scan(&own); err != nil || own == twin {
 		return err
 	}
-	if _, err := EnsureSlot(ctx, q); err != nil {
-		return err
-	}
-	_, err = q.Exec(ctx, `SELECT tidemark.join_logs()`)
-	return err
-}
-
-// LogBreak is the part of a primary's log that its last pg_upgrade has left out. It has no commit.
-type LogBreak struct{ QuietFrom, ResumesAt fleet.LSN }
-
-// ReadLogBreak gives a zero LogBreak if there is none.
-func ReadLogBreak(ctx context.Context, q Querier) (b LogBreak, err error) {
-	if updated, err := Updated(ctx, q); err != nil || !updated {
-		return b, err
-	}
-	err = q.QueryRow(ctx, `
-		SELECT coalesce(max(quiet_from) - '0/0', 0)::bigint, coalesce(max(resumes_at) - '0/0', 0)::bigint FROM tidemark.major`).Scan(&b.QuietFrom, &b.ResumesAt)
-	return b, err
+	return problem.New(problem.Refused, "cannot fill server %q: it runs PostgreSQL %d, and its twin runs %d", server, own, twin).
+		WithHint("Give both the same major version.")
 }
