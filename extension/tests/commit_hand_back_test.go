@@ -47,6 +47,7 @@ func TestACleanShutdownHandsTheLeaseAndTheClockOn(t *testing.T) {
 func TestAShutdownNotesTheLogsEndOnlyIfTheSlotHasPassedEveryCommit(t *testing.T) {
 	s, admin, app := commitPrimary(t)
 	s.Exec(`SELECT pg_create_logical_replication_slot('tidemark', 'tidemark')`)
+	s.Exec(`SELECT tidemark.track('t')`)
 	const published = `SELECT tidemark.all_is_published()`
 	const release = `SELECT count(pg_replication_slot_advance('tidemark', pg_current_wal_flush_lsn()))`
 	commitExpect(t, admin, release, "1")

@@ -78,6 +78,8 @@ func refusedWhileStandbyIsBehind(ctx context.Context, r *Run) error {
 }
 
 func upgradeAllWithoutLoad(ctx context.Context, r *Run) error {
+	r.ProbesRest.Store(true)
+	defer r.ProbesRest.Store(false)
 	r.Load.SetRate(0)
 	defer r.Load.SetRate(r.setup.Load.Rate)
 	if err := trial.Until(ctx, trial.Patience, func(ctx context.Context) error {

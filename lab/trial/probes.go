@@ -60,6 +60,9 @@ func (p *prober) session(ctx context.Context, server rig.Server) error {
 		return err
 	}
 	for turn, first := 0, p.epoch.Load(); Sleep(ctx, probePause) == nil; turn++ {
+		if p.trial.ProbesRest.Load() {
+			continue
+		}
 		epoch := p.epoch.Load()
 		probe := p.trial.newProbe(server, end)
 		// No epoch, the present one, the one before, the one that this connection began in, and the next.

@@ -35,6 +35,8 @@ type Trial struct {
 	Record oracle.Folder
 	// Points is nil until Follow is called.
 	Points *Follower
+	// ProbesRest keeps ProbeEveryServer from beginning a write while it is set.
+	ProbesRest atomic.Bool
 
 	program  string
 	probeIDs atomic.Int64 // they lie below those of any generator
