@@ -50,6 +50,10 @@ BEGIN
         -- Files that are set aside must be in the way of no DROP TYPE: see src/past/aside.c.
         DELETE FROM pg_depend USING tidemark.set_aside_tables
          WHERE (classid, objid, refclassid, deptype) = ('pg_class'::regclass::oid, relid::oid, 'pg_type'::regclass::oid, 'n');
+        -- From 17 on it makes the row types of a member of the extension members too. Dropping such files, or a shadow, would drop the extension.
+        DELETE FROM pg_depend USING pg_class c JOIN pg_type t ON t.oid = c.reltype
+         WHERE classid = 'pg_type'::regclass AND objid IN (t.oid, t.typarray) AND deptype = 'e'
+           AND c.relnamespace = 'tidemark'::regnamespace AND c.relname ~ '_[0-9]';
         -- From 18 on a NOT NULL has a name. A new partition takes its parent's, while pg_upgrade makes one up. The twin may have done either.
         UPDATE pg_constraint k SET conname = root.conname, conislocal = false
           FROM pg_attribute a, pg_attribute above, pg_constraint root
