@@ -39,12 +39,24 @@ The list is in `extension/src/ddl/major.c`. It goes by the parse tree, and has n
 - Schemas, foreign servers and user mappings get new OIDs. `finish_pg_upgrade` gives up what was noted under the old ones, on the safe side.
 - On 18 a new partition's `NOT NULL` has its parent's name, and `pg_upgrade` makes up another. So the twins would differ for good after one partition. The same function gives each its parent's. It also clears `connoinherit` of a partition's keys, which `verify` found to differ likewise.
 - Each version's `pg_dump` prints the same view and the same grant differently, and 18 has a dictionary more. That gave ten false mismatches. Across versions only the fingerprint's portable part counts, and the roles.
+- From 17 on, `pg_upgrade` makes the row type of an extension's table a member too. A table that was set aside is such a member, and its drop cascaded to the whole extension. Only an open query on `tidemark.set_aside_tables` stopped that, and sync points with it. The same table had also regained its dependency on its columns' types.
+- The keeper's commits run with `tidemark.internal` on, and were first taken for an operator's. A primary was then never ready for `pg_upgrade`.
+
+## An independent test
+
+It found six faults in the short list and around it, all mended:
+
+- `system_user` as a name, `varchar(1_0)` and a catalog's row type were admitted, and stopped the other version. Each statement's tokens are now looked at.
+- Strings such as `'eu-1'` were refused as bounds, also for a key of text.
+- A partition of a table that a foreign key refers to left the twins with different names of constraints, for good. It is refused.
+- After an early `RESET`, setting it again stopped the standby.
+- Until the agent had run, a read of the past went by the schemas' former OIDs.
+- `doctor` failed while the versions differed.
 
 ## What is left
 
 - A value that only the newer version has is not refused. The first attempt did that in `admit/older.c`.
-- Nothing stops a `RESET` while the versions differ. The next schema change then stops the standby, as it always did.
-- A partition that is made meanwhile, under a foreign key, may get another name for that key on 18. That was not tried.
+- Nothing stops a `RESET` while the versions differ. The next schema change then stops the standby, unless it sets the setting again.
 - A failover between the upgrade of a primary and the first sync point after it makes the rejoin ask for `--discard-unreported`, as after any new slot.
 - A rebuild of etcd between the shutdown and the new system's admission was not tried.
 - Only 15 to 18 was run, with the option `pg_attver` removed first, since no 18.7 was at hand. Patroni was not tried.

@@ -11,6 +11,7 @@ func TestDuringAMajorUpgradeOnlyAShortListOfStatementsIsTaken(t *testing.T) {
 	w.replicates(`CREATE TABLE t (k int PRIMARY KEY, v text NOT NULL) PARTITION BY RANGE (k);
 		CREATE TABLE regions (name text) PARTITION BY LIST (name);
 		CREATE TABLE days (day date) PARTITION BY LIST (day);
+		CREATE TABLE keys (k int PRIMARY KEY) PARTITION BY LIST (k); CREATE TABLE refers (k int REFERENCES keys);
 		CREATE TABLE numbered (id int GENERATED ALWAYS AS IDENTITY, k int) PARTITION BY LIST (k)`)
 	w.fails(w.app, "ALTER DATABASE postgres SET tidemark.major_upgrade = on", "42501")
 	w.exec(w.admin, "ALTER DATABASE postgres SET tidemark.major_upgrade = on")
@@ -26,7 +27,7 @@ func TestDuringAMajorUpgradeOnlyAShortListOfStatementsIsTaken(t *testing.T) {
 	for _, sql := range []string{
 		"CREATE TABLE plain (a int)", "CREATE TABLE p PARTITION OF t FOR VALUES FROM (10) TO (10 + 10)", "CREATE TABLE p PARTITION OF days FOR VALUES IN ('1 Jan 2001')",
 		"ALTER TABLE t ADD n pg_stat_activity[]", "ALTER TABLE t ADD n varchar(10) COLLATE \"C\"",
-		"CREATE TABLE p PARTITION OF t (note NOT NULL) DEFAULT", "CREATE TABLE p PARTITION OF numbered DEFAULT",
+		"CREATE TABLE p PARTITION OF t (note NOT NULL) DEFAULT", "CREATE TABLE p PARTITION OF numbered DEFAULT", "CREATE TABLE p PARTITION OF keys DEFAULT",
 		"CREATE INDEX ON t (lower(v))", "CREATE INDEX CONCURRENTLY never ON high (v) WHERE k > 1", "CREATE INDEX ON t USING brin (k)",
 		"ALTER TABLE t ADD n int DEFAULT 1", "ALTER TABLE t ADD n serial", "ALTER TABLE t ADD n int, ALTER v DROP NOT NULL",
 		"DROP TABLE regions CASCADE", "GRANT ALL ON t TO PUBLIC", "CREATE VIEW v AS TABLE t",

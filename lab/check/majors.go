@@ -211,5 +211,7 @@ func expectNoAlarm(ctx context.Context, r *Run) error {
 	if err := r.Verify(ctx, "--deep"); err != nil {
 		return err
 	}
-	return tryPatiently(ctx, func(ctx context.Context) error { return r.Tidemark(ctx, r.Standby(), new(any), "status", "--check") })
+	return tryPatiently(ctx, func(ctx context.Context) error {
+		return errors.Join(r.Tidemark(ctx, r.Standby(), new(any), "status", "--check"), r.Tidemark(ctx, r.Standby(), new(any), "doctor"))
+	})
 }

@@ -20,6 +20,7 @@
 #include "catalog/namespace.h"
 #include "catalog/pg_db_role_setting.h"
 #include "commands/dbcommands.h"
+#include "commands/trigger.h"
 #include "executor/executor.h"
 #include "executor/spi.h"
 #include "miscadmin.h"
@@ -130,7 +131,7 @@ is_plain_partition(CreateStmt *create)
 	Relation	parent;
 	PartitionKey key;
 	bool		any_text = true;
-	bool		has_identity = false;
+	bool		differs = false;
 
 	if (bound == NULL || bound->strategy == PARTITION_STRATEGY_HASH || create->tableElts != NIL || create->partspec != NULL || create->options != NIL ||
 		create->accessMethod != NULL)
@@ -142,9 +143,12 @@ is_plain_partition(CreateStmt *create)
 			type_is_enum(key->parttypid[i]);
 	/* A partition shares its parent's identity columns only from 17 on. */
 	for (int i = 0; i < RelationGetDescr(parent)->natts; i++)
-		has_identity |= TupleDescAttr(RelationGetDescr(parent), i)->attidentity != '\0';
+		differs |= TupleDescAttr(RelationGetDescr(parent), i)->attidentity != '\0';
+	/* A foreign key that refers to the parent gets a constraint for each partition, and pg_upgrade names those anew. */
+	for (int i = 0; parent->trigdesc != NULL && i < parent->trigdesc->numtriggers; i++)
+		differs |= RI_FKey_trigger_type(parent->trigdesc->triggers[i].tgfoid) == RI_TRIGGER_PK;
 	table_close(parent, AccessShareLock);
-	return !has_identity && are_plain_bounds(bound->listdatums, any_text) && are_plain_bounds(bound->lowerdatums, any_text) &&
+	return !differs && are_plain_bounds(bound->listdatums, any_text) && are_plain_bounds(bound->lowerdatums, any_text) &&
 		are_plain_bounds(bound->upperdatums, any_text);
 }
 
@@ -231,7 +235,7 @@ void
 tm_check_across_versions(TmStatement *statement)
 {
 	if (tm_major_upgrade_is_on() && !(means_the_same_everywhere(statement->tree) && has_common_tokens(statement->sql)))
-		tm_refuse(psprintf("such a %s during an upgrade of PostgreSQL", CreateCommandName(statement->tree)),
+		tm_refuse(psprintf("this %s during an upgrade of PostgreSQL", CreateCommandName(statement->tree)),
 				  "The standby may run another major version, in which it could mean something else.",
 				  "Run it once tidemark.major_upgrade has been reset. Until then you can create partitions with plain bounds, "
 				  "create B-tree indexes on columns, add columns with no default or constraint, and drop or truncate tables.");

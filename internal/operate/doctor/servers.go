@@ -293,7 +293,9 @@ func (c serverCheck) checkAsStandbyOf(twin serverCheck, all *facts) {
 		c.fail(Tables, fmt.Sprintf("the database has %s, but its twin's has %s", c.Locale, twin.Locale),
 			"Create the standby's database with the primary's encoding and locale.")
 	}
-	if own, other := c.Version/10000, twin.Version/10000; own != other && c.server.Cluster == c.cfg.Clusters[1].Name {
+	if c.Settings["tidemark.major_upgrade"] == "on" {
+		c.warn(Extension, "tidemark.major_upgrade is on, so most schema changes are refused", "Finish the upgrade of PostgreSQL: see docs/runbooks/major-upgrade.md.")
+	} else if own, other := c.Version/10000, twin.Version/10000; own != other && c.server.Cluster == c.cfg.Clusters[1].Name {
 		c.fail(Extension, fmt.Sprintf("the server runs PostgreSQL %d, but its twin runs %d", own, other), "Give both the same major version.")
 	}
 	if missing := slices.DeleteFunc(slices.Clone(twin.Extensions), func(e string) bool { return slices.Contains(c.Installable, e) }); len(missing) > 0 {
