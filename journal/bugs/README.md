@@ -13,20 +13,20 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 |---|---|---|
 | open | 17 | It is among [the known issues](../../docs/known-issues.md). |
 | an assumption | 9 | What is left of it is among [the assumptions](../../docs/concepts/promises.md#what-they-assume). |
-| mended | 711 | By a fix or a refusal. The report says whether anything is left. |
+| mended | 716 | By a fix or a refusal. The report says whether anything is left. |
 | not a bug | 2 | PostgreSQL does the same, or it is one of [the limits](../../docs/limits.md). |
 
 | Harm | Reports | Meaning |
 |---|---|---|
 | two writers | 24 | Both clusters could take writes. |
 | loses data | 116 | Rows, commits, secrets or sync points could be gone for good. |
-| wrong answer | 226 | A read, a reply, a copy, a report or a check was wrong. |
+| wrong answer | 230 | A read, a reply, a copy, a report or a check was wrong. |
 | leak | 22 | Rows or secrets were shown to somebody who may not see them. |
 | wrong rights | 21 | A role or a key could do what it may not. |
 | no restore | 58 | A sync point could not be restored or proved. |
 | crash | 8 | A server of PostgreSQL ended. |
 | stops writes | 50 | Writes failed or hung, or a handoff left no side open. |
-| stops sync points | 90 | The stream or a copy could not go on. |
+| stops sync points | 91 | The stream or a copy could not go on. |
 | refuses good work | 53 | A sound statement or command failed. |
 | misleads | 31 | An operator got a false alarm, a wrong cause or bad advice. |
 | slow | 29 | It cost time, memory or disk. |
@@ -41,22 +41,22 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 | [clocks and order](#clocks-and-order) | 6 | The order of commits on different nodes. |
 | [the stream and the barrier](#the-stream-and-the-barrier) | 16 | Decoding, shipping, spools and the standby's sessions. |
 | [values and an application's code](#values-and-an-applications-code) | 29 | Rows as text, the checks of a row, and the gate. |
-| [schema changes](#schema-changes) | 42 | Capturing and replaying statements. |
+| [schema changes](#schema-changes) | 43 | Capturing and replaying statements. |
 | [large tables](#large-tables) | 16 | The shortcuts: files that are set aside, columns without rows, and early apply. |
 | [sequences and transaction ids](#sequences-and-transaction-ids) | 27 | Their samples, and their gaps at a handoff. |
 | [roles and secrets](#roles-and-secrets) | 40 | Roles, grants and passwords in the stream, a copy or the archive. |
-| [subscribers and foreign tables](#subscribers-and-foreign-tables) | 28 | Others' publications, slots and subscriptions, and `postgres_fdw`. |
+| [subscribers and foreign tables](#subscribers-and-foreign-tables) | 29 | Others' publications, slots and subscriptions, and `postgres_fdw`. |
 | [shard moves](#shard-moves) | 8 | Writes that meet a schema which has left. |
 | [clients and poolers](#clients-and-poolers) | 16 | The Go package, drivers and PgBouncer. |
-| [plain reads](#plain-reads) | 12 | Which servers may be read, and under which snapshots. |
+| [plain reads](#plain-reads) | 13 | Which servers may be read, and under which snapshots. |
 | [reads at a sync point](#reads-at-a-sync-point) | 17 | `tidemark.at` and `tidemark.rows_at`. |
 | [copies](#copies) | 20 | Copying a node, and what that drops. |
 | [the schema as a dump](#the-schema-as-a-dump) | 33 | What `pg_dump`'s text leaves out or changes. |
 | [changes by hand](#changes-by-hand) | 14 | What is done with `tidemark.internal` on. |
 | [leases and the fence](#leases-and-the-fence) | 24 | The right to write. |
-| [disks, partners and leaders](#disks-partners-and-leaders) | 29 | Which server may lead a node, and with which disk. |
+| [disks, partners and leaders](#disks-partners-and-leaders) | 30 | Which server may lead a node, and with which disk. |
 | [handoffs](#handoffs) | 29 | The plan and the steps of a switchover or a failover. |
-| [rejoins](#rejoins) | 37 | Undoing and reporting lost writes. |
+| [rejoins](#rejoins) | 38 | Undoing and reporting lost writes. |
 | [a lost or restored etcd](#a-lost-or-restored-etcd) | 48 | Its members, rebuilds and forced failovers. |
 | [the archive](#the-archive) | 29 | Storing, listing, holding and expiring. |
 | [sync points not yet archived](#sync-points-not-yet-archived) | 20 | Second copies, and the base snapshots that are owed. |
@@ -232,6 +232,7 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 | [T5101: a long batch shut down the standby's replica](T5101-a-long-batch-kills-the-replica.md) | crash | mended |
 | [T5301: a statement with an old snapshot reached a partition that was being detached](T5301-an-old-snapshot-meets-a-detach.md) | stops sync points | mended |
 | [U4: equal indexes of a partitioned table were paired differently after the OIDs wrapped around](U4-equal-partitioned-indexes.md) | stops sync points | mended |
+| [V3201: a validation committed after its role had lost the referenced table's schema](V3201-a-validator-lost-a-referenced-schema.md) | stops sync points | mended |
 | [X3: The standby could read a statement's text in another way than the primary had](X3-statements-read-two-ways.md) | wrong answer | mended |
 | [X14: any role's DROP of nothing locked other roles' tables, and could show it their values](X14-a-drop-of-nothing.md) | leak | mended |
 | [X14b: A role that drops or renames its own object locks other roles' tables that can name it](X14b-a-real-drop-locks-other-tables.md) | stops writes | **open** |
@@ -366,6 +367,7 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 | [T9902: postgres_fdw still split some transactions](T9902-postgres-fdw-still-split-transactions.md) | wrong answer | mended |
 | [T9903: the check of postgres_fdw refused a write to one node alone](T9903-a-write-to-one-node-was-refused.md) | refuses good work | mended |
 | [T9971: a schema change beside a write through postgres_fdw was not refused](T9971-ddl-beside-a-foreign-write.md) | wrong answer | mended |
+| [V2800, V2801: a table enters a filtered feed without its rows](V2800-a-table-that-enters-a-feed-with-rows.md) | wrong answer | mended |
 
 ## Shard moves
 
@@ -411,6 +413,7 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 | [N99: a standby's server that was cut off went on giving old rows](N99-a-standby-that-is-cut-off-was-still-read.md) | wrong answer | mended |
 | [R2100: a reader that waited for replay held it up](R2100-a-waiting-reader-held-up-replay.md) | stops writes | mended |
 | [R2101: a permit beside a batch that an earlier life had prepared](R2101-a-permit-beside-a-recovered-batch.md) | wrong answer | mended |
+| [R3100: a standby's new leader was read without the newest sync point](R3100-a-new-leader-was-read-without-a-sync-point.md) | wrong answer | mended |
 | [T203: a repeatable read on a former primary saw half of a transfer](T203-a-snapshot-moved-on-a-former-primary.md) | wrong answer | mended |
 | [T1013: after failover --point, an open transaction found an untouched table empty](T1013-an-old-snapshot-found-a-refilled-table-empty.md) | wrong answer | mended |
 | [T5001: the read guard stays off after an outage](T5001-the-read-guard-stays-off-after-an-outage.md) | wrong answer | mended |
@@ -574,6 +577,7 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 | [R5: the server with every commit stayed deposed by a dead one](R5-two-timelines-of-one-number.md) | stops writes | mended |
 | [R103: a disk from amid a switchover's drain passed for the base](R103-a-disk-from-amid-the-drain.md) | wrong answer | mended |
 | [R104: a node opened twice, and its twin skipped its commits](R104-a-node-opens-twice.md) | loses data | mended |
+| [R3101: a rebuild forgot that a leader had been replaced](R3101-a-rebuild-forgot-a-takeover.md) | wrong answer | mended |
 | [T101: a short disk was admitted because Patroni promoted it](T101-a-promoted-old-disk.md) | loses data | mended |
 | [T103: another consumer of the log passed for the replica](T103-a-consumer-passed-for-the-replica.md) | loses data | mended |
 | [T105: a replica was asked only what it had replayed](T105-a-replica-that-had-not-replayed.md) | loses data | mended |
@@ -658,6 +662,7 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 | [U17: after a fork with a lost disk, a rejoin could not list what was lost](U17-the-log-outlasts-the-archives-lag.md) | stops sync points | mended |
 | [U1302: after starting again from an old disk, a short report was called whole](U1302-a-short-report-after-starting-again.md) | wrong answer | mended |
 | [V1902: a rejoin waited for a home that had given its answer](V1902-a-rejoin-waited-for-a-home-that-had-answered.md) | slow | mended |
+| [V3200: a report lacked what a new node wrote while it was copied, and was called whole](V3200-a-report-that-lacked-a-joining-nodes-writes.md) | wrong answer | mended |
 | [W2: one unreadable page on the old primary blocked the rejoin for good](W2-bad-page-blocks-the-rejoin.md) | stops sync points | mended |
 | [Y5e: a rejoin copies the node after a schema was renamed](Y5e-a-rejoin-after-a-renamed-schema.md) | slow | **open** |
 

@@ -28,7 +28,7 @@ func (l *Lab) makeReplica(ctx context.Context, replica topology.Process) error {
 	if err := l.postgres.MakeDir(l.dataDir(replica)); err != nil {
 		return err
 	}
-	err := l.postgres.Run("pg_basebackup", "-d", l.admin(leader), "-D", l.dataDir(replica), "--checkpoint=fast", "--no-sync", "--no-manifest")
+	err := l.versionAt(replica.Place()).Run("pg_basebackup", "-d", l.admin(leader), "-D", l.dataDir(replica), "--checkpoint=fast", "--no-sync", "--no-manifest")
 	if err != nil {
 		return err
 	}
@@ -49,7 +49,14 @@ func (l *Lab) follow(ctx context.Context, replica topology.Process) error {
 	if err := l.awaitStreaming(ctx, replica); err != nil {
 		return err
 	}
-	return errors.Join(l.awaitLevel(ctx, replica), os.RemoveAll(l.oldDiskNote(replica)))
+	if err := errors.Join(l.awaitLevel(ctx, replica), os.RemoveAll(l.oldDiskNote(replica))); err != nil {
+		return err
+	}
+	// A second replica may still have the log from before its leader's disk went back.
+	if len(l.Topology.Members(replica.Place())) > 2 {
+		return nil
+	}
+	return os.RemoveAll(l.oldDiskNote(l.leader(replica.Place())))
 }
 
 // awaitLevel waits until a replica has all that its leader has flushed by now. One that reaches a new timeline fetches that timeline's
@@ -101,7 +108,7 @@ func (l *Lab) rewind(ctx context.Context, server topology.Process) error {
 		return err
 	}
 	l.dropReusedLock(server)
-	failure := l.postgres.Run("pg_rewind", "-D", l.dataDir(server), "--source-server", l.admin(leader), "--no-sync")
+	failure := l.versionAt(server.Place()).Run("pg_rewind", "-D", l.dataDir(server), "--source-server", l.admin(leader), "--no-sync")
 	if failure == nil {
 		if failure = l.follow(ctx, server); !errors.Is(failure, errOtherLog) {
 			return failure
