@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/transport"
@@ -85,6 +86,11 @@ func Admit(ctx context.Context, env Env, conn *pgx.Conn, role fleet.Role) (store
 				return store.Leader{}, err
 			}
 			if incumbent.EndsAt, err = endOfRivalsLog(ctx, env, conn, role, candidate, incumbent); err != nil {
+				return store.Leader{}, err
+			}
+		} else if server.Login == "" && incumbent.Server != "" && incumbent.Server != server.Name {
+			// This life may have led before, and sync points have been published without it since.
+			if err := history.RefuseReaders(ctx, conn); err != nil {
 				return store.Leader{}, err
 			}
 		}
@@ -170,6 +176,7 @@ func MayLead(ctx context.Context, env Env, q database.Querier, role fleet.Role) 
 // mayReplace holds the rules on whether a candidate may replace a different incumbent. A primary's must pass requireAllHeard too.
 func mayReplace(ctx context.Context, env Env, q database.Querier, role fleet.Role, candidate Observation, incumbent store.Incumbent) error {
 	me := candidate.Leader
+	incumbent = acrossPgUpgrade(candidate, incumbent)
 	_, unlisted := env.Config.Server(incumbent.Server)
 	standing := unlisted == nil
 	if standing && incumbent.Server != me.Server && incumbent.System == me.System && incumbent.Timeline == me.Timeline {
@@ -204,6 +211,16 @@ func mayReplace(ctx context.Context, env Env, q database.Querier, role fleet.Rol
 		return err
 	}
 	return oldDisk(me.Server).WithDetail("It is refused because %s.", lack)
+}
+
+// acrossPgUpgrade gives the incumbent as a candidate must see it. If pg_upgrade has made the candidate from the disk on which the incumbent
+// shut down, that counts as a life of the same system, before its first timeline. Every other rule for a disk still holds.
+func acrossPgUpgrade(candidate Observation, incumbent store.Incumbent) store.Incumbent {
+	if candidate.QuietLife != "" && candidate.QuietLife == incumbent.Incarnation && candidate.QuietSystem == incumbent.System &&
+		incumbent.System != candidate.Leader.System {
+		incumbent.System, incumbent.Timeline = candidate.Leader.System, 0
+	}
+	return incumbent
 }
 
 func oldDisk(server fleet.ServerName) *problem.Error {
