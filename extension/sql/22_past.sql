@@ -16,6 +16,24 @@ CREATE INDEX former_names_relid ON tidemark.former_names (relid);
 CREATE FUNCTION tidemark.at(some_table anyelement, d bigint) RETURNS SETOF anyelement
     LANGUAGE c STABLE AS 'MODULE_PATHNAME', 'tidemark_at';
 
+-- The D that tidemark.read_at = 'latest' means in this transaction.
+CREATE FUNCTION tidemark.latest_point() RETURNS bigint
+    LANGUAGE c STABLE AS 'MODULE_PATHNAME', 'tidemark_latest_point';
+
+-- The D of the last sync point at or before a time.
+CREATE FUNCTION tidemark.point_at(moment timestamptz) RETURNS bigint
+    LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    found_d bigint = (SELECT max(d) FROM tidemark.sync_points WHERE d <= greatest(least(extract(epoch FROM moment) * 1000000, 9e18), 0)::bigint);
+BEGIN
+    IF found_d IS NULL THEN
+        RAISE SQLSTATE '72000' USING
+            MESSAGE = format('this server has no sync point at or before %s', moment),
+            HINT = 'Use "tidemark restore --at" to get it from the archive.';
+    END IF;
+    RETURN found_d;
+END $$;
+
 -- The two halves that the planner puts in the place of at(). The cost puts other conditions first. With a condition, they are
 -- right only for the rows that meet it. "family" is a digest of the partitions and children that
 -- the scan was planned for.

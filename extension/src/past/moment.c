@@ -118,8 +118,8 @@ await_arrival(void)
 }
 
 /* What applications write on a primary leaves no history. */
-static void
-require_standby(void)
+void
+tm_require_standby(void)
 {
 	Datum		side;
 
@@ -137,7 +137,7 @@ tm_check_batch_readable(int64 u)
 	Datum		reign;
 	Datum		ready_at;
 
-	require_standby();
+	tm_require_standby();
 
 	/* Every marker's d is a little above its u. */
 	while (marker != NULL && marker->u < u)
@@ -199,7 +199,7 @@ tm_batch_of_marker(int64 d)
 {
 	Marker	   *marker;
 
-	require_standby();
+	tm_require_standby();
 	for (int polls = 0; (marker = first_marker_from(d)) == NULL && polls < ARRIVAL_POLLS; polls++)
 		await_arrival();
 

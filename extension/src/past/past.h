@@ -6,6 +6,7 @@
 #define TIDEMARK_PAST_H
 
 #include "nodes/parsenodes.h"
+#include "nodes/plannodes.h"
 
 #include "image/image.h"
 #include "image/multiset.h"
@@ -66,6 +67,7 @@ extern int64 tm_oldest_batch(Snapshot snapshot);
 extern bool tm_altered_after(Snapshot snapshot, Oid relid);
 
 /* Each raises an error if the past cannot be shown. */
+extern void tm_require_standby(void);
 extern int64 tm_batch_of_marker(int64 d);
 extern void tm_check_batch_readable(int64 u);
 extern void tm_check_quarantine(int64 table_id, int64 u);
@@ -177,6 +179,14 @@ extern int64 tm_permit_is_due_at(int64 now);
 extern void tm_permit_set_out(void);
 extern void tm_set_permit(const TmPermit *permit);
 
+/* session.c */
+extern void tm_session_init(void);
+extern bool tm_reads_at_sync_point(void);
+extern void tm_redirect_to_sync_point(Query *query);
+extern bool tm_check_planned_point(PlannedStmt *plan, bool reads_present);
+extern void tm_note_latest_point(int64 d);
+extern void tm_refuse_present_read(Oid relid);
+
 /* way.c */
 typedef struct TmWayWatch
 {
@@ -187,6 +197,9 @@ typedef struct TmWayWatch
 extern bool tm_is_in_the_way(TmWayWatch *watch, List *tables);
 
 /* whole.c */
+
+/* The D of the standby's newest sync point, once the server may be read.  It may move the snapshot on. */
+extern int64 tm_newest_point(Snapshot snapshot);
 
 /* For whoever reads a relation without the executor.  It may move the snapshot on. */
 extern void tm_before_reading(Oid relid, Snapshot snapshot);

@@ -284,12 +284,25 @@ replace_calls(Node *node, int *sites)
 	return query_tree_walker(query, replace_calls, sites, 0);
 }
 
+static bool
+redirect_tables(Node *node, void *arg)
+{
+	if (node == NULL)
+		return false;
+	if (!IsA(node, Query))
+		return expression_tree_walker(node, redirect_tables, arg);
+	tm_redirect_to_sync_point((Query *) node);
+	return query_tree_walker((Query *) node, redirect_tables, arg, 0);
+}
+
 static PlannedStmt *
 plan(Query *query, const char *text, int options, ParamListInfo parameters)
 {
 	int			sites = 0;
 	PlannedStmt *planned;
 
+	if (tm_reads_at_sync_point())
+		redirect_tables((Node *) query, NULL);
 	replace_calls((Node *) query, &sites);
 	planned = (next_planner ? next_planner : standard_planner) (query, text, options, parameters);
 

@@ -651,6 +651,21 @@ newest_published(void)
 	return u;
 }
 
+int64
+tm_newest_point(Snapshot snapshot)
+{
+	Datum		d;
+
+	tm_require_standby();
+	require_current(snapshot, NIL, lacks_markers, InvalidOid);
+	if (!newest_value("markers", "markers_pkey", "d", snapshot, &d))
+		ereport(ERROR,
+				(errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
+				 errmsg("cannot read at the latest sync point, because this server has none"),
+				 errhint("\"tidemark status\" shows what holds sync points back.")));
+	return DatumGetInt64(d);
+}
+
 /*
  * A function may tell its client of what is read here, even one that the transaction has yet to call: see commit/finding.c.
  * Until a rejoin is over, the rows may be lost writes.
@@ -871,6 +886,8 @@ before_query(QueryDesc *query)
 	if (is_standby())
 	{
 		reads = reads_of(plan);
+		if (tm_check_planned_point(plan, reads.tables != NIL))
+			tm_note_latest_point(tm_newest_point(query->snapshot));
 		if (OidIsValid(reads.listing) && RecoveryInProgress() && !was_current(query->snapshot))
 			tm_ask_for_head();
 		if (OidIsValid(reads.listing))
@@ -907,6 +924,7 @@ tm_before_reading(Oid relid, Snapshot snapshot)
 {
 	if (!is_reader())
 		return;
+	tm_refuse_present_read(relid);
 	if (!is_standby() && holds_lasting_rows(relid, get_rel_relkind(relid)))
 		require_primarys_lease(snapshot, list_make1_oid(relid), false);
 	if (is_standby() && is_replicated_table(relid))

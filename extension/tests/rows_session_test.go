@@ -1,0 +1,105 @@
+package extension_test
+
+import (
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/lab/pgserver"
+)
+
+// No account is rich at D = 11, one is at D = 21, and two are now.
+func TestUnchangedQueriesReadAtTheSessionsSyncPoint(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "standby")
+	s.define(`CREATE TABLE accounts (id int PRIMARY KEY, balance numeric, gone int); ALTER TABLE accounts DROP gone;
+		INSERT INTO accounts SELECT i, 0 FROM generate_series(1, 10) i;
+		CREATE TABLE parts (id int) PARTITION BY RANGE (id); CREATE TABLE part PARTITION OF parts DEFAULT;
+		CREATE VIEW rich AS SELECT id FROM accounts WHERE balance > 0; CREATE VIEW guarded WITH (security_barrier) AS TABLE rich;
+		CREATE FUNCTION inlined() RETURNS SETOF int STABLE LANGUAGE sql AS 'SELECT id FROM accounts WHERE balance > 0';
+		CREATE FUNCTION counted() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM rich); END'`)
+	s.publish(10)
+	s.apply(20, "accounts", change.Pair{Old: rowsImage(5, 0), New: rowsImage(5, 1)})
+	s.apply(20, "part", rowsInsert(5))
+	s.publish(20)
+	s.apply(30, "accounts", change.Pair{Old: rowsImage(6, 0), New: rowsImage(6, 1)})
+	s.run(`INSERT INTO tidemark.batches (u, resume_lsn, mark, mark_lsn) VALUES (30, '0/0', 30, '0/0')`) // applied, and not yet published
+	reader := s.as(pgserver.Superuser)
+	reader.run(`PREPARE rich AS SELECT count(*) FROM rich; CREATE TEMP TABLE mine AS SELECT generate_series(1, 10) AS id`)
+	for _, c := range []struct{ at, want string }{{"off", "2"}, {"11", "0"}, {"21", "1"}, {"'latest'", "1"}, {"11", "0"}, {"DEFAULT", "2"}} {
+		reader.run(`SET tidemark.read_at = ` + c.at)
+		for _, query := range []string{
+			`SELECT count(*) FROM accounts WHERE balance > 0`, `SELECT count(*) FROM guarded`, `SELECT count(*) FROM inlined()`, `SELECT counted()`,
+			`SELECT count(a) FROM mine LEFT JOIN accounts a ON a.id = mine.id AND balance > 0`,
+			`SELECT count(*) FROM mine WHERE EXISTS (SELECT FROM accounts a WHERE a.id = mine.id AND (a.*).balance > 0)`,
+			`WITH r AS MATERIALIZED (SELECT id, balance FROM accounts GROUP BY id) SELECT count(*) FROM r WHERE balance > 0`,
+			`SELECT count(*) FROM (SELECT id FROM accounts EXCEPT SELECT id FROM accounts WHERE balance = 0) r`,
+		} {
+			reader.expect(c.want, query)
+		}
+		if results, err := reader.PgConn().Exec(t.Context(), `EXECUTE rich`).ReadAll(); err != nil || string(results[0].Rows[0][0]) != c.want {
+			t.Errorf("at %s a prepared statement gives %v, error %v", c.at, results, err)
+		}
+	}
+	reader.run(`SET tidemark.read_at = 11`)
+	reader.expect("0", `SELECT count(*) FROM parts`)
+	reader.expect("1", `SELECT count(*) FROM tidemark.at(NULL::parts, 21)`)
+
+	reader.run(`SET tidemark.read_at = 'latest'; BEGIN`)
+	reader.expect("1", `SELECT count(*) FROM rich`)
+	s.run(`INSERT INTO tidemark.markers VALUES (30, 1, 30, 31, now(), 1, '\x01ab', '')`)
+	reader.expect("1", `SELECT count(*) FROM rich`)
+	reader.expect("21", `SELECT tidemark.latest_point()`)
+	reader.run(`COMMIT`)
+	reader.expect("2", `SELECT count(*) FROM rich`)
+
+	for moment, want := range map[string]string{"0.000021": "21", "0.000030": "21", "infinity": "31"} {
+		reader.expect(want, `SELECT tidemark.point_at(to_timestamp($1::text::float8))`, moment)
+	}
+	reader.refuses("72000", `SELECT tidemark.point_at('-infinity')`)
+}
+
+func TestWhatASessionCannotReadAtItsSyncPointIsRefused(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "standby")
+	s.define(`CREATE TABLE t (id int); CREATE TABLE child () INHERITS (t); CREATE SEQUENCE q; CREATE MATERIALIZED VIEW m AS TABLE t; CREATE UNLOGGED TABLE u ();
+		CREATE TABLE secret (id int); ALTER TABLE secret ENABLE ROW LEVEL SECURITY; CREATE TABLE closed (id int);
+		CREATE ROLE reporter LOGIN; CREATE ROLE owner; GRANT SELECT ON t, secret TO reporter, owner;
+		CREATE VIEW policed AS TABLE secret; CREATE VIEW shut AS TABLE closed; ALTER VIEW policed OWNER TO owner; ALTER VIEW shut OWNER TO owner;
+		CREATE SCHEMA excluded; CREATE TABLE excluded.t AS SELECT 7 AS id;
+		CREATE FUNCTION moves() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN SET LOCAL tidemark.read_at = 5; RETURN (SELECT count(*) FROM t); END $$`)
+	s.publish(10)
+	reader, reporter := s.as(pgserver.Superuser), s.as("reporter")
+	for _, value := range []string{"'yesterday'", "0", "-1", "'11 '", "99999999999999999999"} {
+		reader.refuses("22023", `SET tidemark.read_at = `+value)
+	}
+	reader.run(`SET tidemark.read_at = 11`)
+	reporter.run(`SET tidemark.read_at = 11`)
+	for _, query := range []string{
+		`TABLE q`, `SELECT last_value FROM pg_sequences`, `TABLE m`, `SELECT ctid FROM t`, `SELECT (SELECT t.xmin) FROM t`, `TABLE ONLY t`,
+		`SELECT FROM t TABLESAMPLE system (1)`, `SELECT FROM t FOR SHARE`, `DELETE FROM t`, `COPY t TO STDOUT`,
+	} {
+		reader.refuses("0A000", query)
+	}
+	reader.refuses("42809", `TABLE u`)
+	reader.refuses("72000", `SELECT moves()`)
+	reader.refuses("42501", `TABLE policed`)
+	reader.refuses("42501", `TABLE shut`)
+	reader.expect("7", `TABLE excluded.t`)
+	reporter.expect("0", `SELECT count(*) FROM t`)
+	reporter.refuses("42501", `TABLE secret`)
+	reporter.refuses("42501", `TABLE closed`)
+
+	// The newest sync point is known only to a server that may be read.
+	s.run(`UPDATE tidemark.pins SET follows_ledger = true`)
+	reader.run(`SET statement_timeout = 200`)
+	reader.expect("0", `SELECT count(*) FROM t`)
+	reader.refuses("57014", `SELECT tidemark.point_at(now())`)
+	reader.run(`SET tidemark.read_at = 'latest'`)
+	reader.refuses("57014", `SELECT count(*) FROM t`)
+
+	primary := rowsStart(t, "primary")
+	primary.define(`CREATE TABLE t (id int)`)
+	for _, value := range []string{"11", "'latest'"} {
+		primary.as(pgserver.Superuser).refuses("55000", `SET tidemark.read_at = `+value+`; TABLE t`)
+	}
+}
