@@ -33,6 +33,7 @@
 	DefineIndex(relid, statement, InvalidOid, InvalidOid, InvalidOid, -1, false, true, true, true, false)
 #define tm_define_built_index(relid, statement) \
 	DefineIndex(relid, statement, InvalidOid, InvalidOid, InvalidOid, -1, false, false, true, false, true)
+#define tm_tuplesort_copy_datum(sort, value, isnull) tuplesort_getdatum(sort, true, true, value, isnull, NULL)
 #define tm_resolve_snapshot_conflicts(xid) ResolveRecoveryConflictWithSnapshot(xid, false, (RelFileLocator) {0})
 #define tm_owns_relation(relid)	object_ownercheck(RelationRelationId, relid, GetUserId())
 #define tm_schema_aclcheck_of(schema, role, mode) object_aclcheck(NamespaceRelationId, schema, role, mode)
@@ -64,6 +65,7 @@
 	DefineIndex(relid, statement, InvalidOid, InvalidOid, InvalidOid, false, true, true, true, false)
 #define tm_define_built_index(relid, statement) \
 	DefineIndex(relid, statement, InvalidOid, InvalidOid, InvalidOid, false, false, true, false, true)
+#define tm_tuplesort_copy_datum(sort, value, isnull) tuplesort_getdatum(sort, true, value, isnull, NULL)
 #define tm_resolve_snapshot_conflicts(xid) ResolveRecoveryConflictWithSnapshot(xid, (RelFileNode) {0})
 #define tm_owns_relation(relid)	pg_class_ownercheck(relid, GetUserId())
 #define tm_schema_aclcheck_of(schema, role, mode) pg_namespace_aclcheck(schema, role, mode)

@@ -43,8 +43,7 @@ typedef struct Member
 {
 	Oid			relid;
 	bool		renewed;		/* none of its present rows was there */
-	tm_multiset_hash *net;		/* in the statement's snapshot, once needed */
-	HTAB	   *hidden;			/* TIDs that have used up a count of net */
+	TmNet	   *net;			/* in the statement's snapshot, once needed */
 } Member;
 
 typedef struct Reading
@@ -260,19 +259,17 @@ shared_reading(FunctionCallInfo fcinfo)
 	return hold(reading, fcinfo);
 }
 
-static tm_multiset_hash *
+static TmNet *
 shared_net(Reading *reading, Member *member, Relation rel)
 {
 	if (member->net == NULL)
 	{
 		MemoryContext caller = MemoryContextSwitchTo(reading->memory);
-		HASHCTL		tids = {.keysize = sizeof(ItemPointerData),.entrysize = sizeof(ItemPointerData),.hcxt = reading->memory};
 		int			level = tm_fix_settings();
 
-		member->hidden = hash_create("tidemark hidden rows", 64, &tids, HASH_ELEM | HASH_BLOBS | HASH_CONTEXT);
-		member->net = tm_filtered_net(tm_require_layout(rel), reading->u, GetActiveSnapshot(), reading->condition == 0 ? NULL :
-									  tm_begin_filter(TextDatumGetCString(reading->condition), DatumGetHeapTupleHeader(reading->values), reading->relid, rel,
-													  reading->only_leakproof));
+		member->net = tm_net_since(tm_require_layout(rel), reading->u, GetActiveSnapshot(), reading->condition == 0 ? NULL :
+								   tm_begin_filter(TextDatumGetCString(reading->condition), DatumGetHeapTupleHeader(reading->values), reading->relid, rel,
+												   reading->only_leakproof));
 		tm_restore_settings(level);
 		MemoryContextSwitchTo(caller);
 	}
@@ -407,21 +404,14 @@ find_member(Reading *reading, Oid relid)
 	return NULL;
 }
 
-/*
- * Of equal rows, the first that are asked about count as the added ones.  No
- * condition can tell them apart, and their TIDs are kept for a rescan.
- */
 static bool
 is_added(Member *member, Relation rel, ItemPointer tid)
 {
 	TmLayout   *layout = tm_require_layout(rel);
-	TupleTableSlot *slot;
-	TmCounted  *entry = NULL;
+	TupleTableSlot *slot = table_slot_create(rel, NULL);
+	bool		added = false;
 	StringInfoData image;
 
-	if (hash_search(member->hidden, tid, HASH_FIND, NULL) != NULL)
-		return true;
-	slot = table_slot_create(rel, NULL);
 	if (table_tuple_fetch_row_version(rel, tid, GetActiveSnapshot(), slot))
 	{
 		int			level = layout->needs_settings ? tm_fix_settings() : 0;
@@ -430,14 +420,10 @@ is_added(Member *member, Relation rel, ItemPointer tid)
 		tm_put_image(&image, layout, tm_row_of(slot));
 		if (level != 0)
 			tm_restore_settings(level);
-		entry = tm_multiset_lookup(member->net, (TmBytes) {image.data, image.len});
+		added = tm_net_take(member->net, (TmBytes) {image.data, image.len}, tid);
 	}
 	ExecDropSingleTupleTableSlot(slot);
-	if (entry == NULL || entry->count <= 0)
-		return false;
-	entry->count--;
-	hash_search(member->hidden, tid, HASH_ENTER, NULL);
-	return true;
+	return added;
 }
 
 /* at_keeps(table, d, site, tableoid, ctid, condition, values, family): was this live row there at d? */
@@ -455,7 +441,7 @@ tidemark_at_keeps(PG_FUNCTION_ARGS)
 		!ItemPointerIsValid(tid) || !BlockNumberIsValid(ItemPointerGetBlockNumber(tid)))
 		PG_RETURN_BOOL(false);
 	rel = table_open(member->relid, NoLock);
-	keep = shared_net(reading, member, rel)->members == 0 || !is_added(member, rel, tid);
+	keep = tm_net_is_empty(shared_net(reading, member, rel)) || !is_added(member, rel, tid);
 	table_close(rel, NoLock);
 	PG_RETURN_BOOL(keep);
 }

@@ -37,17 +37,17 @@ tidemark_batch_at(PG_FUNCTION_ARGS)
 static void
 count_image(void *net, TmBytes image, int64 count)
 {
-	tm_multiset_add(net, image, count);
+	tm_net_add(net, image, count);
 }
 
 /* As tm_net_since, but each image keeps the columns of its own time. */
-static tm_multiset_hash *
+static TmNet *
 exact_net(int64 table_id, int64 u, Snapshot snapshot, bool takes_cut_values)
 {
-	tm_multiset_hash *net = tm_multiset_create(CurrentMemoryContext, 256, NULL);
+	TmNet	   *net = tm_net_begin();
 
 	tm_read_whole_history(table_id, u, snapshot, &(TmImageSink) {.count = count_image,.arg = net,.takes_cut_values = takes_cut_values});
-	return net;
+	return tm_net_finish(net);
 }
 
 /* net_since(id, u) */
@@ -55,23 +55,24 @@ Datum
 tidemark_net_since(PG_FUNCTION_ARGS)
 {
 	ReturnSetInfo *result = (ReturnSetInfo *) fcinfo->resultinfo;
-	tm_multiset_hash *net = exact_net(PG_GETARG_INT64(0), PG_GETARG_INT64(1), GetActiveSnapshot(), true);
+	TmNet	   *net = exact_net(PG_GETARG_INT64(0), PG_GETARG_INT64(1), GetActiveSnapshot(), true);
 	TmBytes		absent = {NULL, 0};
-	tm_multiset_iterator iterator;
-	TmCounted  *counted;
+	TmNetCursor cursor;
+	TmBytes		image;
+	int64		count;
 	StringInfoData delta;
 
 	InitMaterializedSRF(fcinfo, MAT_SRF_USE_EXPECTED_DESC);
 	initStringInfo(&delta);
-	tm_multiset_start_iterate(net, &iterator);
-	while ((counted = tm_multiset_iterate(net, &iterator)) != NULL)
+	tm_net_rewind(net, &cursor);
+	while (tm_net_next(net, &cursor, &image, &count))
 	{
 		resetStringInfo(&delta);
 		appendStringInfoSpaces(&delta, VARHDRSZ);
-		tm_put_optional(&delta, counted->count < 0 ? counted->image : absent);
-		tm_put_optional(&delta, counted->count < 0 ? absent : counted->image);
+		tm_put_optional(&delta, count < 0 ? image : absent);
+		tm_put_optional(&delta, count < 0 ? absent : image);
 		SET_VARSIZE(delta.data, delta.len);
-		for (int64 i = 0; i < Max(counted->count, -counted->count); i++)
+		for (int64 i = 0; i < Max(count, -count); i++)
 			tuplestore_putvalues(result->setResult, result->setDesc, &(Datum) {PointerGetDatum(delta.data)}, &(bool) {false});
 	}
 	return (Datum) 0;

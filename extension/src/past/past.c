@@ -2,8 +2,8 @@
  * past.c
  *		A table as it was at an earlier batch.
  *
- * As multisets of images: then = now - added since + removed since.  Memory
- * goes with the rows that differ between then and now, not with the table.
+ * As multisets of images: then = now - added since + removed since.  Only
+ * the rows that differ between then and now are kept (net.c).
  */
 #include "postgres.h"
 
@@ -25,7 +25,7 @@ PG_FUNCTION_INFO_V1(tidemark_images_at);
 typedef struct Tally
 {
 	TmLayout   *layout;
-	tm_multiset_hash *net;
+	TmNet	   *net;
 	TmBytes    *texts;
 	StringInfoData trimmed;
 	TmFilter   *filter;
@@ -59,30 +59,24 @@ count_image(void *arg, TmBytes image, int64 count)
 		}
 		image = (TmBytes) {tally->trimmed.data, tally->trimmed.len};
 	}
-	tm_multiset_add(tally->net, image, count);
+	tm_net_add(tally->net, image, count);
 }
 
-tm_multiset_hash *
-tm_net_since(TmLayout *layout, int64 u, Snapshot snapshot)
-{
-	return tm_filtered_net(layout, u, snapshot, NULL);
-}
-
-tm_multiset_hash *
-tm_filtered_net(TmLayout *layout, int64 u, Snapshot snapshot, TmFilter *filter)
+TmNet *
+tm_net_since(TmLayout *layout, int64 u, Snapshot snapshot, TmFilter *filter)
 {
 	Tally		tally = {.layout = layout,.filter = filter};
 
-	tally.net = tm_multiset_create(CurrentMemoryContext, 256, NULL);
+	tally.net = tm_net_begin();
 	tally.texts = palloc(sizeof(TmBytes) * layout->ncolumns);
 	initStringInfo(&tally.trimmed);
 	tm_read_whole_history(layout->id, u, snapshot, &(TmImageSink) {count_image, filter != NULL ? may_pass : NULL, &tally});
-	return tally.net;
+	return tm_net_finish(tally.net);
 }
 
 /* With a live scan, this uses up the positive counts in net. */
 TmPastScan *
-tm_past_begin(TmScan *live, tm_multiset_hash *net)
+tm_past_begin(TmScan *live, TmNet *net)
 {
 	TmPastScan *past = palloc0(sizeof(TmPastScan));
 
@@ -90,7 +84,7 @@ tm_past_begin(TmScan *live, tm_multiset_hash *net)
 	past->live_done = live == NULL;
 	past->net = net;
 	initStringInfo(&past->scratch);
-	tm_multiset_start_iterate(net, &past->iterator);
+	tm_net_rewind(net, &past->cursor);
 	return past;
 }
 
@@ -126,7 +120,7 @@ tm_past_of_table(Relation rel, int64 u, Snapshot snapshot)
 	former.id = tm_id_at(RelationGetRelid(rel), u, snapshot);
 	stored = tm_try_open_table(former.id, AccessShareLock);
 	snapshot = former.id == present->id ? RegisterSnapshot(snapshot) : tm_fresh_snapshot(u);
-	past = tm_past_begin(stored ? tm_scan_begin(stored, snapshot) : NULL, tm_net_since(&former, u, snapshot));
+	past = tm_past_begin(stored ? tm_scan_begin(stored, snapshot) : NULL, tm_net_since(&former, u, snapshot, NULL));
 	if (stored == NULL)
 		UnregisterSnapshot(snapshot);
 	else if (former.id != present->id)
@@ -154,17 +148,11 @@ tm_past_end(TmPastScan *past)
 static bool
 was_added(TmPastScan *past)
 {
-	TmCounted  *entry;
-
-	if (past->net->members == 0 && !past->only_images)
+	if (tm_net_is_empty(past->net) && !past->only_images)
 		return false;
 	resetStringInfo(&past->scratch);
 	tm_put_image(&past->scratch, past->live->layout, tm_row_of(past->live->slot));
-	entry = tm_multiset_lookup(past->net, (TmBytes) {past->scratch.data, past->scratch.len});
-	if (entry == NULL || entry->count <= 0)
-		return false;
-	entry->count--;
-	return true;
+	return tm_net_take(past->net, (TmBytes) {past->scratch.data, past->scratch.len}, NULL);
 }
 
 void
@@ -195,16 +183,16 @@ tm_past_next(TmPastScan *past)
 	CHECK_FOR_INTERRUPTS();
 	while (past->repeats <= 0)
 	{
-		if ((past->removed = tm_multiset_iterate(past->net, &past->iterator)) == NULL)
+		if (!tm_net_next(past->net, &past->cursor, &past->removed, &past->repeats))
 			return false;
-		past->repeats = -past->removed->count;
+		past->repeats = -past->repeats;
 		if (past->repeats < 0 && past->live != NULL)
 			tm_lacks_added_row(past->live->desc->rs_rd);
 	}
 	Assert(past->repeats > 0 && past->live_done);
 	past->repeats--;
 	past->slot = NULL;
-	past->image = past->removed->image;
+	past->image = past->removed;
 	return true;
 }
 

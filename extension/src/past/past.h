@@ -12,15 +12,32 @@
 #include "image/multiset.h"
 #include "node/node.h"
 
+typedef struct TmSpill TmSpill;
+typedef struct TmNet TmNet;
+
+typedef struct TmSpillCursor
+{
+	int			block;
+	int			offset;
+	bool		has_key;
+	uint32		key;
+} TmSpillCursor;
+
+typedef struct TmNetCursor
+{
+	tm_multiset_iterator in_hash;
+	TmSpillCursor in_spill;
+} TmNetCursor;
+
 /* Yields the live rows that were there at u, then those removed since. */
 typedef struct TmPastScan
 {
 	TmScan	   *live;			/* NULL to yield only the removed rows */
 	bool		only_images;	/* the live rows are a holder's, and do not have the table's shape */
-	tm_multiset_hash *net;
+	TmNet	   *net;
 	bool		live_done;
-	tm_multiset_iterator iterator;
-	TmCounted  *removed;
+	TmNetCursor cursor;
+	TmBytes		removed;
 	int64		repeats;
 	StringInfoData scratch;
 
@@ -80,6 +97,15 @@ extern void tm_await_catalogs(int64 u);
 extern void tm_naming_init(void);
 extern void tm_check_schema_name(Oid relid);
 
+/* net.c */
+extern TmNet *tm_net_begin(void);
+extern void tm_net_add(TmNet *net, TmBytes image, int64 count);
+extern TmNet *tm_net_finish(TmNet *net);
+extern bool tm_net_is_empty(TmNet *net);
+extern bool tm_net_take(TmNet *net, TmBytes image, ItemPointer tid);
+extern void tm_net_rewind(TmNet *net, TmNetCursor *cursor);
+extern bool tm_net_next(TmNet *net, TmNetCursor *cursor, TmBytes *image, int64 *count);
+
 /* omitted.c */
 
 typedef struct TmImageSink
@@ -96,16 +122,10 @@ extern void tm_read_whole_history(int64 table_id, int64 u, Snapshot snapshot, Tm
 /* past.c */
 extern void tm_lacks_added_row(Relation rel);
 
-/*
- * The net of a table's history above u: how many more times each
- * image is in the table now than it was then.
- */
-extern tm_multiset_hash *tm_net_since(TmLayout *layout, int64 u, Snapshot snapshot);
+/* The net of a table's history above u.  It may leave out the images that fail a filter, if there is one. */
+extern TmNet *tm_net_since(TmLayout *layout, int64 u, Snapshot snapshot, TmFilter *filter);
 
-/* The same, but it may leave out the images that fail a filter, if there is one. */
-extern tm_multiset_hash *tm_filtered_net(TmLayout *layout, int64 u, Snapshot snapshot, TmFilter *filter);
-
-extern TmPastScan *tm_past_begin(TmScan *live, tm_multiset_hash *net);
+extern TmPastScan *tm_past_begin(TmScan *live, TmNet *net);
 extern bool tm_past_next(TmPastScan *past);
 
 /* All the rows that a table had at u, under whichever id, less the columns that it has lost since. */
@@ -186,6 +206,24 @@ extern void tm_redirect_to_sync_point(Query *query);
 extern bool tm_check_planned_point(PlannedStmt *plan, bool reads_present);
 extern void tm_note_latest_point(int64 d);
 extern void tm_refuse_present_read(Oid relid);
+
+/* spill.c */
+typedef struct TmSpilled
+{
+	uint32		key;
+	int			length;
+	int64		count;
+	ItemPointerData tid;		/* for the caller; invalid at first */
+	char		bytes[FLEXIBLE_ARRAY_MEMBER];
+} TmSpilled;
+
+extern TmSpill *tm_spill_begin(void);
+extern void tm_spill_add(TmSpill *spill, uint32 key, TmBytes bytes, int64 count);
+extern void tm_spill_finish(TmSpill *spill);
+extern bool tm_spill_is_empty(TmSpill *spill);
+extern TmSpillCursor tm_spill_seek(TmSpill *spill, uint32 key);
+extern TmSpilled *tm_spill_next(TmSpill *spill, TmSpillCursor *cursor);
+extern void tm_spill_update(TmSpill *spill, const TmSpillCursor *cursor, TmSpilled *entry);
 
 /* way.c */
 typedef struct TmWayWatch

@@ -1,0 +1,64 @@
+package extension_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/lab/pgserver"
+)
+
+// rowsStartChanged has a table with a key and one with equal rows. Much of both has changed since D = 11, when they equalled their copies.
+func rowsStartChanged(t *testing.T) *rowsServer {
+	s := rowsStart(t, "standby")
+	s.define(`CREATE TABLE accounts (id int PRIMARY KEY, balance int, note text); CREATE TABLE tokens (kind int); CREATE INDEX ON tokens (kind);
+		INSERT INTO accounts SELECT i, 0, repeat('n', 40) FROM generate_series(1, 30000) i;
+		INSERT INTO tokens SELECT i / 3 FROM generate_series(0, 29999) i;
+		CREATE SCHEMA excluded; CREATE TABLE excluded.accounts AS TABLE accounts; CREATE TABLE excluded.tokens AS TABLE tokens; ANALYZE`)
+	s.publish(10)
+	note := strings.Repeat("n", 40)
+	for round := range 2 {
+		var accounts, tokens []change.Pair
+		for id := 3; id <= 30000; id += 3 {
+			accounts = append(accounts, change.Pair{Old: rowsImage(id, round, note), New: rowsImage(id, round+1, note)})
+			if kind := id/3 - 1; kind%2 == 0 {
+				tokens = append(tokens, rowsInsert(kind))
+			} else {
+				tokens = append(tokens, rowsDelete(kind))
+			}
+		}
+		accounts = append(accounts, rowsInsert(40000+round, 0, "new"), rowsDelete(29998+round, 0, note))
+		u := int64(20 + 10*round)
+		s.apply(u, "accounts", accounts...)
+		s.apply(u, "tokens", tokens...)
+		s.publish(u)
+	}
+	return s
+}
+
+func TestAReadOfThePastStaysWithinWorkMem(t *testing.T) {
+	t.Parallel()
+	reader := rowsStartChanged(t).as(pgserver.Superuser)
+	reader.run(`SET work_mem = '64kB'`)
+	for _, table := range []string{"accounts", "tokens"} {
+		// A volatile D keeps the planner from replacing the call.
+		for _, d := range []string{"11", "11 + (0 * random())::int"} {
+			past, copied := `SELECT * FROM tidemark.at(NULL::`+table+`, `+d+`)`, `TABLE excluded.`+table
+			reader.expect("0", `SELECT count(*) FROM ((`+past+` EXCEPT ALL `+copied+`) UNION ALL (`+copied+` EXCEPT ALL `+past+`)) differences`)
+		}
+	}
+	reader.expect("30000", `SELECT count(*) FROM tidemark.rows_at('public.tokens', 11)`)
+	reader.run(`SET enable_material = off; SET enable_hashjoin = off; SET enable_mergejoin = off`)
+	reader.expect("60000", `SELECT sum((SELECT count(*) + 0 * i FROM tidemark.at(NULL::tokens, 11))) FROM generate_series(1, 2) i`)
+
+	const held = `SELECT coalesce(sum(total_bytes), 0) FROM pg_backend_memory_contexts WHERE name ^@ 'tidemark'`
+	before := rowsValue[int64](reader, held)
+	reader.run(`BEGIN; DECLARE c CURSOR FOR SELECT * FROM tidemark.at(NULL::accounts, 11); MOVE 25000 c`)
+	// PostgreSQL's smallest Bloom filter has 1 MB.
+	if grown := rowsValue[int64](reader, held) - before; grown > 1500<<10 {
+		t.Errorf("the read holds %d bytes", grown)
+	}
+	reader.refuses("22012", `SELECT 1 / 0`)
+	reader.run(`ROLLBACK`)
+	reader.expect("0", `SELECT count(*) FROM pg_ls_tmpdir()`)
+}
