@@ -62,3 +62,28 @@ func TestAReadOfThePastStaysWithinWorkMem(t *testing.T) {
 	reader.run(`ROLLBACK`)
 	reader.expect("0", `SELECT count(*) FROM pg_ls_tmpdir()`)
 }
+
+func TestOrdersAndJoinsAtASyncPointUseIndexes(t *testing.T) {
+	t.Parallel()
+	reader := rowsStartChanged(t).as(pgserver.Superuser)
+	reader.run(`CREATE TEMP TABLE wanted AS SELECT i::bigint AS key FROM unnest(ARRAY[1, 2, 3, 3, 6, 29998, 29999, 40000, NULL]) i; ANALYZE wanted`)
+	for _, query := range []string{
+		`SELECT string_agg(a::text, '') FROM (SELECT * FROM accounts ORDER BY id DESC LIMIT 10) a`,
+		`SELECT string_agg(a::text, '' ORDER BY key) FROM wanted JOIN accounts a ON id = key`,
+		`SELECT string_agg(concat(key, '/', balance), '' ORDER BY key) FROM wanted LEFT JOIN accounts ON id = key AND balance = 0`,
+		`SELECT string_agg(kind::text, ' ' ORDER BY kind) FROM wanted JOIN tokens ON kind = key`,
+		`SELECT string_agg((SELECT count(*) FROM (SELECT FROM wanted JOIN accounts ON id = key AND balance < i OFFSET 0) j)::text, ' ') FROM generate_series(0, 1) i`,
+		`SELECT max(id)::text FROM accounts`,
+	} {
+		reader.run(`RESET ALL; SET search_path = excluded`)
+		want := rowsValue[string](reader, query)
+		for _, memory := range []string{"64kB", "64MB"} {
+			reader.run(`SET search_path = public; SET tidemark.read_at = 11; SET work_mem = '` + memory + `'`)
+			reader.expect(want, query)
+			plan := strings.Join(rowsColumn[string](reader, "EXPLAIN (ANALYZE, VERBOSE) "+query), "\n")
+			if strings.Contains(plan, "Seq Scan on public.") {
+				t.Errorf("%s reads a whole table:\n%s", query, plan)
+			}
+		}
+	}
+}

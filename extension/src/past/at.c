@@ -71,6 +71,17 @@ typedef struct Reading
 
 static dlist_head shared_readings = DLIST_STATIC_INIT(shared_readings);
 
+static void
+require_arguments(FunctionCallInfo fcinfo, int required)
+{
+	for (int i = 1; i < required; i++)
+		if (PG_ARGISNULL(i))
+			ereport(ERROR,
+					(errcode(ERRCODE_NULL_VALUE_NOT_ALLOWED),
+					 errmsg("cannot read at a null sync point"),
+					 errhint("Take a value from the column d of tidemark.sync_points.")));
+}
+
 /* The table whose row type the first argument has.  The next few may not be null. */
 static Oid
 table_argument(FunctionCallInfo fcinfo, int required)
@@ -84,12 +95,7 @@ table_argument(FunctionCallInfo fcinfo, int required)
 				(errcode(ERRCODE_WRONG_OBJECT_TYPE),
 				 errmsg("%s is not a table", format_type_be(type)),
 				 errhint("Write tidemark.at(NULL::some_table, d).")));
-	for (int i = 1; i < required; i++)
-		if (PG_ARGISNULL(i))
-			ereport(ERROR,
-					(errcode(ERRCODE_NULL_VALUE_NOT_ALLOWED),
-					 errmsg("cannot read at a null sync point"),
-					 errhint("Take a value from the column d of tidemark.sync_points.")));
+	require_arguments(fcinfo, required);
 	return relid;
 }
 
@@ -220,13 +226,14 @@ static Reading *
 shared_reading(FunctionCallInfo fcinfo)
 {
 	int			key_at = PG_NARGS() - 3;
-	Oid			relid = table_argument(fcinfo, key_at);
 	bool		keyed = !PG_ARGISNULL(key_at) && !PG_ARGISNULL(key_at + 1);
 	Datum		condition = keyed ? PG_GETARG_DATUM(key_at) : 0;
 	Datum		values = keyed ? PG_GETARG_DATUM(key_at + 1) : 0;
 	Reading    *reading = fcinfo->flinfo->fn_extra;
+	Oid			relid = reading != NULL ? reading->relid : table_argument(fcinfo, key_at);
 	dlist_iter	each;
 
+	require_arguments(fcinfo, key_at);
 	if (reading != NULL && is_asked_for(reading, fcinfo, relid, condition, values))
 		return reading;
 	fcinfo->flinfo->fn_extra = NULL;
@@ -440,6 +447,8 @@ tidemark_at_keeps(PG_FUNCTION_ARGS)
 	if (!reading->snapshot_serves || member == NULL || member->renewed ||
 		!ItemPointerIsValid(tid) || !BlockNumberIsValid(ItemPointerGetBlockNumber(tid)))
 		PG_RETURN_BOOL(false);
+	if (member->net != NULL && tm_net_is_empty(member->net))
+		PG_RETURN_BOOL(true);
 	rel = table_open(member->relid, NoLock);
 	keep = tm_net_is_empty(shared_net(reading, member, rel)) || !is_added(member, rel, tid);
 	table_close(rel, NoLock);

@@ -76,6 +76,9 @@ extern List *tm_condition_arguments(Query *query, int number);
 extern TmFilter *tm_begin_filter(const char *condition, HeapTupleHeader values, Oid root, Relation member, bool only_leakproof);
 extern bool tm_may_pass_filter(TmFilter *filter, TmBytes image);
 
+/* joins.c */
+extern void tm_joins_init(void);
+
 /* moment.c */
 
 /* The first row after batch u in one of our tables, by an index on some value and then on u. */
@@ -135,6 +138,7 @@ extern void tm_past_end(TmPastScan *past);
 /* planner.c */
 extern void tm_planner_init(void);
 extern int64 tm_family_digest(List *relids);
+extern bool tm_is_call_of(Node *node, const char *name);
 extern bool tm_is_call_of_at(Node *node);
 
 /* questions.c */

@@ -5,12 +5,13 @@
  * To the planner a function is a closed box, so looking up one row would read
  * the whole table.  Before planning, tidemark.at(NULL::t, d) becomes
  *
- *		SELECT * FROM t WHERE tidemark.at_keeps(...)
- *		UNION ALL
- *		SELECT * FROM tidemark.at_restores(...)
+ *		SELECT ... FROM (SELECT *, tidemark.at_keeps(...) AS kept FROM t
+ *						 UNION ALL
+ *						 SELECT *, true FROM tidemark.at_restores(...)) WHERE kept
  *
- * and conditions reach the scan of t.  A call that is not plainly safe to
- * replace stays as it is, and gives the same rows.
+ * PostgreSQL merges a half into the query only if it has no WHERE of its own.  Then
+ * conditions, orders and join keys (joins.c) all reach the scan of t.  A call that is
+ * not plainly safe to replace stays as it is, and gives the same rows.
  *
  * Both halves are told what the query wants of a row, and skip the history of
  * all other rows: see condition.c.
@@ -61,25 +62,29 @@ static planner_hook_type next_planner;
 
 /* Nothing locks a function, so one that the query names may have been dropped by now. */
 static bool
-is_at(Oid function)
+is_own(Oid function, const char *name)
 {
 	HeapTuple	tuple = SearchSysCache1(PROCOID, ObjectIdGetDatum(function));
 	bool		is_ours;
 
 	if (tuple == NULL)
 		return false;
-	is_ours = namestrcmp(&((Form_pg_proc) GETSTRUCT(tuple))->proname, "at") == 0 &&
+	is_ours = namestrcmp(&((Form_pg_proc) GETSTRUCT(tuple))->proname, name) == 0 &&
 		((Form_pg_proc) GETSTRUCT(tuple))->pronamespace == tm_own_schema();
 	ReleaseSysCache(tuple);
 	return is_ours;
 }
 
 bool
+tm_is_call_of(Node *node, const char *name)
+{
+	return IsA(node, FuncExpr) && ((FuncExpr *) node)->funcid >= FirstNormalObjectId && is_own(((FuncExpr *) node)->funcid, name);
+}
+
+bool
 tm_is_call_of_at(Node *node)
 {
-	FuncExpr   *call = (FuncExpr *) node;
-
-	return IsA(node, FuncExpr) && call->funcid >= FirstNormalObjectId && list_length(call->args) == 2 && is_at(call->funcid);
+	return IsA(node, FuncExpr) && list_length(((FuncExpr *) node)->args) == 2 && tm_is_call_of(node, "at");
 }
 
 /* The call, if the entry is tidemark.at() and nothing else. */
@@ -157,7 +162,9 @@ parse_union(Relation rel, int site)
 	List	   *young = tm_young_columns(RelationGetRelid(rel));
 	StringInfoData columns;
 	StringInfoData live_columns;
+	StringInfoData results;
 
+	initStringInfo(&results);
 	initStringInfo(&columns);
 	initStringInfo(&live_columns);
 	for (int i = 0; i < RelationGetNumberOfAttributes(rel); i++)
@@ -165,19 +172,20 @@ parse_union(Relation rel, int site)
 		Form_pg_attribute column = TupleDescAttr(RelationGetDescr(rel), i);
 		const char *name = column->attisdropped ? "NULL::integer" : quote_identifier(NameStr(column->attname));
 
-		appendStringInfo(&columns, "%s%s", i > 0 ? ", " : "", name);
+		appendStringInfo(&columns, "%s, ", name);
+		appendStringInfo(&results, "%sc%d", i > 0 ? ", " : "", i);
 		if (list_member_int(young, i + 1))
 			name = psprintf("tidemark.at_column(%s, 0::bigint, tableoid, %s::pg_catalog.name)", name, quote_literal_cstr(NameStr(column->attname)));
-		appendStringInfo(&live_columns, "%s%s", i > 0 ? ", " : "", name);
+		appendStringInfo(&live_columns, "%s AS c%d, ", name, i);
 	}
 	state->p_sourcetext =
-		psprintf("SELECT %s FROM %s WHERE tidemark.at_keeps(NULL::%s, 0::bigint, %d, tableoid, ctid, %s) "
-				 "UNION ALL SELECT %s FROM tidemark.at_restores(NULL::%s, 0::bigint, %d, %s)",
-				 live_columns.data, table, table, site, last_arguments, columns.data, table, site, last_arguments);
+		psprintf("SELECT %s FROM (SELECT %s tidemark.at_keeps(NULL::%s, 0::bigint, %d, tableoid, ctid, %s) AS kept FROM %s "
+				 "UNION ALL SELECT %s true FROM tidemark.at_restores(NULL::%s, 0::bigint, %d, %s)) past WHERE kept",
+				 results.data, live_columns.data, table, site, last_arguments, table, columns.data, table, site, last_arguments);
 	return transformTopLevelStmt(state, linitial(raw_parser(state->p_sourcetext, RAW_PARSE_DEFAULT)));
 }
 
-/* Puts D and the condition into a call in one arm of the union, two levels below where they were. */
+/* Puts D and the condition into a call in one arm of the union, three levels below where they were. */
 static void
 pass_arguments(Query *arm, Node *call, Node *d, List *key)
 {
@@ -186,9 +194,9 @@ pass_arguments(Query *arm, Node *call, Node *d, List *key)
 	for (int i = 0; i < list_length(key); i++)
 		lfirst(list_nth_cell(arguments, list_length(arguments) - 3 + i)) = copyObject(list_nth(key, i));
 	d = copyObject(d);
-	IncrementVarSublevelsUp(d, 2, 0);
+	IncrementVarSublevelsUp(d, 3, 0);
 	lsecond(arguments) = d;
-	arm->hasSubLinks = checkExprHasSubLink(d);
+	arm->hasSubLinks |= checkExprHasSubLink(d);
 }
 
 /* An operator may have taken our functions from PUBLIC, and granted only at(), which the application names. */
@@ -241,21 +249,22 @@ replace_call(Query *query, int number, FuncExpr *call, int *sites)
 	{
 		/* The condition of a MERGE does not drop the rows that fail it. */
 		List	   *key = query->commandType == CMD_SELECT ? tm_condition_arguments(query, number) : NIL;
-		Query	   *both = parse_union(rel, ++*sites);
+		Query	   *kept = parse_union(rel, ++*sites);
+		Query	   *both = rt_fetch(1, kept->rtable)->subquery;
 		Query	   *live = rt_fetch(1, both->rtable)->subquery;
 		Query	   *removed = rt_fetch(2, both->rtable)->subquery;
 		ListCell   *cell;
 
 		/* This scan is right with any snapshot, so it need not wait for a whole one; see whole.c. */
 		rt_fetch(1, live->rtable)->inFromCl = false;
-		pass_arguments(live, live->jointree->quals, lsecond(call->args), key);
 		foreach(cell, live->targetList)
 			if (IsA(lfirst_node(TargetEntry, cell)->expr, FuncExpr))
-				pass_arguments(live, (Node *) lfirst_node(TargetEntry, cell)->expr, lsecond(call->args), NULL);
+				pass_arguments(live, (Node *) lfirst_node(TargetEntry, cell)->expr, lsecond(call->args),
+							   lnext(live->targetList, cell) == NULL ? key : NIL);
 		pass_arguments(removed, linitial_node(RangeTblFunction, rt_fetch(1, removed->rtable)->functions)->funcexpr,
 					   lsecond(call->args), key);
 		entry->rtekind = RTE_SUBQUERY;
-		entry->subquery = both;
+		entry->subquery = kept;
 		entry->functions = NIL;
 	}
 	relation_close(rel, NoLock);
