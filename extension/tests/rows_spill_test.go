@@ -87,3 +87,14 @@ func TestOrdersAndJoinsAtASyncPointUseIndexes(t *testing.T) {
 		}
 	}
 }
+
+func TestALongScanFindsFewAddedRowsByTheirKeys(t *testing.T) {
+	t.Parallel()
+	s := rowsStartAccounts(t)
+	// A look-up of the added rows is the only use of the index here.
+	const lookups = `SELECT pg_stat_get_xact_numscans('accounts_pkey'::regclass)`
+	reader := s.as(pgserver.Superuser)
+	reader.run(`BEGIN`)
+	reader.expect("(20000,0,1)", `SELECT (count(*), sum(balance), min(id)) FROM tidemark.at(NULL::accounts, 11)`)
+	reader.expect("2", lookups)
+}

@@ -15,6 +15,7 @@
 #include "access/attmap.h"
 #include "access/table.h"
 #include "catalog/objectaddress.h"
+#include "catalog/pg_am.h"
 #include "catalog/pg_inherits.h"
 #include "common/hashfn.h"
 #include "executor/executor.h"
@@ -44,6 +45,8 @@ typedef struct Member
 	Oid			relid;
 	bool		renewed;		/* none of its present rows was there */
 	TmNet	   *net;			/* in the statement's snapshot, once needed */
+	int64		compared;		/* live rows, with that */
+	bool		has_sought;		/* the added rows by their keys */
 } Member;
 
 typedef struct Reading
@@ -433,6 +436,39 @@ is_added(Member *member, Relation rel, ItemPointer tid)
 	return added;
 }
 
+/* Spares a long scan the image of each row.  Whatever this does not find is still compared. */
+static void
+seek_added_rows(Member *member, Relation rel)
+{
+	Relation	index = RelationGetIndexList(rel) != NIL && OidIsValid(rel->rd_pkindex) ? index_open(rel->rd_pkindex, AccessShareLock) : NULL;
+
+	member->has_sought = true;
+	if (index != NULL && index->rd_rel->relam == BTREE_AM_OID)
+	{
+		IndexScanDesc lookup = tm_index_beginscan(rel, index, GetActiveSnapshot(), index->rd_index->indnkeyatts);
+		TupleTableSlot *slot = table_slot_create(rel, NULL);
+		MemoryContext per_row = AllocSetContextCreate(CurrentMemoryContext, "tidemark row", ALLOCSET_DEFAULT_SIZES);
+		MemoryContext caller = MemoryContextSwitchTo(per_row);
+		int			level = tm_fix_settings();
+		TmNetCursor cursor;
+		TmBytes		image;
+		int64		count;
+
+		for (tm_net_rewind(member->net, &cursor); tm_net_next(member->net, &cursor, &image, &count); MemoryContextReset(per_row))
+		{
+			CHECK_FOR_INTERRUPTS();
+			if (count > 0 && tm_seek_key(lookup, tm_require_layout(rel), image) && index_getnext_slot(lookup, ForwardScanDirection, slot))
+				(void) is_added(member, rel, &slot->tts_tid);
+		}
+		tm_restore_settings(level);
+		MemoryContextSwitchTo(caller);
+		ExecDropSingleTupleTableSlot(slot);
+		index_endscan(lookup);
+	}
+	if (index != NULL)
+		index_close(index, AccessShareLock);
+}
+
 /* at_keeps(table, d, site, tableoid, ctid, condition, values, family): was this live row there at d? */
 Datum
 tidemark_at_keeps(PG_FUNCTION_ARGS)
@@ -447,10 +483,13 @@ tidemark_at_keeps(PG_FUNCTION_ARGS)
 	if (!reading->snapshot_serves || member == NULL || member->renewed ||
 		!ItemPointerIsValid(tid) || !BlockNumberIsValid(ItemPointerGetBlockNumber(tid)))
 		PG_RETURN_BOOL(false);
-	if (member->net != NULL && tm_net_is_empty(member->net))
-		PG_RETURN_BOOL(true);
+	if (member->net != NULL && tm_net_untaken(member->net) == 0)
+		PG_RETURN_BOOL(!tm_net_has_taken(member->net, tid));
 	rel = table_open(member->relid, NoLock);
-	keep = tm_net_is_empty(shared_net(reading, member, rel)) || !is_added(member, rel, tid);
+	/* A look-up costs as much as a few comparisons. */
+	if (++member->compared / 4 > tm_net_untaken(shared_net(reading, member, rel)) && !member->has_sought)
+		seek_added_rows(member, rel);
+	keep = tm_net_is_empty(member->net) || !is_added(member, rel, tid);
 	table_close(rel, NoLock);
 	PG_RETURN_BOOL(keep);
 }

@@ -18,6 +18,7 @@ struct TmNet
 	MemoryContext memory;
 	tm_multiset_hash *hash;		/* in a context of its own; NULL once it has spilled */
 	TmSpill    *spill;
+	int64		untaken;		/* the sum of the positive counts in the hash */
 	HTAB	   *taken;			/* the TIDs that have used up a count, and that no entry names; or NULL */
 };
 
@@ -68,9 +69,29 @@ tm_net_add(TmNet *net, TmBytes image, int64 count)
 TmNet *
 tm_net_finish(TmNet *net)
 {
+	TmNetCursor cursor;
+	TmBytes		image;
+	int64		count;
+
 	if (net->spill != NULL)
 		tm_spill_finish(net->spill);
+	for (tm_net_rewind(net, &cursor); net->hash != NULL && tm_net_next(net, &cursor, &image, &count);)
+		net->untaken += Max(count, 0);
 	return net;
+}
+
+/* How many added rows have yet to be found.  A net that has spilled does not know, and gives the highest number. */
+int64
+tm_net_untaken(TmNet *net)
+{
+	return net->hash != NULL ? net->untaken : PG_INT64_MAX;
+}
+
+/* Once none is untaken, this tells an added row. */
+bool
+tm_net_has_taken(TmNet *net, ItemPointer tid)
+{
+	return net->taken != NULL && hash_search(net->taken, tid, HASH_FIND, NULL) != NULL;
 }
 
 bool
@@ -122,7 +143,7 @@ tm_net_take(TmNet *net, TmBytes image, ItemPointer tid)
 {
 	TmCounted  *entry;
 
-	if (tid != NULL && net->taken != NULL && hash_search(net->taken, tid, HASH_FIND, NULL) != NULL)
+	if (tid != NULL && tm_net_has_taken(net, tid))
 		return true;
 	if (net->hash == NULL)
 		return take_spilled(net, image, tid);
@@ -130,6 +151,7 @@ tm_net_take(TmNet *net, TmBytes image, ItemPointer tid)
 	if (entry == NULL || entry->count <= 0)
 		return false;
 	entry->count--;
+	net->untaken--;
 	note_taken(net, tid);
 	return true;
 }

@@ -244,9 +244,9 @@ meet_stored_row(Reader *reader, TmLayout *layout, TupleTableSlot *slot, TmBytes 
 	MemoryContextReset(CurrentMemoryContext);
 }
 
-/* Points an index scan at the key of an outline.  False if that lacks part of it. */
-static bool
-seek(IndexScanDesc lookup, TmLayout *layout, TmBytes outline)
+/* Points an index scan at the key of an image or an outline.  False if that lacks part of it. */
+bool
+tm_seek_key(IndexScanDesc lookup, TmLayout *layout, TmBytes outline)
 {
 	Relation	index = lookup->indexRelation;
 	TmBytes    *texts = palloc(sizeof(TmBytes) * layout->ncolumns);
@@ -280,7 +280,7 @@ look_up_rows(Reader *reader, TmScan *scan, Relation index, MemoryContext per_row
 	foreach(cell, outlines)
 	{
 		CHECK_FOR_INTERRUPTS();
-		if (seek(lookup, scan->layout, tm_bytes_of(lfirst(cell))) && index_getnext_slot(lookup, ForwardScanDirection, scan->slot))
+		if (tm_seek_key(lookup, scan->layout, tm_bytes_of(lfirst(cell))) && index_getnext_slot(lookup, ForwardScanDirection, scan->slot))
 		{
 			MemoryContextSwitchTo(per_row);
 			meet_stored_row(reader, scan->layout, scan->slot, tm_bytes_of(lfirst(cell)));

@@ -5,6 +5,7 @@
 #ifndef TIDEMARK_PAST_H
 #define TIDEMARK_PAST_H
 
+#include "access/genam.h"
 #include "nodes/parsenodes.h"
 #include "nodes/plannodes.h"
 
@@ -105,6 +106,8 @@ extern TmNet *tm_net_begin(void);
 extern void tm_net_add(TmNet *net, TmBytes image, int64 count);
 extern TmNet *tm_net_finish(TmNet *net);
 extern bool tm_net_is_empty(TmNet *net);
+extern int64 tm_net_untaken(TmNet *net);
+extern bool tm_net_has_taken(TmNet *net, ItemPointer tid);
 extern bool tm_net_take(TmNet *net, TmBytes image, ItemPointer tid);
 extern void tm_net_rewind(TmNet *net, TmNetCursor *cursor);
 extern bool tm_net_next(TmNet *net, TmNetCursor *cursor, TmBytes *image, int64 *count);
@@ -118,6 +121,8 @@ typedef struct TmImageSink
 	void	   *arg;
 	bool		takes_cut_values;	/* an omitted value that damage has made small is no error, so that a repair can find it */
 } TmImageSink;
+
+extern bool tm_seek_key(IndexScanDesc lookup, TmLayout *layout, TmBytes outline);
 
 /* Counts the images that a table's history above u has added and removed, with the values that it omits. */
 extern void tm_read_whole_history(int64 table_id, int64 u, Snapshot snapshot, TmImageSink *sink);
