@@ -1,0 +1,51 @@
+# A session at a sync point
+
+2027-01-10.
+
+## The problem
+
+Views, joins and reporting tools could not read at a sync point, since each table had to be written as `tidemark.at(...)`. And such a read was slow. On 3 million rows, a join to 20 accounts took 1.6 to 11 s against 1 ms,
+`ORDER BY id DESC LIMIT 10` as long, and a `LIMIT 1` held 2.5 GB with `work_mem` at 4 MB.
+
+## The setting
+
+`past/session.c` turns each table of a query into that call, after views are expanded. So there is one way to read the past, with one set of rights and refusals.
+
+- **`'latest'` is looked up once in each transaction.** Fixed at the `SET`, it would expire with the history in a pooled session, and could not be set for a role. Looked up for each statement, two statements of a report would disagree.
+- **A D is a constant in the plan,** and cached plans are dropped when it changes. As a function of the setting, it would have changed under an open cursor.
+- **The planner inlines a set-returning SQL function after our hook,** and its tables would have been read in the present. Such functions are hooked meanwhile, which prevents that. As a net, no plan starts that scans the present, or that names another value.
+- A view does not lend its owner's rights, as with `at`. To honour them, the check of rights *at D* would have to take the owner. That was not built.
+
+## Orders and joins
+
+The cause was thought to be the `UNION ALL` with a function, and the cure a custom scan for the whole read. But PostgreSQL only refuses to merge a half that has a `WHERE` of its own.
+With `at_keeps` as a column, and the `WHERE` above the union, it finds ordered paths by itself.
+
+Parameterised paths need one for the function too. Wrapped in a subquery it would get one, but would be read through for each outer row, on a guess of 1,000 rows. So `past/joins.c` has a small scan that hashes its rows once.
+
+## Memory
+
+`past/net.c` counts images in a hash table up to `work_mem`, and beyond that by an external sort into blocks that can be looked up. The join's rows use the same blocks. A read holds up to about five times `work_mem` for each table or partition.
+
+To tell an added row by its `xmin` would need no look-up at all. It was not built, because rewrites, repairs and transactions that are applied early all break the order of `xmin`.
+
+## The figures
+
+`BenchmarkReadingThePast`, in ms, the mean of three on a busy machine, without parallel workers. The table has a million rows, and `work_mem` is 4 MB.
+
+| | Plain | No change since | 200 changes | 300,000 changes | Peak memory then |
+|---|---|---|---|---|---|
+| Key | 0.3 | 0.9 | 0.8 | 81 | 5 MB |
+| `ORDER BY id DESC LIMIT 10` | 0.4 | 0.7 | 0.8 | 865 | 14 MB |
+| Join to 20 accounts | 0.8 | 0.9 | 1.2 | 1,080 | 23 MB |
+| `sum` | 119 | 133 | 552 | 2,511 | 15 MB |
+
+With a tenth of the rows and changes, the last column's times were a tenth to a sixteenth, and its memory the same.
+
+The `sum` after 200 changes built the image of every row. So a long scan now finds the added rows by their keys, and then compares only TIDs. That took it to 157 ms, against 134 for the plain one.
+
+## What is left
+
+- A read at an old point still reads all of the table's history since, once. Only an index on history by key would lift that, and apply would pay for it.
+- A read of the past is never parallel, so it loses to a plain scan with workers. A long scan of a table without a primary key builds each row's image.
+- Images that omit a large value wait in memory until that value is met (`past/omitted.c`), and that does not spill. Nor do the TIDs of added rows that have an equal.
