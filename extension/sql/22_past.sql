@@ -22,10 +22,16 @@ CREATE FUNCTION tidemark.latest_point() RETURNS bigint
 
 -- The D of the last sync point at or before a time.
 CREATE FUNCTION tidemark.point_at(moment timestamptz) RETURNS bigint
-    LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
+    LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    found_d bigint = (SELECT max(d) FROM tidemark.sync_points WHERE d <= greatest(least(extract(epoch FROM moment) * 1000000, 9e18), 0)::bigint);
+    found_d bigint;
 BEGIN
+    -- set_config() would take a NULL for RESET, and the session would read the present.
+    IF moment IS NULL THEN
+        RAISE null_value_not_allowed USING MESSAGE = 'cannot find the sync point of a null time';
+    END IF;
+    PERFORM tidemark.latest_point(); -- which a primary refuses: its list ends where it was promoted
+    found_d := (SELECT max(d) FROM tidemark.sync_points WHERE d <= greatest(least(extract(epoch FROM moment) * 1000000, 9e18), 0)::bigint);
     IF found_d IS NULL THEN
         RAISE SQLSTATE '72000' USING
             MESSAGE = format('this server has no sync point at or before %s', moment),

@@ -1,10 +1,14 @@
 package extension_test
 
 import (
+	"context"
+	"fmt"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/lab/pgserver"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
 // No account is rich at D = 11, one is at D = 21, and two are now.
@@ -56,6 +60,7 @@ func TestUnchangedQueriesReadAtTheSessionsSyncPoint(t *testing.T) {
 		reader.expect(want, `SELECT tidemark.point_at(to_timestamp($1::text::float8))`, moment)
 	}
 	reader.refuses("72000", `SELECT tidemark.point_at('-infinity')`)
+	reader.refuses("22004", `SELECT set_config('tidemark.read_at', tidemark.point_at(NULL)::text, false)`)
 }
 
 func TestWhatASessionCannotReadAtItsSyncPointIsRefused(t *testing.T) {
@@ -69,7 +74,7 @@ func TestWhatASessionCannotReadAtItsSyncPointIsRefused(t *testing.T) {
 		CREATE FUNCTION moves() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN SET LOCAL tidemark.read_at = 5; RETURN (SELECT count(*) FROM t); END $$`)
 	s.publish(10)
 	reader, reporter := s.as(pgserver.Superuser), s.as("reporter")
-	for _, value := range []string{"'yesterday'", "0", "-1", "'11 '", "99999999999999999999"} {
+	for _, value := range []string{"'yesterday'", "''", "0", "-1", "'11 '", "99999999999999999999"} {
 		reader.refuses("22023", `SET tidemark.read_at = `+value)
 	}
 	reader.run(`SET tidemark.read_at = 11`)
@@ -102,4 +107,72 @@ func TestWhatASessionCannotReadAtItsSyncPointIsRefused(t *testing.T) {
 	for _, value := range []string{"11", "'latest'"} {
 		primary.as(pgserver.Superuser).refuses("55000", `SET tidemark.read_at = `+value+`; TABLE t`)
 	}
+	primary.publish(10) // as from its time as the standby
+	primary.as(pgserver.Superuser).refuses("55000", `SELECT tidemark.point_at(now())`)
+}
+
+func TestNoParallelWorkerReadsThePresentForASessionAtASyncPoint(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "standby")
+	s.define(`CREATE TABLE t (id int);
+		CREATE FUNCTION counted() RETURNS bigint STABLE PARALLEL SAFE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM t); END';
+		CREATE FUNCTION counted_then() RETURNS bigint STABLE PARALLEL SAFE SET tidemark.read_at = 11 RETURN counted()`)
+	s.publish(10)
+	s.apply(20, "t", rowsInsert(1))
+	s.publish(20)
+	reader := s.as(pgserver.Superuser)
+	reader.expect("0", `SELECT counted_then()`)
+	reader.run(`SELECT set_config(name, 'on', false) FROM pg_settings WHERE name IN ('force_parallel_mode', 'debug_parallel_query')`)
+	reader.refuses("0A000", `SELECT counted_then() + 0`)
+	reader.run(`SET tidemark.read_at = 11`)
+	reader.expect("0", `SELECT counted()`)
+}
+
+func TestNoViewFunctionOrPolicyLendsASessionThePast(t *testing.T) {
+	t.Parallel()
+	w := startSchemaTwins(t)
+	w.exec(w.admin, `CREATE ROLE early LOGIN; CREATE ROLE late LOGIN; CREATE ROLE never LOGIN; CREATE ROLE outside LOGIN`)
+	before := w.replicates(`CREATE TABLE t AS SELECT 'secret' a; GRANT USAGE ON SCHEMA s TO early, late, never; GRANT SELECT ON t TO early, outside`)
+	w.exec(w.app, `UPDATE t SET a = 'wiped'; GRANT SELECT ON t TO late`)
+	w.exec(w.admin, `CREATE FUNCTION public.shown() RETURNS text SECURITY DEFINER RETURN (SELECT a FROM s.t);
+		CREATE VIEW public.shown AS TABLE s.t; GRANT SELECT ON public.shown TO PUBLIC`)
+	w.replicates()
+	at := fmt.Sprint(`SET tidemark.read_at = `, before)
+	for _, role := range []string{"early", "late", "never", "outside"} {
+		for _, read := range []string{`SELECT public.shown()`, `TABLE public.shown`} {
+			conn := w.standby.Connect(role)
+			w.expect(conn, read, "wiped")
+			if w.exec(conn, at); role == "early" {
+				w.expect(conn, read, "secret")
+			} else {
+				w.fails(conn, read, "42501")
+			}
+		}
+	}
+
+	conn := w.standby.Connect("early")
+	w.exec(conn, `CREATE TEMP TABLE local AS SELECT; ALTER TABLE local ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+		CREATE POLICY p ON local USING ('secret' IN (TABLE s.t)); `+at)
+	w.fails(conn, `TABLE local`, "42501")
+}
+
+// A permit covers a replica's rows, but a marker is stored after its publication.
+func TestAReplicaAsksForTheLatestSyncPointWhateverItsPermit(t *testing.T) {
+	t.Parallel()
+	s, finish := wholeStart(t, "tidemark.clock_freezes = never")
+	finish()
+	s.run(`UPDATE tidemark.pins SET follows_ledger = true`)
+	replica := commitReplica(t, s.Server, s.Connect("postgres"))
+	agent, reader := replica.Connect("postgres"), rowsConn{replica.Connect("postgres"), t}
+	reader.run(`SET statement_timeout = 50`)
+	pgtest.Eventually(t, "it is read under a permit", func() bool {
+		_ = reader.try(wholeSums)
+		pgtest.Must(t, history.AnswerNextReaders(t.Context(), agent, func(context.Context) (history.Answer, error) {
+			return history.Answer{Head: 200, Permit: &history.Permit{OnStandby: true, LogEnd: 1}}, nil
+		}))
+		if reader.try(`SET LOCAL tidemark.read_at = 'latest'; `+wholeSums) == nil {
+			t.Fatal("the replica has not asked its agent for the newest sync point")
+		}
+		return reader.try(wholeSums) == nil
+	})
 }

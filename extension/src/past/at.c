@@ -102,6 +102,15 @@ table_argument(FunctionCallInfo fcinfo, int required)
 	return relid;
 }
 
+void
+tm_refuse_row_security(Oid relid)
+{
+	ereport(ERROR,
+			(errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+			 errmsg("cannot read \"%s\" at a sync point under row-level security", get_rel_name(relid)),
+			 errhint("Use a role that has BYPASSRLS.")));
+}
+
 static void
 check_privileges(Oid relid)
 {
@@ -111,10 +120,26 @@ check_privileges(Oid relid)
 
 	/* A policy may read other tables, and would see their present. */
 	if (check_enable_rls(relid, InvalidOid, true) == RLS_ENABLED)
-		ereport(ERROR,
-				(errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
-				 errmsg("cannot read \"%s\" at a sync point under row-level security", get_rel_name(relid)),
-				 errhint("Use a role that has BYPASSRLS.")));
+		tm_refuse_row_security(relid);
+}
+
+/* Could the session's own role write this call itself?  The read checks only the current role, and needs no name. */
+void
+tm_check_sessions_rights(Oid relid, int64 d)
+{
+	Oid			schema = get_rel_namespace(relid);
+	Oid			user;
+	int			security;
+
+	GetUserIdAndSecContext(&user, &security);
+	if (tm_schema_aclcheck_of(schema, GetOuterUserId(), ACL_USAGE) != ACLCHECK_OK)
+		aclcheck_error(ACLCHECK_NO_PRIV, OBJECT_SCHEMA, get_namespace_name(schema));
+	if (user == GetOuterUserId())
+		return;
+	SetUserIdAndSecContext(GetOuterUserId(), security | SECURITY_LOCAL_USERID_CHANGE);
+	check_privileges(relid);
+	tm_check_former_rights(relid, tm_batch_of_marker(d));
+	SetUserIdAndSecContext(user, security);
 }
 
 static void

@@ -56,6 +56,10 @@ extern void tm_set_aside(Relation rel, int64 u);
 /* The id that a table had at batch u, at which it must have existed. */
 extern int64 tm_id_at(Oid relid, int64 u, Snapshot snapshot);
 
+/* at.c */
+extern void tm_refuse_row_security(Oid relid);
+extern void tm_check_sessions_rights(Oid relid, int64 d);
+
 /* bound.c */
 extern void tm_bound_init(void);
 extern void tm_note_session_start(void);
@@ -212,8 +216,7 @@ extern void tm_set_permit(const TmPermit *permit);
 extern void tm_session_init(void);
 extern bool tm_reads_at_sync_point(void);
 extern void tm_redirect_to_sync_point(Query *query);
-extern bool tm_check_planned_point(PlannedStmt *plan, bool reads_present);
-extern void tm_note_latest_point(int64 d);
+extern void tm_check_planned_point(QueryDesc *query, bool reads_present);
 extern void tm_refuse_present_read(Oid relid);
 
 /* spill.c */

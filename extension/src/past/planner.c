@@ -311,7 +311,11 @@ plan(Query *query, const char *text, int options, ParamListInfo parameters)
 	PlannedStmt *planned;
 
 	if (tm_reads_at_sync_point())
+	{
 		redirect_tables((Node *) query, NULL);
+		/* A worker cannot read the past, and a function may do so in a query that names no replicated table. */
+		options &= ~CURSOR_OPT_PARALLEL_OK;
+	}
 	replace_calls((Node *) query, &sites);
 	planned = (next_planner ? next_planner : standard_planner) (query, text, options, parameters);
 

@@ -8,13 +8,16 @@
  *
  * A plan that was made under another value must never run.  Cached ones are dropped when the
  * setting changes, and each plan names its value, which is compared as it starts.
+ *
+ * Anybody may change the setting, so it must not turn another's code against that one's past.
+ * The session's own role needs the rights too, even within a SECURITY DEFINER function.
  */
 #include "postgres.h"
 
 #include "access/htup_details.h"
-#include "access/parallel.h"
 #include "access/table.h"
 #include "access/transam.h"
+#include "access/xact.h"
 #include "catalog/pg_inherits.h"
 #include "catalog/pg_language.h"
 #include "catalog/pg_proc.h"
@@ -56,7 +59,7 @@ parse_setting(const char *text, int64 *value)
 	char	   *end;
 
 	*value = pg_strcasecmp(text, "latest") == 0 ? LATEST : PRESENT;
-	if (*value == LATEST || *text == '\0' || pg_strcasecmp(text, "off") == 0)
+	if (*value == LATEST || pg_strcasecmp(text, "off") == 0)
 		return true;
 	errno = 0;
 	*value = strtoi64(text, &end, 10);
@@ -88,7 +91,7 @@ assign_setting(const char *text, void *extra)
 static int64
 wanted(void)
 {
-	return likely(read_at == PRESENT) || tm_internal || tm_in_gate() || IsParallelWorker() || HistoricSnapshotActive() ? PRESENT : read_at;
+	return likely(read_at == PRESENT) || tm_internal || tm_in_gate() || HistoricSnapshotActive() ? PRESENT : read_at;
 }
 
 bool
@@ -157,12 +160,9 @@ check_readable(Query *query, int number, RangeTblEntry *entry)
 		refuse(entry->relid, "Past rows have no system columns, and no pages to sample.");
 	if (!entry->inh && find_inheritance_children(entry->relid, NoLock) != NIL)
 		refuse(entry->relid, "It can be read only together with its partitions or children.");
-	/* A policy may read other tables.  The call itself checks only the current role, and not a view's owner. */
-	if (entry->securityQuals != NIL)
-		ereport(ERROR,
-				(errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
-				 errmsg("cannot read \"%s\" at a sync point under row-level security", get_rel_name(entry->relid)),
-				 errhint("Use a role that has BYPASSRLS.")));
+	/* No query of such a session is parallel, but a function of another's may have the setting. */
+	if (IsInParallelMode())
+		refuse(entry->relid, "The function runs within a parallel query.");
 }
 
 static Node *
@@ -227,7 +227,12 @@ tm_redirect_to_sync_point(Query *query)
 	{
 		RangeTblEntry *entry = rt_fetch(number, query->rtable);
 
-		if (entry->rtekind != RTE_RELATION || entry->relkind == RELKIND_COMPOSITE_TYPE || !is_applications(entry->relid))
+		if (entry->rtekind != RTE_RELATION || entry->relkind == RELKIND_COMPOSITE_TYPE)
+			continue;
+		/* The call itself sees neither a view's owner, nor a policy of the server's own table that would consult the past. */
+		if (entry->securityQuals != NIL)
+			tm_refuse_row_security(entry->relid);
+		if (!is_applications(entry->relid))
 			continue;
 		check_readable(query, number, entry);
 		redirect(query, entry);
@@ -243,16 +248,32 @@ refuse_plan(void)
 			 errhint("Set it before the statement, and not within a function that also reads.")));
 }
 
-/* A plan is about to run.  "reads_present" says that it scans a replicated table as it is.  This says whether "latest" must be looked up first. */
-bool
-tm_check_planned_point(PlannedStmt *plan, bool reads_present)
+/* Gives the same D until the transaction ends. */
+static int64
+latest_point(Snapshot snapshot)
 {
-	bool		is_redirected = false;
+	if (latest_in != tm_local_xid(MyProc))
+		latest = tm_newest_point(snapshot);
+	latest_in = tm_local_xid(MyProc);
+	return latest;
+}
+
+PG_FUNCTION_INFO_V1(tidemark_latest_point);
+Datum
+tidemark_latest_point(PG_FUNCTION_ARGS)
+{
+	PG_RETURN_INT64(latest_point(GetActiveSnapshot()));
+}
+
+/* A query is about to run, and its snapshot can still be moved on.  "reads_present" says that it scans a replicated table as it is. */
+void
+tm_check_planned_point(QueryDesc *query, bool reads_present)
+{
 	ListCell   *cell;
 
 	if (reads_present && tm_reads_at_sync_point())
 		refuse_plan();
-	foreach(cell, plan->rtable)
+	foreach(cell, query->plannedstmt->rtable)
 	{
 		RangeTblEntry *entry = lfirst(cell);
 
@@ -260,26 +281,8 @@ tm_check_planned_point(PlannedStmt *plan, bool reads_present)
 			continue;
 		if (strcmp(entry->eref->aliasname, former_name()) != 0)
 			refuse_plan();
-		is_redirected = true;
+		tm_check_sessions_rights(entry->relid, read_at == LATEST ? latest_point(query->snapshot) : read_at);
 	}
-	return is_redirected && read_at == LATEST && latest_in != tm_local_xid(MyProc);
-}
-
-void
-tm_note_latest_point(int64 d)
-{
-	latest = d;
-	latest_in = tm_local_xid(MyProc);
-}
-
-/* Gives the same D until the transaction ends. */
-PG_FUNCTION_INFO_V1(tidemark_latest_point);
-Datum
-tidemark_latest_point(PG_FUNCTION_ARGS)
-{
-	if (latest_in != tm_local_xid(MyProc))
-		tm_note_latest_point(tm_newest_point(GetActiveSnapshot()));
-	PG_RETURN_INT64(latest);
 }
 
 /* The planner would take in the tables of such a function after we have looked at the query.  It leaves a hooked one alone. */

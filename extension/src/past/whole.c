@@ -651,13 +651,21 @@ newest_published(void)
 	return u;
 }
 
+static void
+require_markers(Snapshot snapshot, List *tables, Oid listing)
+{
+	if (RecoveryInProgress() && !was_current(snapshot))
+		tm_ask_for_head();
+	require_current(snapshot, tables, lacks_markers, listing);
+}
+
 int64
 tm_newest_point(Snapshot snapshot)
 {
 	Datum		d;
 
 	tm_require_standby();
-	require_current(snapshot, NIL, lacks_markers, InvalidOid);
+	require_markers(snapshot, NIL, InvalidOid);
 	if (!newest_value("markers", "markers_pkey", "d", snapshot, &d))
 		ereport(ERROR,
 				(errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
@@ -886,12 +894,9 @@ before_query(QueryDesc *query)
 	if (is_standby())
 	{
 		reads = reads_of(plan);
-		if (tm_check_planned_point(plan, reads.tables != NIL))
-			tm_note_latest_point(tm_newest_point(query->snapshot));
-		if (OidIsValid(reads.listing) && RecoveryInProgress() && !was_current(query->snapshot))
-			tm_ask_for_head();
+		tm_check_planned_point(query, reads.tables != NIL);
 		if (OidIsValid(reads.listing))
-			require_current(query->snapshot, reads.tables, lacks_markers, reads.listing);
+			require_markers(query->snapshot, reads.tables, reads.listing);
 		if (reads.tables != NIL || workers_may_read(plan))
 		{
 			require_current(query->snapshot, reads.tables, is_stale, reads.tables != NIL ? linitial_oid(reads.tables) : InvalidOid);
