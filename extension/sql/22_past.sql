@@ -42,13 +42,13 @@ END $$;
 
 -- The two halves that the planner puts in the place of at(). The cost puts other conditions first. With a condition, they are
 -- right only for the rows that meet it. "family" is a digest of the partitions and children that
--- the scan was planned for.
+-- the scan was planned for. The second gives about as many rows as the first hides, so the planner is to count only the table's.
 CREATE FUNCTION tidemark.at_keeps(some_table anyelement, d bigint, site int, member oid, version tid,
                                   condition pg_node_tree DEFAULT NULL, "values" record DEFAULT NULL, family bigint DEFAULT NULL) RETURNS boolean
     LANGUAGE c STABLE COST 20 AS 'MODULE_PATHNAME', 'tidemark_at_keeps';
 CREATE FUNCTION tidemark.at_restores(some_table anyelement, d bigint, site int,
                                      condition pg_node_tree DEFAULT NULL, "values" record DEFAULT NULL, family bigint DEFAULT NULL) RETURNS SETOF anyelement
-    LANGUAGE c STABLE AS 'MODULE_PATHNAME', 'tidemark_at_restores';
+    LANGUAGE c STABLE ROWS 1 AS 'MODULE_PATHNAME', 'tidemark_at_restores';
 
 -- For the first half: a value of a live row, or NULL if its column did not exist yet.
 CREATE FUNCTION tidemark.at_column(value anyelement, d bigint, member oid, column_name name) RETURNS anyelement

@@ -88,6 +88,22 @@ func TestOrdersAndJoinsAtASyncPointUseIndexes(t *testing.T) {
 	}
 }
 
+func TestAChainOfJoinsAtASyncPointIsPlannedByTheTablesStatistics(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "standby")
+	s.define(`CREATE TABLE wanted AS SELECT i * 100 AS id FROM generate_series(1, 20) i;
+		CREATE TABLE links (id int PRIMARY KEY, next int); INSERT INTO links SELECT i, i + 1 FROM generate_series(1, 50000) i; ANALYZE`)
+	s.publish(10)
+	reader := s.as(pgserver.Superuser)
+	reader.run(`SET tidemark.read_at = 11`)
+	const query = `SELECT count(c.next) FROM wanted JOIN links a USING (id) JOIN links b ON b.id = a.next JOIN links c ON c.id = b.next`
+	reader.expect("20", query)
+	if plan := strings.Join(rowsColumn[string](reader, "EXPLAIN "+query), "\n"); strings.Count(plan, "Index Cond") != 3 {
+		t.Errorf("not every join looks its rows up:\n%s", plan)
+	}
+	reader.expect("2", `SELECT count(*) FROM wanted w JOIN links a ON w.id = 100 AND a.id = 1 OR w.id = 200 AND a.id = 2`)
+}
+
 func TestALongScanFindsFewAddedRowsByTheirKeys(t *testing.T) {
 	t.Parallel()
 	s := rowsStartAccounts(t)

@@ -6,6 +6,8 @@
  * A nested loop can use the table's index only if the call takes the same parameters.  So the
  * call gets a path for each parameterised one of the table.  That runs it once, keeps its rows
  * by the hash of a join key (spill.c), and gives each outer row those with its own hash.
+ *
+ * PostgreSQL has no statistics for a union, and would take each join to multiply the rows.  So it is given the live table's.
  */
 #include "postgres.h"
 
@@ -18,8 +20,10 @@
 #include "optimizer/pathnode.h"
 #include "optimizer/paths.h"
 #include "optimizer/restrictinfo.h"
+#include "parser/parsetree.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
+#include "utils/selfuncs.h"
 
 #include "past/past.h"
 
@@ -47,6 +51,7 @@ typedef struct Probe
 } Probe;
 
 static set_rel_pathlist_hook_type next_set_pathlist;
+static get_relation_stats_hook_type next_relation_stats;
 
 static uint32
 hash_of(Probe *probe, Key *key)
@@ -264,11 +269,16 @@ parameters_of_siblings(PlannerInfo *root, Index number)
 	return all;
 }
 
+static bool
+gives_lost_rows(RangeTblEntry *entry)
+{
+	return entry->rtekind == RTE_FUNCTION && tm_is_call_of(linitial_node(RangeTblFunction, entry->functions)->funcexpr, "at_restores");
+}
+
 static void
 on_set_pathlist(PlannerInfo *root, RelOptInfo *rel, Index number, RangeTblEntry *entry)
 {
-	if (entry->rtekind == RTE_FUNCTION && rel->reloptkind == RELOPT_OTHER_MEMBER_REL && bms_is_empty(rel->lateral_relids) && !IS_DUMMY_REL(rel) &&
-		tm_is_call_of(linitial_node(RangeTblFunction, entry->functions)->funcexpr, "at_restores"))
+	if (rel->reloptkind == RELOPT_OTHER_MEMBER_REL && gives_lost_rows(entry) && bms_is_empty(rel->lateral_relids) && !IS_DUMMY_REL(rel))
 	{
 		ListCell   *cell;
 
@@ -279,9 +289,47 @@ on_set_pathlist(PlannerInfo *root, RelOptInfo *rel, Index number, RangeTblEntry 
 		next_set_pathlist(root, rel, number, entry);
 }
 
+/* What the first half of one of our unions has for a column.  NULL for any other union. */
+static Node *
+live_column(PlannerInfo *root, RangeTblEntry *both, AttrNumber attnum)
+{
+	Node	   *live = NULL;
+	ListCell   *cell;
+
+	foreach(cell, root->append_rel_list)
+	{
+		AppendRelInfo *member = lfirst(cell);
+
+		if (planner_rt_fetch(member->parent_relid, root) != both)
+			continue;
+		if (live != NULL)
+			return gives_lost_rows(planner_rt_fetch(member->child_relid, root)) ? live : NULL;
+		live = list_nth(member->translated_vars, attnum - 1);
+	}
+	return NULL;
+}
+
+static bool
+on_relation_stats(PlannerInfo *root, RangeTblEntry *entry, AttrNumber attnum, VariableStatData *stats)
+{
+	Node	   *live = entry->rtekind == RTE_SUBQUERY && entry->inh && attnum > 0 ? live_column(root, entry, attnum) : NULL;
+	VariableStatData own;
+
+	/* The first estimates are made before the halves have their places. */
+	if (live == NULL || !IsA(live, Var) || root->simple_rel_array[((Var *) live)->varno] == NULL)
+		return next_relation_stats && next_relation_stats(root, entry, attnum, stats);
+	examine_variable(root, live, 0, &own);
+	stats->statsTuple = own.statsTuple;
+	stats->freefunc = own.freefunc;
+	stats->acl_ok = own.acl_ok;
+	return true;
+}
+
 void
 tm_joins_init(void)
 {
+	next_relation_stats = get_relation_stats_hook;
+	get_relation_stats_hook = on_relation_stats;
 	RegisterCustomScanMethods(&scan_methods);
 	next_set_pathlist = set_rel_pathlist_hook;
 	set_rel_pathlist_hook = on_set_pathlist;

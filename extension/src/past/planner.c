@@ -150,7 +150,10 @@ needs_whole_row_twice(Query *query, int number)
 	return false;
 }
 
-/* The replacement, with 0 for D.  Dropped columns keep their places. */
+/*
+ * The replacement, with 0 for D.  Dropped columns keep their places.
+ * The planner expects a third of all rows to pass a function, and nearly all to pass IS NOT NULL.
+ */
 static Query *
 parse_union(Relation rel, int site)
 {
@@ -180,7 +183,7 @@ parse_union(Relation rel, int site)
 	}
 	state->p_sourcetext =
 		psprintf("SELECT %s FROM (SELECT %s tidemark.at_keeps(NULL::%s, 0::bigint, %d, tableoid, ctid, %s) AS kept FROM %s "
-				 "UNION ALL SELECT %s true FROM tidemark.at_restores(NULL::%s, 0::bigint, %d, %s)) past WHERE kept",
+				 "UNION ALL SELECT %s true FROM tidemark.at_restores(NULL::%s, 0::bigint, %d, %s)) past WHERE CASE WHEN kept THEN 0 END IS NOT NULL",
 				 results.data, live_columns.data, table, site, last_arguments, table, columns.data, table, site, last_arguments);
 	return transformTopLevelStmt(state, linitial(raw_parser(state->p_sourcetext, RAW_PARSE_DEFAULT)));
 }
