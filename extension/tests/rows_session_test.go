@@ -71,6 +71,8 @@ func TestWhatASessionCannotReadAtItsSyncPointIsRefused(t *testing.T) {
 		CREATE ROLE reporter LOGIN; CREATE ROLE owner; GRANT SELECT ON t, secret TO reporter, owner;
 		CREATE VIEW policed AS TABLE secret; CREATE VIEW shut AS TABLE closed; ALTER VIEW policed OWNER TO owner; ALTER VIEW shut OWNER TO owner;
 		CREATE SCHEMA excluded; CREATE TABLE excluded.t AS SELECT 7 AS id;
+		CREATE TABLE excluded.guarded AS SELECT 7 AS id; ALTER TABLE excluded.guarded ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON excluded.guarded USING (id IN (TABLE t));
+		GRANT USAGE ON SCHEMA excluded TO reporter; GRANT SELECT ON excluded.guarded TO reporter;
 		CREATE FUNCTION moves() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN SET LOCAL tidemark.read_at = 5; RETURN (SELECT count(*) FROM t); END $$`)
 	s.publish(10)
 	reader, reporter := s.as(pgserver.Superuser), s.as("reporter")
@@ -93,6 +95,7 @@ func TestWhatASessionCannotReadAtItsSyncPointIsRefused(t *testing.T) {
 	reporter.expect("0", `SELECT count(*) FROM t`)
 	reporter.refuses("42501", `TABLE secret`)
 	reporter.refuses("42501", `TABLE closed`)
+	reporter.refuses("42501", `TABLE excluded.guarded`)
 
 	// The newest sync point is known only to a server that may be read.
 	s.run(`UPDATE tidemark.pins SET follows_ledger = true`)
@@ -128,8 +131,7 @@ func TestNoParallelWorkerReadsThePresentForASessionAtASyncPoint(t *testing.T) {
 	reader.expect("0", `SELECT counted()`)
 }
 
-func TestNoViewFunctionOrPolicyLendsASessionThePast(t *testing.T) {
-	t.Parallel()
+func TestNoViewOrFunctionLendsASessionThePast(t *testing.T) {
 	w := startSchemaTwins(t)
 	w.exec(w.admin, `CREATE ROLE early LOGIN; CREATE ROLE late LOGIN; CREATE ROLE never LOGIN; CREATE ROLE outside LOGIN`)
 	before := w.replicates(`CREATE TABLE t AS SELECT 'secret' a; GRANT USAGE ON SCHEMA s TO early, late, never; GRANT SELECT ON t TO early, outside`)
@@ -149,11 +151,6 @@ func TestNoViewFunctionOrPolicyLendsASessionThePast(t *testing.T) {
 			}
 		}
 	}
-
-	conn := w.standby.Connect("early")
-	w.exec(conn, `CREATE TEMP TABLE local AS SELECT; ALTER TABLE local ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
-		CREATE POLICY p ON local USING ('secret' IN (TABLE s.t)); `+at)
-	w.fails(conn, `TABLE local`, "42501")
 }
 
 // A permit covers a replica's rows, but a marker is stored after its publication.
