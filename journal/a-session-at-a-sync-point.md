@@ -44,8 +44,35 @@ With a tenth of the rows and changes, the last column's times were a tenth to a 
 
 The `sum` after 200 changes built the image of every row. So a long scan now finds the added rows by their keys, and then compares only TIDs. That took it to 157 ms, against 134 for the plain one.
 
+## An independent test
+
+| Found, by reading | Cure |
+|---|---|
+| A parallel worker ignored the setting, so a function read the present in a query that named no replicated table. | No query of the session is parallel. A function with a setting of its own is refused within one. |
+| A `SECURITY DEFINER` function showed any caller the past with its owner's rights, and a view needed no right to the table's schema. A policy of an excluded table consulted the past. | The session's own role needs the rights of `at`. Every policy is refused. To refuse all such functions would have been shorter, but would have stopped those who may read anyway. |
+| On a replica `'latest'` went by the permit, which covers no marker. | It asks the agent, as `sync_points` does. |
+| An empty value turned the setting off, and so did `point_at(NULL)` through `set_config`. On a primary `point_at` answered from an old list. | All three are errors. |
+| The planner had no statistics for the union, kept a third of the live rows, and added 1,000. So a second join read a whole table. | It gets the live table's statistics and size. |
+
+Then 1,400 random queries ran on a lab, with joins of every kind, lateral and correlated subqueries, views, partitions and equal rows, under random planner settings. Each gave what a frozen copy of the tables did, after updates, a `TRUNCATE` and a rewrite.
+
+These are medians in ms from that lab, on three busy cores, for an ordinary role and a million rows. They are noisy: the worst of nine runs was up to 3.6 times its median.
+
+| | Plain | Plain, no workers | `'latest'` | 333,000 changes since | A tenth of the rows and changes |
+|---|---|---|---|---|---|
+| Key | 0.6 | 0.3 | 2.6 | 167 | 51 |
+| `ORDER BY id DESC LIMIT 10` | 0.9 | 0.5 | 2.2 | 2,445 | 203 |
+| 20 accounts, joined through a view to their customers | 2.0 | 1.6 | 4.0 | 3,111 | 182 |
+| `sum` | 99 | 181 | 246 | 7,389 | 533 |
+| Key among 100 partitions | 0.3 | 0.1 | 8.1 | | |
+| 20 calls of a function that reads by key | 0.4 | 0.3 | 8.6 | | |
+
+The last two columns are single runs, and their session's own memory peaked at 15 MB in both. The goal was twice the plain time plus 2 ms. The last two rows miss it, and so does the `sum` against parallel workers.
+
 ## What is left
 
+- Each read checks the former rights by SQL, and looks at every partition, even one that the plan has pruned.
+- A condition can meet a row that was added since, before that is hidden. So it may raise an error that the past rows would not.
 - A read at an old point still reads all of the table's history since, once. Only an index on history by key would lift that, and apply would pay for it.
 - A read of the past is never parallel, so it loses to a plain scan with workers. A long scan of a table without a primary key builds each row's image.
 - Images that omit a large value wait in memory until that value is met (`past/omitted.c`), and that does not spill. Nor do the TIDs of added rows that have an equal.
