@@ -52,7 +52,7 @@ The `sum` after 200 changes built the image of every row. So a long scan now fin
 | A `SECURITY DEFINER` function showed any caller the past with its owner's rights, and a view needed no right to the table's schema. A policy of an excluded table consulted the past. | The session's own role needs the rights of `at`. Every policy is refused. To refuse all such functions would have been shorter, but would have stopped those who may read anyway. |
 | On a replica `'latest'` went by the permit, which covers no marker. | It asks the agent, as `sync_points` does. |
 | An empty value turned the setting off, and so did `point_at(NULL)` through `set_config`. On a primary `point_at` answered from an old list. | All three are errors. |
-| The planner had no statistics for the union, kept a third of the live rows, and added 1,000. So a second join read a whole table. | It gets the live table's statistics and size. |
+| The planner had no statistics for the union, kept a third of the live rows, and added 1,000. It expected 694 million rows of three joins that give 20. The guess was that it would then scan whole tables. In fact it took nested loops for everything, at a cost far above the threshold of JIT. | It gets the live table's statistics and size, and expects 21. Whole tables get hash joins, as in the present. |
 
 Then 1,400 random queries ran on a lab, with joins of every kind, lateral and correlated subqueries, views, partitions and equal rows, under random planner settings. Each gave what a frozen copy of the tables did, after updates, a `TRUNCATE` and a rewrite.
 

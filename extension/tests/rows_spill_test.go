@@ -1,6 +1,7 @@
 package extension_test
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 
@@ -96,10 +97,10 @@ func TestAChainOfJoinsAtASyncPointIsPlannedByTheTablesStatistics(t *testing.T) {
 	s.publish(10)
 	reader := s.as(pgserver.Superuser)
 	reader.run(`SET tidemark.read_at = 11`)
-	const query = `SELECT count(c.next) FROM wanted JOIN links a USING (id) JOIN links b ON b.id = a.next JOIN links c ON c.id = b.next`
-	reader.expect("20", query)
-	if plan := strings.Join(rowsColumn[string](reader, "EXPLAIN "+query), "\n"); strings.Count(plan, "Index Cond") != 3 {
-		t.Errorf("not every join looks its rows up:\n%s", plan)
+	const query = `SELECT c.next FROM wanted JOIN links a USING (id) JOIN links b ON b.id = a.next JOIN links c ON c.id = b.next`
+	reader.expect("20", `SELECT count(*) FROM (`+query+`) q`)
+	if plan := strings.Join(rowsColumn[string](reader, "EXPLAIN "+query), "\n"); strings.Count(plan, "Index Cond") != 3 || regexp.MustCompile(`rows=\d{3}`).MatchString(plan) {
+		t.Errorf("not every join looks its rows up, and expects few:\n%s", plan)
 	}
 	reader.expect("2", `SELECT count(*) FROM wanted w JOIN links a ON w.id = 100 AND a.id = 1 OR w.id = 200 AND a.id = 2`)
 }
