@@ -58,3 +58,22 @@ In the second run of 429dda29 the agents logged 120 times that replication had s
 
 After each drain, `tidemark-lab up --nodes 4` rested for 15 s, and we read `/proc/PID/stat` over 10 s, with the children that had ended. A pair's agents took 116, 116 and 122 ms a second, and its servers 85, 106 and 113.
 **So the goal of 0.15, which [one run had met](spacing-the-marks.md), is missed here.** That run had four cores, files in memory, and counted only processes that were alive. We do not know which of those makes the difference, or whether a lab 15 s old is still busy with its start.
+
+## The cost to the primary
+
+429dda29, with `bench --size local --nodes 2 --cost --rounds 1 --local-rtt 1ms --flush 500us --warmup 9s --for 5s` and files in memory. The three forms took turns, and each began with stock's run. The host was quiet: no turn waited over 8 s.
+"Overlap" is `--replicas 1 --set 'tidemark.memory_snapshots = never'`, and "in turn" is `--replicas 1`. Each cell has stock's figure and then ours. 62775a52's lab cannot add a region's waits, so it was not run.
+
+| Form | Peak | p50 at half of stock's peak, ms | p99 | The primary's servers, µs a transfer | Seed |
+|---|---|---|---|---|---|
+| Overlap | 12,434; 8,980 | 5.06; 6.39 | 103; 113 | 464; 616 | 495190465 |
+| In turn | 14,207; 8,946 | 4.81; 10.85 | 14.9; 147 | 436; 610 | 3785460180 |
+| No replica | 20,841; 11,427 | 2.13; 1,051 | 6.5; 1,309 | 338; 502 | 231988613 |
+| Overlap | 14,079; 10,288 | 4.98; 6.49 | 16.0; 45.6 | 442; 570 | 2540416459 |
+| In turn | 14,279; 9,170 | 5.16; 9.43 | 16.2; 51.9 | 417; 600 | 3647424230 |
+| No replica | 21,830; 12,564 | 2.07; 702 | 6.3; 1,010 | 321; 457 | 1966625264 |
+| Overlap | 14,886; 10,052 | 4.86; 7.58 | 15.3; 81.0 | 414; 595 | 4287691733 |
+| In turn | 14,294; 8,530 | 4.93; 11.46 | 15.2; 252 | 435; 658 | 4105460277 |
+| No replica: **no score**, with 9,480 of 10,504 a second | 21,007; 11,164 | 2.13; 2,243 | 6.6; 2,711 | 337; 517 | 1284221214 |
+
+The overlap by itself gains about 0.09 of stock's peak, and 3 to 4.5 ms at the median. [An earlier entry](where-a-commits-cpu-goes.md#what-bounds-each-figure) says what bounds each figure.
