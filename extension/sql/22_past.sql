@@ -16,15 +16,39 @@ CREATE INDEX former_names_relid ON tidemark.former_names (relid);
 CREATE FUNCTION tidemark.at(some_table anyelement, d bigint) RETURNS SETOF anyelement
     LANGUAGE c STABLE AS 'MODULE_PATHNAME', 'tidemark_at';
 
+-- The D that tidemark.read_at = 'latest' means in this transaction.
+CREATE FUNCTION tidemark.latest_point() RETURNS bigint
+    LANGUAGE c STABLE AS 'MODULE_PATHNAME', 'tidemark_latest_point';
+
+-- The D of the last sync point at or before a time.
+CREATE FUNCTION tidemark.point_at(moment timestamptz) RETURNS bigint
+    LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    found_d bigint;
+BEGIN
+    -- set_config() would take a NULL for RESET, and the session would read the present.
+    IF moment IS NULL THEN
+        RAISE null_value_not_allowed USING MESSAGE = 'cannot find the sync point of a null time';
+    END IF;
+    PERFORM tidemark.latest_point(); -- which a primary refuses: its list ends where it was promoted
+    found_d := (SELECT max(d) FROM tidemark.sync_points WHERE d <= greatest(least(extract(epoch FROM moment) * 1000000, 9e18), 0)::bigint);
+    IF found_d IS NULL THEN
+        RAISE SQLSTATE '72000' USING
+            MESSAGE = format('this server has no sync point at or before %s', moment),
+            HINT = 'Use "tidemark restore --at" to get it from the archive.';
+    END IF;
+    RETURN found_d;
+END $$;
+
 -- The two halves that the planner puts in the place of at(). The cost puts other conditions first. With a condition, they are
 -- right only for the rows that meet it. "family" is a digest of the partitions and children that
--- the scan was planned for.
+-- the scan was planned for. The second gives about as many rows as the first hides, so the planner is to count only the table's.
 CREATE FUNCTION tidemark.at_keeps(some_table anyelement, d bigint, site int, member oid, version tid,
                                   condition pg_node_tree DEFAULT NULL, "values" record DEFAULT NULL, family bigint DEFAULT NULL) RETURNS boolean
     LANGUAGE c STABLE COST 20 AS 'MODULE_PATHNAME', 'tidemark_at_keeps';
 CREATE FUNCTION tidemark.at_restores(some_table anyelement, d bigint, site int,
                                      condition pg_node_tree DEFAULT NULL, "values" record DEFAULT NULL, family bigint DEFAULT NULL) RETURNS SETOF anyelement
-    LANGUAGE c STABLE AS 'MODULE_PATHNAME', 'tidemark_at_restores';
+    LANGUAGE c STABLE ROWS 1 AS 'MODULE_PATHNAME', 'tidemark_at_restores';
 
 -- For the first half: a value of a live row, or NULL if its column did not exist yet.
 CREATE FUNCTION tidemark.at_column(value anyelement, d bigint, member oid, column_name name) RETURNS anyelement

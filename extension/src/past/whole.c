@@ -651,6 +651,29 @@ newest_published(void)
 	return u;
 }
 
+static void
+require_markers(Snapshot snapshot, List *tables, Oid listing)
+{
+	if (RecoveryInProgress() && !was_current(snapshot))
+		tm_ask_for_head();
+	require_current(snapshot, tables, lacks_markers, listing);
+}
+
+int64
+tm_newest_point(Snapshot snapshot)
+{
+	Datum		d;
+
+	tm_require_standby();
+	require_markers(snapshot, NIL, InvalidOid);
+	if (!newest_value("markers", "markers_pkey", "d", snapshot, &d))
+		ereport(ERROR,
+				(errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
+				 errmsg("cannot read at the latest sync point, because this server has none"),
+				 errhint("\"tidemark status\" shows what holds sync points back.")));
+	return DatumGetInt64(d);
+}
+
 /*
  * A function may tell its client of what is read here, even one that the transaction has yet to call: see commit/finding.c.
  * Until a rejoin is over, the rows may be lost writes.
@@ -871,10 +894,9 @@ before_query(QueryDesc *query)
 	if (is_standby())
 	{
 		reads = reads_of(plan);
-		if (OidIsValid(reads.listing) && RecoveryInProgress() && !was_current(query->snapshot))
-			tm_ask_for_head();
+		tm_check_planned_point(query, reads.tables != NIL);
 		if (OidIsValid(reads.listing))
-			require_current(query->snapshot, reads.tables, lacks_markers, reads.listing);
+			require_markers(query->snapshot, reads.tables, reads.listing);
 		if (reads.tables != NIL || workers_may_read(plan))
 		{
 			require_current(query->snapshot, reads.tables, is_stale, reads.tables != NIL ? linitial_oid(reads.tables) : InvalidOid);
@@ -907,6 +929,7 @@ tm_before_reading(Oid relid, Snapshot snapshot)
 {
 	if (!is_reader())
 		return;
+	tm_refuse_present_read(relid);
 	if (!is_standby() && holds_lasting_rows(relid, get_rel_relkind(relid)))
 		require_primarys_lease(snapshot, list_make1_oid(relid), false);
 	if (is_standby() && is_replicated_table(relid))
