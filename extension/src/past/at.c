@@ -15,6 +15,7 @@
 #include "access/attmap.h"
 #include "access/table.h"
 #include "catalog/objectaddress.h"
+#include "catalog/pg_am.h"
 #include "catalog/pg_inherits.h"
 #include "common/hashfn.h"
 #include "executor/executor.h"
@@ -43,8 +44,9 @@ typedef struct Member
 {
 	Oid			relid;
 	bool		renewed;		/* none of its present rows was there */
-	tm_multiset_hash *net;		/* in the statement's snapshot, once needed */
-	HTAB	   *hidden;			/* TIDs that have used up a count of net */
+	TmNet	   *net;			/* in the statement's snapshot, once needed */
+	int64		compared;		/* live rows, with that */
+	bool		has_sought;		/* the added rows by their keys */
 } Member;
 
 typedef struct Reading
@@ -72,6 +74,17 @@ typedef struct Reading
 
 static dlist_head shared_readings = DLIST_STATIC_INIT(shared_readings);
 
+static void
+require_arguments(FunctionCallInfo fcinfo, int required)
+{
+	for (int i = 1; i < required; i++)
+		if (PG_ARGISNULL(i))
+			ereport(ERROR,
+					(errcode(ERRCODE_NULL_VALUE_NOT_ALLOWED),
+					 errmsg("cannot read at a null sync point"),
+					 errhint("Take a value from the column d of tidemark.sync_points.")));
+}
+
 /* The table whose row type the first argument has.  The next few may not be null. */
 static Oid
 table_argument(FunctionCallInfo fcinfo, int required)
@@ -85,13 +98,17 @@ table_argument(FunctionCallInfo fcinfo, int required)
 				(errcode(ERRCODE_WRONG_OBJECT_TYPE),
 				 errmsg("%s is not a table", format_type_be(type)),
 				 errhint("Write tidemark.at(NULL::some_table, d).")));
-	for (int i = 1; i < required; i++)
-		if (PG_ARGISNULL(i))
-			ereport(ERROR,
-					(errcode(ERRCODE_NULL_VALUE_NOT_ALLOWED),
-					 errmsg("cannot read at a null sync point"),
-					 errhint("Take a value from the column d of tidemark.sync_points.")));
+	require_arguments(fcinfo, required);
 	return relid;
+}
+
+void
+tm_refuse_row_security(Oid relid)
+{
+	ereport(ERROR,
+			(errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+			 errmsg("cannot read \"%s\" at a sync point under row-level security", get_rel_name(relid)),
+			 errhint("Use a role that has BYPASSRLS.")));
 }
 
 static void
@@ -103,10 +120,26 @@ check_privileges(Oid relid)
 
 	/* A policy may read other tables, and would see their present. */
 	if (check_enable_rls(relid, InvalidOid, true) == RLS_ENABLED)
-		ereport(ERROR,
-				(errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
-				 errmsg("cannot read \"%s\" at a sync point under row-level security", get_rel_name(relid)),
-				 errhint("Use a role that has BYPASSRLS.")));
+		tm_refuse_row_security(relid);
+}
+
+/* Could the session's own role write this call itself?  The read checks only the current role, and needs no name. */
+void
+tm_check_sessions_rights(Oid relid, int64 d)
+{
+	Oid			schema = get_rel_namespace(relid);
+	Oid			user;
+	int			security;
+
+	GetUserIdAndSecContext(&user, &security);
+	if (tm_schema_aclcheck_of(schema, GetOuterUserId(), ACL_USAGE) != ACLCHECK_OK)
+		aclcheck_error(ACLCHECK_NO_PRIV, OBJECT_SCHEMA, get_namespace_name(schema));
+	if (user == GetOuterUserId())
+		return;
+	SetUserIdAndSecContext(GetOuterUserId(), security | SECURITY_LOCAL_USERID_CHANGE);
+	check_privileges(relid);
+	tm_check_former_rights(relid, tm_batch_of_marker(d));
+	SetUserIdAndSecContext(user, security);
 }
 
 static void
@@ -221,13 +254,14 @@ static Reading *
 shared_reading(FunctionCallInfo fcinfo)
 {
 	int			key_at = PG_NARGS() - 3;
-	Oid			relid = table_argument(fcinfo, key_at);
 	bool		keyed = !PG_ARGISNULL(key_at) && !PG_ARGISNULL(key_at + 1);
 	Datum		condition = keyed ? PG_GETARG_DATUM(key_at) : 0;
 	Datum		values = keyed ? PG_GETARG_DATUM(key_at + 1) : 0;
 	Reading    *reading = fcinfo->flinfo->fn_extra;
+	Oid			relid = reading != NULL ? reading->relid : table_argument(fcinfo, key_at);
 	dlist_iter	each;
 
+	require_arguments(fcinfo, key_at);
 	if (reading != NULL && is_asked_for(reading, fcinfo, relid, condition, values))
 		return reading;
 	fcinfo->flinfo->fn_extra = NULL;
@@ -260,19 +294,17 @@ shared_reading(FunctionCallInfo fcinfo)
 	return hold(reading, fcinfo);
 }
 
-static tm_multiset_hash *
+static TmNet *
 shared_net(Reading *reading, Member *member, Relation rel)
 {
 	if (member->net == NULL)
 	{
 		MemoryContext caller = MemoryContextSwitchTo(reading->memory);
-		HASHCTL		tids = {.keysize = sizeof(ItemPointerData),.entrysize = sizeof(ItemPointerData),.hcxt = reading->memory};
 		int			level = tm_fix_settings();
 
-		member->hidden = hash_create("tidemark hidden rows", 64, &tids, HASH_ELEM | HASH_BLOBS | HASH_CONTEXT);
-		member->net = tm_filtered_net(tm_require_layout(rel), reading->u, GetActiveSnapshot(), reading->condition == 0 ? NULL :
-									  tm_begin_filter(TextDatumGetCString(reading->condition), DatumGetHeapTupleHeader(reading->values), reading->relid, rel,
-													  reading->only_leakproof));
+		member->net = tm_net_since(tm_require_layout(rel), reading->u, GetActiveSnapshot(), reading->condition == 0 ? NULL :
+								   tm_begin_filter(TextDatumGetCString(reading->condition), DatumGetHeapTupleHeader(reading->values), reading->relid, rel,
+												   reading->only_leakproof));
 		tm_restore_settings(level);
 		MemoryContextSwitchTo(caller);
 	}
@@ -407,21 +439,14 @@ find_member(Reading *reading, Oid relid)
 	return NULL;
 }
 
-/*
- * Of equal rows, the first that are asked about count as the added ones.  No
- * condition can tell them apart, and their TIDs are kept for a rescan.
- */
 static bool
 is_added(Member *member, Relation rel, ItemPointer tid)
 {
 	TmLayout   *layout = tm_require_layout(rel);
-	TupleTableSlot *slot;
-	TmCounted  *entry = NULL;
+	TupleTableSlot *slot = table_slot_create(rel, NULL);
+	bool		added = false;
 	StringInfoData image;
 
-	if (hash_search(member->hidden, tid, HASH_FIND, NULL) != NULL)
-		return true;
-	slot = table_slot_create(rel, NULL);
 	if (table_tuple_fetch_row_version(rel, tid, GetActiveSnapshot(), slot))
 	{
 		int			level = layout->needs_settings ? tm_fix_settings() : 0;
@@ -430,14 +455,43 @@ is_added(Member *member, Relation rel, ItemPointer tid)
 		tm_put_image(&image, layout, tm_row_of(slot));
 		if (level != 0)
 			tm_restore_settings(level);
-		entry = tm_multiset_lookup(member->net, (TmBytes) {image.data, image.len});
+		added = tm_net_take(member->net, (TmBytes) {image.data, image.len}, tid);
 	}
 	ExecDropSingleTupleTableSlot(slot);
-	if (entry == NULL || entry->count <= 0)
-		return false;
-	entry->count--;
-	hash_search(member->hidden, tid, HASH_ENTER, NULL);
-	return true;
+	return added;
+}
+
+/* Spares a long scan the image of each row.  Whatever this does not find is still compared. */
+static void
+seek_added_rows(Member *member, Relation rel)
+{
+	Relation	index = RelationGetIndexList(rel) != NIL && OidIsValid(rel->rd_pkindex) ? index_open(rel->rd_pkindex, AccessShareLock) : NULL;
+
+	member->has_sought = true;
+	if (index != NULL && index->rd_rel->relam == BTREE_AM_OID)
+	{
+		IndexScanDesc lookup = tm_index_beginscan(rel, index, GetActiveSnapshot(), index->rd_index->indnkeyatts);
+		TupleTableSlot *slot = table_slot_create(rel, NULL);
+		MemoryContext per_row = AllocSetContextCreate(CurrentMemoryContext, "tidemark row", ALLOCSET_DEFAULT_SIZES);
+		MemoryContext caller = MemoryContextSwitchTo(per_row);
+		int			level = tm_fix_settings();
+		TmNetCursor cursor;
+		TmBytes		image;
+		int64		count;
+
+		for (tm_net_rewind(member->net, &cursor); tm_net_next(member->net, &cursor, &image, &count); MemoryContextReset(per_row))
+		{
+			CHECK_FOR_INTERRUPTS();
+			if (count > 0 && tm_seek_key(lookup, tm_require_layout(rel), image) && index_getnext_slot(lookup, ForwardScanDirection, slot))
+				(void) is_added(member, rel, &slot->tts_tid);
+		}
+		tm_restore_settings(level);
+		MemoryContextSwitchTo(caller);
+		ExecDropSingleTupleTableSlot(slot);
+		index_endscan(lookup);
+	}
+	if (index != NULL)
+		index_close(index, AccessShareLock);
 }
 
 /* at_keeps(table, d, site, tableoid, ctid, condition, values, family): was this live row there at d? */
@@ -454,8 +508,13 @@ tidemark_at_keeps(PG_FUNCTION_ARGS)
 	if (!reading->snapshot_serves || member == NULL || member->renewed ||
 		!ItemPointerIsValid(tid) || !BlockNumberIsValid(ItemPointerGetBlockNumber(tid)))
 		PG_RETURN_BOOL(false);
+	if (member->net != NULL && tm_net_untaken(member->net) == 0)
+		PG_RETURN_BOOL(!tm_net_has_taken(member->net, tid));
 	rel = table_open(member->relid, NoLock);
-	keep = shared_net(reading, member, rel)->members == 0 || !is_added(member, rel, tid);
+	/* A look-up costs as much as a few comparisons. */
+	if (++member->compared / 4 > tm_net_untaken(shared_net(reading, member, rel)) && !member->has_sought)
+		seek_added_rows(member, rel);
+	keep = tm_net_is_empty(member->net) || !is_added(member, rel, tid);
 	table_close(rel, NoLock);
 	PG_RETURN_BOOL(keep);
 }
