@@ -11,7 +11,7 @@
 | V3200 | A failover retires a node that has just joined. The rejoin's report lacks what the node committed while it was copied, and is called whole. | Reading, and then a script |
 | V3201 | A role loses its right to a referenced table's schema while it validates a foreign key. Sync points stop. | Reading, and then a script |
 | V3202 | `tidemark.at` gives `XX000` if the standby drops its table while the query is parsed. | Seed 32023 met that code on a replica during a copy. The script gives another message, so the common cause is a guess. |
-| None | After a failover, a copy took 80 s to start behind a client that rewrites a table again and again. It may be S3c. | Seed 32026 |
+| None | After a failover, a copy began again three times, since the load kept altering or rewriting tables. Sync points stood for two minutes. | Seed 32026 |
 | None | Early in a new copy, a read fails with `42P01` or `3F000`, where the manual names `55000`. | The records. The judge has always let those pass. |
 | None | A node that is being added has no lease and takes writes, also on the old side after a handoff. `fleet.md` says so, but P3, P4 and P9.1 make no exception. | Reading |
 
