@@ -105,7 +105,7 @@ func newRoot(o *options) *cobra.Command {
 	group("After a disaster", rebuildCommand(o), unfenceCommand(o), maxLossCommand(o))
 	group("Proving and mending", verifyCommand(o), repairCommand(o), replaceCommand(o), recopyCommand(o), proofCommand(o))
 	group("Going back", pauseCommand(o), resumeCommand(o), restoreCommand(o), drillCommand(o), archiveCommand(o), holdCommand(o))
-	group("Setting up", certsCommand(o), doctorCommand(o), initCommand(o), upgradeCommand(o), retireCommand(o), removeCommand(o), releaseCloneCommand(o))
+	group("Setting up", prepareCommand(o), certsCommand(o), doctorCommand(o), initCommand(o), upgradeCommand(o), retireCommand(o), removeCommand(o), releaseCloneCommand(o))
 	group("Processes", agentCommand(o), coordinatorCommand(o), witnessCommand(o))
 	o.completeNames(root)
 	readStrictly(root)

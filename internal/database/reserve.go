@@ -14,10 +14,18 @@ func AgentConnections(agent config.Agent) int {
 	return lanes + 2*agent.CopyWorkers + 16
 }
 
+// forAdministrators is PostgreSQL's default reserve.
+const forAdministrators = 3
+
+// AmpleReserve is the least superuser_reserved_connections with which an agent may use all of its lanes.
+func AmpleReserve(agent config.Agent) int {
+	least, most := agent.ApplyRange()
+	return forAdministrators + AgentConnections(agent) + most - least
+}
+
 // SpareLanes gives how many more connections than it needs an agent may apply changes on. They too must be reserved, since
 // a batch that failed for want of one would fail again. PostgreSQL's default of three is left to administrators.
 func SpareLanes(ctx context.Context, q Querier, agent config.Agent) (int, error) {
-	const forAdministrators = 3
 	var reserved int
 	err := q.QueryRow(ctx, `SELECT current_setting('superuser_reserved_connections')::int`).Scan(&reserved)
 	least, most := agent.ApplyRange()

@@ -133,6 +133,7 @@ func (f *fleet) run(machine, script string) string {
 		"PATH=" + standIns + ":" + f.root + "/usr/bin:" + f.postgres.BinDir + ":" + os.Getenv("PATH"),
 		"PG_CONFIG=" + f.pgConfig, "POSTGRES_BIN=" + f.postgres.BinDir,
 		"EXTENSION_DIR=" + f.postgres.ExtensionDir, "FIND_EXTENSIONS=" + strings.Join(findExtensions, "\n"),
+		"SERVER=" + regexp.MustCompile(`db(\d)\.(\w+)`).ReplaceAllString(machine, "$2-n$1"),
 		"ROOT=" + f.root, "PASSWORD=" + f.password, "LEASE_PASSWORD=lease" + f.password, "PEER_PASSWORD=peer" + f.password,
 		"TIDEMARK_CONFIG=" + f.root + "/etc/tidemark/tidemark.yaml",
 		"PGDATA=" + f.root + "/" + machine + "/data", "PGHOST=" + f.root + "/" + machine, "PGPORT=" + port, "PGUSER=postgres",

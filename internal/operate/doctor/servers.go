@@ -177,19 +177,9 @@ func (c serverCheck) checkSettings() {
 		c.fail(Settings, fmt.Sprintf("superuser_reserved_connections is below %d: a pool that fills max_connections would keep the agent out", need),
 			database.ReserveFix(c.cfg.Agent, c.number("max_connections"), reserved))
 	}
-	for _, need := range []struct {
-		setting       string
-		least, advise int
-		why           string
-	}{
-		{"max_prepared_transactions", 1, c.number("max_connections"), "commits across nodes and schema changes are prepared first"},
-		{"max_replication_slots", c.OtherSlots + 2, c.OtherSlots + 4, "the stream needs a slot, and a deep verification another"},
-		{"max_wal_senders", c.OtherSlots + 3, c.OtherSlots + 6, "Tidemark needs three senders"},
-		{"max_worker_processes", 3, 8, "the extension runs two workers"},
-	} {
-		if c.number(need.setting) < need.least {
-			c.fail(Settings, fmt.Sprintf("%s is below %d: %s", need.setting, need.least, need.why),
-				set(need.setting, strconv.Itoa(max(need.least, need.advise)), "restart"))
+	for _, need := range database.Needs(c.number("max_connections"), c.OtherSlots) {
+		if c.number(need.Setting) < need.Least {
+			c.fail(Settings, fmt.Sprintf("%s is below %d: %s", need.Setting, need.Least, need.Why), set(need.Setting, strconv.Itoa(need.Advised), "restart"))
 		}
 	}
 	// The first copy locks every table and its indexes in one transaction.

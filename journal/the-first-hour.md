@@ -1,0 +1,29 @@
+# The first hour
+
+2027-01-10
+
+**The problem.** The guide prepared a server with twenty lines of SQL. One of them set `shared_preload_libraries = 'tidemark'`, and a sentence above it asked the reader to keep their own libraries. Whoever pasted it lost `pg_stat_statements` or `pgaudit` at the restart.
+A second run added 32 connections again. And `init` enrolled the standby before it had looked at the primary.
+
+## `tidemark prepare`
+
+| Option | Verdict |
+|---|---|
+| Better SQL in the guide | Merging a list needs a parser for its quotes, and the number of connections follows from the configuration. |
+| Run from the desk, for all servers | The roles that the desk would use do not exist yet, and `pg_hba.conf` does not let it in. |
+| Write `conf.d/tidemark.conf` at once | `tidemark-require-enrolment` does that already, with its checks for files that override it, and needs no restart. |
+| **On each server, as PostgreSQL's user, by `ALTER SYSTEM`** | Chosen. The guide now writes the configuration first, since that names the database and the machines. |
+
+It plans from what the next start would use, so a second run before the restart changes nothing. `doctor` and it share one table of least values.
+It gives the waiver only to a server that has not loaded the library. One that has may be a new disk of a running primary, and a helpful command must not lift that fence.
+Passwords come on the standard input, because `sudo` drops the environment and arguments show in `ps`. They reach the server as SCRAM verifiers, since `log_statement = ddl` would log them.
+A setting that the command line fixes, as Patroni's are, is refused with the values to give that tool.
+
+## Java
+
+With autocommit off, which pools and frameworks set, the driver sends `BEGIN` before each first statement. `COMMIT PREPARED` then always fails. Nothing is lost, since an agent finishes the part, but its rows stay locked until then.
+The example turns autocommit on for that one statement.
+
+## The package
+
+Its manual had links into the repository. Shipping the journal and the source for their sake would have added several megabytes. So the package keeps the repository's layout for what it ships, and turns every other link into the name of its file.
