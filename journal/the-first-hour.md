@@ -27,3 +27,9 @@ The example turns autocommit on for that one statement.
 ## The package
 
 Its manual had links into the repository. Shipping the journal and the source for their sake would have added several megabytes. So the package keeps the repository's layout for what it ships, and turns every other link into the name of its file.
+
+## What a second reader found
+
+- `init`'s first pass dropped every answer about a server's identity but "not enrolled". A primary of another deployment was then refused only after the standby had been enrolled. The pass is now the dry run's own.
+- `prepare` left the lock table alone, so `doctor` asked for a second restart where there are thousands of tables. Both now use one rule.
+- The guide's block restarted the server before the reader could add the lines to `pg_hba.conf`.

@@ -16,3 +16,10 @@ func Needs(maxConnections, otherSlots int) []Need {
 		{"max_worker_processes", 3, 8, "the extension runs two workers"},
 	}
 }
+
+// LockNeed is for a first copy, which locks every table and its indexes in one transaction.
+func LockNeed(tables, maxConnections, maxPrepared int) Need {
+	sessions := max(1, maxConnections+maxPrepared)
+	least := (2*tables + sessions - 1) / sessions
+	return Need{"max_locks_per_transaction", least, 2 * least, "the lock table may be too small to copy this many tables"}
+}

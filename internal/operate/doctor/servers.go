@@ -182,10 +182,8 @@ func (c serverCheck) checkSettings() {
 			c.fail(Settings, fmt.Sprintf("%s is below %d: %s", need.Setting, need.Least, need.Why), set(need.Setting, strconv.Itoa(need.Advised), "restart"))
 		}
 	}
-	// The first copy locks every table and its indexes in one transaction.
-	if locks := c.number("max_locks_per_transaction") * (c.number("max_connections") + c.number("max_prepared_transactions")); 2*c.Tables > locks {
-		c.warn(Settings, "the lock table may be too small to copy this many tables",
-			set("max_locks_per_transaction", strconv.Itoa(4*c.Tables/max(1, c.number("max_connections"))), "restart"))
+	if need := database.LockNeed(c.Tables, c.number("max_connections"), c.number("max_prepared_transactions")); c.number(need.Setting) < need.Least {
+		c.warn(Settings, need.Why, set(need.Setting, strconv.Itoa(need.Advised), "restart"))
 	}
 }
 

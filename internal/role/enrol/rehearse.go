@@ -66,14 +66,7 @@ func rehearseNode(ctx context.Context, cfg *config.Config, node config.Node, sid
 func checkNewServers(ctx context.Context, cfg *config.Config, role fleet.Role, added []fleet.NodeName, acceptDifferences bool) error {
 	for _, cluster := range []fleet.ClusterName{role.Standby, role.Primary} {
 		if err := each(added, func(_ int, node fleet.NodeName) error {
-			conn, server, err := database.ConnectLeader(ctx, cfg.Cluster(cluster).Node(node), "init")
-			if err != nil {
-				return err
-			}
-			defer database.Close(conn)
-			if problem.Has(database.CheckIdentity(ctx, conn, cfg.Deployment, server), database.NotEnrolled) {
-				_, err = rehearseNew(ctx, conn, cfg, server, role.SideOf(cluster))
-			}
+			_, err := rehearseNode(ctx, cfg, cfg.Cluster(cluster).Node(node), role.SideOf(cluster))
 			return err
 		}); err != nil {
 			return err

@@ -48,6 +48,7 @@ SELECT json_build_object(
                                   ELSE coalesce(next.setting, CASE s.source WHEN 'configuration file' THEN s.boot_val ELSE s.reset_val END) END))
                  FROM pg_settings s FULL JOIN next USING (name)),
     'otherslots', (SELECT count(*) FROM pg_replication_slots WHERE slot_name <> $1),
+    'tables', (SELECT count(*) FROM pg_class WHERE relkind = 'r' AND relnamespace <> 'pg_catalog'::regnamespace),
     'replica', pg_is_in_recovery(), 'roles', ARRAY(SELECT rolname FROM pg_roles))`
 
 var size = regexp.MustCompile(`^[1-9][0-9]{0,5} ?[MG]B$|^[1-9][0-9]{0,2} ?TB$`)
@@ -135,7 +136,7 @@ func refuse(ctx context.Context, conn *pgx.Conn, server config.Server, f facts, 
 
 // needsRestart is true too for what an earlier run has changed, and no restart has brought in yet.
 func needsRestart(f facts, changes []Change) bool {
-	atStart := []string{"shared_preload_libraries", "wal_level", "max_connections", "superuser_reserved_connections"}
+	atStart := []string{"shared_preload_libraries", "wal_level", "max_connections", "superuser_reserved_connections", "max_locks_per_transaction"}
 	for _, need := range database.Needs(0, 0) {
 		atStart = append(atStart, need.Setting)
 	}

@@ -98,6 +98,15 @@ func TestAServerThatHasTheLibraryGetsNoWaiver(t *testing.T) {
 	}
 }
 
+func TestTheLockTableGrowsWithTheTables(t *testing.T) {
+	for tables, want := range map[int]bool{100: false, 18_000: true} {
+		f := facts{Tables: tables, Settings: map[string]setting{"max_connections": {Next: "100"}, "max_locks_per_transaction": {Next: "64"}}}
+		if changes := fmt.Sprint(plan(f, config.Agent{}, "payments", "1GB", false)); strings.Contains(changes, "max_locks_per_transaction") != want {
+			t.Errorf("%d tables gave %s", tables, changes)
+		}
+	}
+}
+
 func TestAServerThatWouldNotStartIsLeftAlone(t *testing.T) {
 	s, prepare := plain(t)
 	s.Exec(`ALTER DATABASE postgres SET dynamic_library_path = '/nowhere'`)

@@ -29,6 +29,7 @@ type setting struct {
 type facts struct {
 	Settings   map[string]setting
 	OtherSlots int
+	Tables     int
 	Replica    bool
 	Roles      []string
 }
@@ -76,7 +77,7 @@ func plan(f facts, agent config.Agent, databaseName, walLimit string, hasReplica
 		set("superuser_reserved_connections", strconv.Itoa(database.AmpleReserve(agent)))
 		set("max_connections", strconv.Itoa(connections))
 	}
-	for _, need := range database.Needs(connections, f.OtherSlots) {
+	for _, need := range append(database.Needs(connections, f.OtherSlots), database.LockNeed(f.Tables, connections, number("max_prepared_transactions"))) {
 		if number(need.Setting) < need.Least {
 			set(need.Setting, fmt.Sprint(need.Advised))
 		}
