@@ -13,7 +13,7 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 |---|---|---|
 | open | 17 | It is among [the known issues](../../docs/known-issues.md). |
 | an assumption | 9 | What is left of it is among [the assumptions](../../docs/concepts/promises.md#what-they-assume). |
-| mended | 710 | By a fix or a refusal. The report says whether anything is left. |
+| mended | 712 | By a fix or a refusal. The report says whether anything is left. |
 | not a bug | 2 | PostgreSQL does the same, or it is one of [the limits](../../docs/limits.md). |
 
 | Harm | Reports | Meaning |
@@ -25,9 +25,9 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 | wrong rights | 21 | A role or a key could do what it may not. |
 | no restore | 58 | A sync point could not be restored or proved. |
 | crash | 8 | A server of PostgreSQL ended. |
-| stops writes | 49 | Writes failed or hung, or a handoff left no side open. |
+| stops writes | 50 | Writes failed or hung, or a handoff left no side open. |
 | stops sync points | 90 | The stream or a copy could not go on. |
-| refuses good work | 53 | A sound statement or command failed. |
+| refuses good work | 54 | A sound statement or command failed. |
 | misleads | 31 | An operator got a false alarm, a wrong cause or bad advice. |
 | slow | 29 | It cost time, memory or disk. |
 | tests only | 8 | The product was right. |
@@ -47,7 +47,7 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 | [roles and secrets](#roles-and-secrets) | 40 | Roles, grants and passwords in the stream, a copy or the archive. |
 | [subscribers and foreign tables](#subscribers-and-foreign-tables) | 28 | Others' publications, slots and subscriptions, and `postgres_fdw`. |
 | [shard moves](#shard-moves) | 8 | Writes that meet a schema which has left. |
-| [clients and poolers](#clients-and-poolers) | 16 | The Go package, drivers and PgBouncer. |
+| [clients and poolers](#clients-and-poolers) | 18 | The Go package, drivers and PgBouncer. |
 | [plain reads](#plain-reads) | 12 | Which servers may be read, and under which snapshots. |
 | [reads at a sync point](#reads-at-a-sync-point) | 17 | `tidemark.at` and `tidemark.rows_at`. |
 | [copies](#copies) | 20 | Copying a node, and what that drops. |
@@ -386,6 +386,8 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 |---|---|---|
 | [N47: behind PgBouncer, the Go client could run another statement than it was given](N47-a-debit-ran-as-a-credit.md) | wrong answer | mended |
 | [N48: the Go client passed on a failure that rested on a former primary's rows](N48-an-answer-from-a-former-primary.md) | wrong answer | mended |
+| [O102: a repeated pause resumed PgBouncer 1.26](O102-a-repeated-pause-resumed-pgbouncer.md) | refuses good work | mended |
+| [O103: a reader's setting reached writers through PgBouncer 1.26](O103-a-readers-setting-reached-writers.md) | stops writes | mended |
 | [R1: behind PgBouncer, every new connection went to the fenced side after a switchover](R1-behind-a-pooler.md) | stops writes | mended |
 | [R1c: a server that also loaded pglogical crashed again and again](R1c-a-worker-with-an-empty-port.md) | crash | mended |
 | [T511: the Go package took a replica's "no rows" for the answer](T511-the-client-believes-a-replica.md) | wrong answer | mended |
