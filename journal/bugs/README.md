@@ -13,20 +13,20 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 |---|---|---|
 | open | 17 | It is among [the known issues](../../docs/known-issues.md). |
 | an assumption | 9 | What is left of it is among [the assumptions](../../docs/concepts/promises.md#what-they-assume). |
-| mended | 712 | By a fix or a refusal. The report says whether anything is left. |
+| mended | 714 | By a fix or a refusal. The report says whether anything is left. |
 | not a bug | 2 | PostgreSQL does the same, or it is one of [the limits](../../docs/limits.md). |
 
 | Harm | Reports | Meaning |
 |---|---|---|
 | two writers | 24 | Both clusters could take writes. |
 | loses data | 116 | Rows, commits, secrets or sync points could be gone for good. |
-| wrong answer | 226 | A read, a reply, a copy, a report or a check was wrong. |
+| wrong answer | 227 | A read, a reply, a copy, a report or a check was wrong. |
 | leak | 22 | Rows or secrets were shown to somebody who may not see them. |
 | wrong rights | 21 | A role or a key could do what it may not. |
 | no restore | 58 | A sync point could not be restored or proved. |
 | crash | 8 | A server of PostgreSQL ended. |
 | stops writes | 50 | Writes failed or hung, or a handoff left no side open. |
-| stops sync points | 90 | The stream or a copy could not go on. |
+| stops sync points | 91 | The stream or a copy could not go on. |
 | refuses good work | 54 | A sound statement or command failed. |
 | misleads | 31 | An operator got a false alarm, a wrong cause or bad advice. |
 | slow | 29 | It cost time, memory or disk. |
@@ -41,7 +41,7 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 | [clocks and order](#clocks-and-order) | 6 | The order of commits on different nodes. |
 | [the stream and the barrier](#the-stream-and-the-barrier) | 16 | Decoding, shipping, spools and the standby's sessions. |
 | [values and an application's code](#values-and-an-applications-code) | 29 | Rows as text, the checks of a row, and the gate. |
-| [schema changes](#schema-changes) | 42 | Capturing and replaying statements. |
+| [schema changes](#schema-changes) | 43 | Capturing and replaying statements. |
 | [large tables](#large-tables) | 16 | The shortcuts: files that are set aside, columns without rows, and early apply. |
 | [sequences and transaction ids](#sequences-and-transaction-ids) | 27 | Their samples, and their gaps at a handoff. |
 | [roles and secrets](#roles-and-secrets) | 40 | Roles, grants and passwords in the stream, a copy or the archive. |
@@ -56,7 +56,7 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 | [leases and the fence](#leases-and-the-fence) | 23 | The right to write. |
 | [disks, partners and leaders](#disks-partners-and-leaders) | 29 | Which server may lead a node, and with which disk. |
 | [handoffs](#handoffs) | 29 | The plan and the steps of a switchover or a failover. |
-| [rejoins](#rejoins) | 37 | Undoing and reporting lost writes. |
+| [rejoins](#rejoins) | 38 | Undoing and reporting lost writes. |
 | [a lost or restored etcd](#a-lost-or-restored-etcd) | 48 | Its members, rebuilds and forced failovers. |
 | [the archive](#the-archive) | 29 | Storing, listing, holding and expiring. |
 | [sync points not yet archived](#sync-points-not-yet-archived) | 20 | Second copies, and the base snapshots that are owed. |
@@ -232,6 +232,7 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 | [T5101: a long batch shut down the standby's replica](T5101-a-long-batch-kills-the-replica.md) | crash | mended |
 | [T5301: a statement with an old snapshot reached a partition that was being detached](T5301-an-old-snapshot-meets-a-detach.md) | stops sync points | mended |
 | [U4: equal indexes of a partitioned table were paired differently after the OIDs wrapped around](U4-equal-partitioned-indexes.md) | stops sync points | mended |
+| [V3201: a validation committed after its role had lost the referenced table's schema](V3201-a-validator-lost-a-referenced-schema.md) | stops sync points | mended |
 | [X3: The standby could read a statement's text in another way than the primary had](X3-statements-read-two-ways.md) | wrong answer | mended |
 | [X14: any role's DROP of nothing locked other roles' tables, and could show it their values](X14-a-drop-of-nothing.md) | leak | mended |
 | [X14b: A role that drops or renames its own object locks other roles' tables that can name it](X14b-a-real-drop-locks-other-tables.md) | stops writes | **open** |
@@ -659,6 +660,7 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 | [U17: after a fork with a lost disk, a rejoin could not list what was lost](U17-the-log-outlasts-the-archives-lag.md) | stops sync points | mended |
 | [U1302: after starting again from an old disk, a short report was called whole](U1302-a-short-report-after-starting-again.md) | wrong answer | mended |
 | [V1902: a rejoin waited for a home that had given its answer](V1902-a-rejoin-waited-for-a-home-that-had-answered.md) | slow | mended |
+| [V3200: a report lacked what a new node wrote while it was copied, and was called whole](V3200-a-report-that-lacked-a-joining-nodes-writes.md) | wrong answer | mended |
 | [W2: one unreadable page on the old primary blocked the rejoin for good](W2-bad-page-blocks-the-rejoin.md) | stops sync points | mended |
 | [Y5e: a rejoin copies the node after a schema was renamed](Y5e-a-rejoin-after-a-renamed-schema.md) | slow | **open** |
 
