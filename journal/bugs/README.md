@@ -13,24 +13,21 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 |---|---|---|
 | open | 17 | It is among [the known issues](../../docs/known-issues.md). |
 | an assumption | 9 | What is left of it is among [the assumptions](../../docs/concepts/promises.md#what-they-assume). |
-| mended | 714 | By a fix or a refusal. The report says whether anything is left. |
-| mended | 715 | By a fix or a refusal. The report says whether anything is left. |
+| mended | 717 | By a fix or a refusal. The report says whether anything is left. |
 | not a bug | 2 | PostgreSQL does the same, or it is one of [the limits](../../docs/limits.md). |
 
 | Harm | Reports | Meaning |
 |---|---|---|
 | two writers | 24 | Both clusters could take writes. |
 | loses data | 116 | Rows, commits, secrets or sync points could be gone for good. |
-| wrong answer | 227 | A read, a reply, a copy, a report or a check was wrong. |
 | wrong answer | 229 | A read, a reply, a copy, a report or a check was wrong. |
 | leak | 22 | Rows or secrets were shown to somebody who may not see them. |
 | wrong rights | 21 | A role or a key could do what it may not. |
 | no restore | 58 | A sync point could not be restored or proved. |
 | crash | 8 | A server of PostgreSQL ended. |
-| stops writes | 50 | Writes failed or hung, or a handoff left no side open. |
+| stops writes | 51 | Writes failed or hung, or a handoff left no side open. |
 | stops sync points | 91 | The stream or a copy could not go on. |
 | refuses good work | 54 | A sound statement or command failed. |
-| refuses good work | 53 | A sound statement or command failed. |
 | misleads | 31 | An operator got a false alarm, a wrong cause or bad advice. |
 | slow | 29 | It cost time, memory or disk. |
 | tests only | 8 | The product was right. |
@@ -51,8 +48,6 @@ The state is today's, and a test compares it with the manual. The rest of a repo
 | [subscribers and foreign tables](#subscribers-and-foreign-tables) | 28 | Others' publications, slots and subscriptions, and `postgres_fdw`. |
 | [shard moves](#shard-moves) | 8 | Writes that meet a schema which has left. |
 | [clients and poolers](#clients-and-poolers) | 18 | The Go package, drivers and PgBouncer. |
-| [plain reads](#plain-reads) | 12 | Which servers may be read, and under which snapshots. |
-| [clients and poolers](#clients-and-poolers) | 16 | The Go package, drivers and PgBouncer. |
 | [plain reads](#plain-reads) | 13 | Which servers may be read, and under which snapshots. |
 | [reads at a sync point](#reads-at-a-sync-point) | 17 | `tidemark.at` and `tidemark.rows_at`. |
 | [copies](#copies) | 20 | Copying a node, and what that drops. |
