@@ -5,21 +5,40 @@
 #ifndef TIDEMARK_PAST_H
 #define TIDEMARK_PAST_H
 
+#include "access/genam.h"
 #include "nodes/parsenodes.h"
+#include "nodes/plannodes.h"
 
 #include "image/image.h"
 #include "image/multiset.h"
 #include "node/node.h"
+
+typedef struct TmSpill TmSpill;
+typedef struct TmNet TmNet;
+
+typedef struct TmSpillCursor
+{
+	int			block;
+	int			offset;
+	bool		has_key;
+	uint32		key;
+} TmSpillCursor;
+
+typedef struct TmNetCursor
+{
+	tm_multiset_iterator in_hash;
+	TmSpillCursor in_spill;
+} TmNetCursor;
 
 /* Yields the live rows that were there at u, then those removed since. */
 typedef struct TmPastScan
 {
 	TmScan	   *live;			/* NULL to yield only the removed rows */
 	bool		only_images;	/* the live rows are a holder's, and do not have the table's shape */
-	tm_multiset_hash *net;
+	TmNet	   *net;
 	bool		live_done;
-	tm_multiset_iterator iterator;
-	TmCounted  *removed;
+	TmNetCursor cursor;
+	TmBytes		removed;
 	int64		repeats;
 	StringInfoData scratch;
 
@@ -36,6 +55,10 @@ extern void tm_set_aside(Relation rel, int64 u);
 
 /* The id that a table had at batch u, at which it must have existed. */
 extern int64 tm_id_at(Oid relid, int64 u, Snapshot snapshot);
+
+/* at.c */
+extern void tm_refuse_row_security(Oid relid);
+extern void tm_check_sessions_rights(Oid relid, int64 d);
 
 /* bound.c */
 extern void tm_bound_init(void);
@@ -58,6 +81,9 @@ extern List *tm_condition_arguments(Query *query, int number);
 extern TmFilter *tm_begin_filter(const char *condition, HeapTupleHeader values, Oid root, Relation member, bool only_leakproof);
 extern bool tm_may_pass_filter(TmFilter *filter, TmBytes image);
 
+/* joins.c */
+extern void tm_joins_init(void);
+
 /* moment.c */
 
 /* The first row after batch u in one of our tables, by an index on some value and then on u. */
@@ -66,6 +92,7 @@ extern int64 tm_oldest_batch(Snapshot snapshot);
 extern bool tm_altered_after(Snapshot snapshot, Oid relid);
 
 /* Each raises an error if the past cannot be shown. */
+extern void tm_require_standby(void);
 extern int64 tm_batch_of_marker(int64 d);
 extern void tm_check_batch_readable(int64 u);
 extern void tm_check_quarantine(int64 table_id, int64 u);
@@ -78,6 +105,17 @@ extern void tm_await_catalogs(int64 u);
 extern void tm_naming_init(void);
 extern void tm_check_schema_name(Oid relid);
 
+/* net.c */
+extern TmNet *tm_net_begin(void);
+extern void tm_net_add(TmNet *net, TmBytes image, int64 count);
+extern TmNet *tm_net_finish(TmNet *net);
+extern bool tm_net_is_empty(TmNet *net);
+extern int64 tm_net_untaken(TmNet *net);
+extern bool tm_net_has_taken(TmNet *net, ItemPointer tid);
+extern bool tm_net_take(TmNet *net, TmBytes image, ItemPointer tid);
+extern void tm_net_rewind(TmNet *net, TmNetCursor *cursor);
+extern bool tm_net_next(TmNet *net, TmNetCursor *cursor, TmBytes *image, int64 *count);
+
 /* omitted.c */
 
 typedef struct TmImageSink
@@ -88,22 +126,18 @@ typedef struct TmImageSink
 	bool		takes_cut_values;	/* an omitted value that damage has made small is no error, so that a repair can find it */
 } TmImageSink;
 
+extern bool tm_seek_key(IndexScanDesc lookup, TmLayout *layout, TmBytes outline);
+
 /* Counts the images that a table's history above u has added and removed, with the values that it omits. */
 extern void tm_read_whole_history(int64 table_id, int64 u, Snapshot snapshot, TmImageSink *sink);
 
 /* past.c */
 extern void tm_lacks_added_row(Relation rel);
 
-/*
- * The net of a table's history above u: how many more times each
- * image is in the table now than it was then.
- */
-extern tm_multiset_hash *tm_net_since(TmLayout *layout, int64 u, Snapshot snapshot);
+/* The net of a table's history above u.  It may leave out the images that fail a filter, if there is one. */
+extern TmNet *tm_net_since(TmLayout *layout, int64 u, Snapshot snapshot, TmFilter *filter);
 
-/* The same, but it may leave out the images that fail a filter, if there is one. */
-extern tm_multiset_hash *tm_filtered_net(TmLayout *layout, int64 u, Snapshot snapshot, TmFilter *filter);
-
-extern TmPastScan *tm_past_begin(TmScan *live, tm_multiset_hash *net);
+extern TmPastScan *tm_past_begin(TmScan *live, TmNet *net);
 extern bool tm_past_next(TmPastScan *past);
 
 /* All the rows that a table had at u, under whichever id, less the columns that it has lost since. */
@@ -113,6 +147,7 @@ extern void tm_past_end(TmPastScan *past);
 /* planner.c */
 extern void tm_planner_init(void);
 extern int64 tm_family_digest(List *relids);
+extern bool tm_is_call_of(Node *node, const char *name);
 extern bool tm_is_call_of_at(Node *node);
 
 /* questions.c */
@@ -177,6 +212,31 @@ extern int64 tm_permit_is_due_at(int64 now);
 extern void tm_permit_set_out(void);
 extern void tm_set_permit(const TmPermit *permit);
 
+/* session.c */
+extern void tm_session_init(void);
+extern bool tm_reads_at_sync_point(void);
+extern void tm_redirect_to_sync_point(Query *query);
+extern void tm_check_planned_point(QueryDesc *query, bool reads_present);
+extern void tm_refuse_present_read(Oid relid);
+
+/* spill.c */
+typedef struct TmSpilled
+{
+	uint32		key;
+	int			length;
+	int64		count;
+	ItemPointerData tid;		/* for the caller; invalid at first */
+	char		bytes[FLEXIBLE_ARRAY_MEMBER];
+} TmSpilled;
+
+extern TmSpill *tm_spill_begin(void);
+extern void tm_spill_add(TmSpill *spill, uint32 key, TmBytes bytes, int64 count);
+extern void tm_spill_finish(TmSpill *spill);
+extern bool tm_spill_is_empty(TmSpill *spill);
+extern TmSpillCursor tm_spill_seek(TmSpill *spill, uint32 key);
+extern TmSpilled *tm_spill_next(TmSpill *spill, TmSpillCursor *cursor);
+extern void tm_spill_update(TmSpill *spill, const TmSpillCursor *cursor, TmSpilled *entry);
+
 /* way.c */
 typedef struct TmWayWatch
 {
@@ -187,6 +247,9 @@ typedef struct TmWayWatch
 extern bool tm_is_in_the_way(TmWayWatch *watch, List *tables);
 
 /* whole.c */
+
+/* The D of the standby's newest sync point, once the server may be read.  It may move the snapshot on. */
+extern int64 tm_newest_point(Snapshot snapshot);
 
 /* For whoever reads a relation without the executor.  It may move the snapshot on. */
 extern void tm_before_reading(Oid relid, Snapshot snapshot);
