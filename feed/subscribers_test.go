@@ -74,6 +74,13 @@ func TestASubscriberFindsItsPublicationAndASlotOnTheNewPrimary(t *testing.T) {
 	f.on(0, `INSERT INTO public.t VALUES (1)`)
 	awaitRows("1")
 
+	// No row filter can be read behind this lock, and the first switchover must not wait for its end.
+	locker, err := pgx.Connect(ctx, f.Leaders("east")[0].Conninfo)
+	must(t, err)
+	defer locker.Close(ctx)
+	_, err = locker.Exec(ctx, `BEGIN; LOCK public.t`)
+	must(t, err)
+
 	for i, to := range []string{"west", "east"} {
 		f.tidemark("switchover", "--yes", "--to", to)
 		former := f.primary

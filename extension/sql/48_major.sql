@@ -4,7 +4,8 @@ CREATE TABLE tidemark.major (
     system     bigint NOT NULL, -- when an agent last looked
     -- If it was a primary, no commit lies between these positions: one in the log before, and the start of the slot in this one.
     quiet_from pg_lsn,
-    resumes_at pg_lsn
+    resumes_at pg_lsn,
+    singleton  boolean PRIMARY KEY DEFAULT true CHECK (singleton)
 );
 
 -- At most one row: a life of a primary has shut down with no commit from this position on, and its slot had come so far.
@@ -39,7 +40,7 @@ DECLARE
     present constant bigint = (SELECT system_identifier FROM pg_control_system());
     last bigint;
 BEGIN
-    INSERT INTO tidemark.major SELECT present WHERE NOT EXISTS (SELECT FROM tidemark.major);
+    INSERT INTO tidemark.major SELECT present WHERE NOT EXISTS (SELECT FROM tidemark.major) ON CONFLICT DO NOTHING;
     UPDATE tidemark.major SET system = present WHERE system <> present;
     IF FOUND THEN
         last := (SELECT max(u) FROM tidemark.former_readers);

@@ -153,6 +153,24 @@ func TestNoViewOrFunctionLendsASessionThePast(t *testing.T) {
 	}
 }
 
+// The view's guard would be judged by the past, and the rows that it guards would be today's.
+func TestAGuardsPastOpensNoExcludedTable(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.admin, `CREATE ROLE former LOGIN`)
+	before := w.replicates(`CREATE TABLE members AS SELECT 'former'::name who; GRANT USAGE ON SCHEMA s TO former; GRANT SELECT ON members TO former`)
+	w.replicates(`DELETE FROM members`)
+	local := w.standby.Connect("postgres")
+	w.exec(local, `SET tidemark.internal = on`, `CREATE SCHEMA IF NOT EXISTS scratch; CREATE TABLE scratch.secret AS SELECT 1 a;
+		CREATE VIEW scratch.guarded AS SELECT a FROM scratch.secret WHERE current_user IN (SELECT who FROM s.members);
+		GRANT USAGE ON SCHEMA scratch TO former; GRANT SELECT ON scratch.guarded TO former`)
+	former := w.standby.Connect("former")
+	w.expect(former, `SELECT count(*) FROM scratch.guarded`, "0")
+	w.exec(former, fmt.Sprint(`SET tidemark.read_at = `, before))
+	w.fails(former, `SELECT count(*) FROM scratch.guarded`, "42501")
+	w.exec(local, `GRANT SELECT ON scratch.secret TO former`)
+	w.expect(former, `SELECT count(*) FROM scratch.guarded`, "1")
+}
+
 // A permit covers a replica's rows, but a marker is stored after its publication.
 func TestAReplicaAsksForTheLatestSyncPointWhateverItsPermit(t *testing.T) {
 	t.Parallel()

@@ -115,3 +115,19 @@ func TestALongScanFindsFewAddedRowsByTheirKeys(t *testing.T) {
 	reader.expect("(20000,0,1)", `SELECT (count(*), sum(balance), min(id)) FROM tidemark.at(NULL::accounts, 11)`)
 	reader.expect("2", lookups)
 }
+
+// The index still has entries for the rows' dead versions, and a scan keeps a list of those from one look-up to the next.
+func TestALongReadOfThePastLooksUpRowsThatHaveDeadVersions(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "standby")
+	s.define(`CREATE TABLE accounts (id int PRIMARY KEY, balance int) WITH (autovacuum_enabled = off); CREATE INDEX ON accounts (balance);
+		INSERT INTO accounts SELECT i, 0 FROM generate_series(1, 30000) i`)
+	s.publish(10)
+	var updates []change.Pair
+	for id := 10; id <= 30000; id += 10 {
+		updates = append(updates, change.Pair{Old: rowsImage(id, 0), New: rowsImage(id, 1)})
+	}
+	s.apply(20, "accounts", updates...)
+	s.publish(20)
+	s.as(pgserver.Superuser).expect("30000 0", `SELECT count(id) || ' ' || sum(balance) FROM tidemark.at(NULL::accounts, 11)`)
+}

@@ -1,10 +1,29 @@
 package extension_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/database"
 )
+
+// pg_upgrade starts the old server with -b, and stops at the first error of a query.
+func TestPgUpgradeIsRefusedWhileADroppedColumnsValuesAreHidden(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.applier, "SELECT tidemark.finish_pg_upgrade()")
+	w.exec(w.app, "CREATE TABLE t (id int PRIMARY KEY, a bigint); INSERT INTO t SELECT i, i FROM generate_series(1, 100000) i")
+	w.replicates()
+	w.replicates("ALTER TABLE t DROP a")
+	w.exec(w.admin, "ALTER DATABASE postgres SET tidemark.major_upgrade = on")
+	w.replicates()
+	w.expect(w.applier, "SELECT state FROM tidemark.dropped_columns", "h")
+	w.standby.Stop()
+	upgrade := w.standby.Install.Command("postgres", "--single", "-b", "-D", w.standby.Dir, "postgres")
+	upgrade.Stdin = strings.NewReader("SELECT 1\n")
+	if out, err := upgrade.CombinedOutput(); !strings.Contains(string(out), "needs the values of a dropped column") {
+		t.Errorf("%v: %s", err, out)
+	}
+}
 
 func TestDuringAMajorUpgradeOnlyAShortListOfStatementsIsTaken(t *testing.T) {
 	w := startSchemaTwins(t)

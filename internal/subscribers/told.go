@@ -38,14 +38,32 @@ func (t *Told) NoteStored(at fleet.Timestamp) {
 	t.stored = t.stored || at >= t.since
 }
 
-// IsCurrent reports whether the twin has stored the publications that a server has now.
+// endLockersSQL is for the tables whose row filters cannot be read meanwhile.
+const endLockersSQL = `
+	SELECT pg_terminate_backend(pid) FROM pg_locks
+	WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock' AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+	  AND relation IN (SELECT prrelid FROM pg_publication_rel WHERE prqual IS NOT NULL)`
+
+// IsCurrent reports whether the twin has stored the publications that a drained server has now. A session whose lock is in the way is
+// ended, as an open writer is.
 func (t *Told) IsCurrent(ctx context.Context, conn *pgx.Conn, reign fleet.Epoch) (bool, error) {
 	const lockNotAvailable = "55P03"
 	list, err := list(ctx, conn)
 	if database.ServerError(err).Code == lockNotAvailable {
-		return false, nil
+		t.forget() // the lock may have kept the list from being repeated, and the twin makes nothing of an old one
+		_, err := conn.Exec(ctx, endLockersSQL)
+		return false, err
 	}
 	return err == nil && t.has(reign, list), err
+}
+
+// forget has the next list that is told count as new. An empty one is never told again.
+func (t *Told) forget() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.list != none {
+		t.list = ""
+	}
 }
 
 func (t *Told) has(reign fleet.Epoch, list string) bool {

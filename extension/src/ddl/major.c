@@ -279,6 +279,10 @@ require_upgradable(void)
 					   psprintf("Run ALTER DATABASE %s SET " SETTING " = on on the primary, and wait until this server has it.", quote_identifier(tm_database)));
 	if (finds("SELECT FROM tidemark.node JOIN tidemark.reigns USING (reign) WHERE side = 'standby' AND todo IS NOT NULL"))
 		refuse_upgrade("on a server that has not rejoined Tidemark's standby", "Start it, and run \"tidemark rejoin\".");
+	/* pg_upgrade forgets whether a dropped column was passed by value, and its values would be taken for pointers. */
+	if (finds("SELECT FROM tidemark.node, tidemark.dropped_columns WHERE side = 'standby' AND state = 'h'"))
+		refuse_upgrade("while the standby's history needs the values of a dropped column",
+					   "Start it, resume the standby, and wait until retention.history has passed since that column was dropped.");
 	if (finds("SELECT FROM tidemark.node WHERE side = 'primary' AND (NOT EXISTS (SELECT FROM tidemark.log_end) OR EXISTS (SELECT FROM tidemark.overflow))"))
 		refuse_upgrade("on a server of Tidemark's primary whose last commits may be in no sync point",
 					   "Start it, stop the applications, and shut it down cleanly once tidemark.all_is_published() is true there.");

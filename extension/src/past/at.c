@@ -481,8 +481,16 @@ seek_added_rows(Member *member, Relation rel)
 
 		for (tm_net_rewind(member->net, &cursor); tm_net_next(member->net, &cursor, &image, &count); MemoryContextReset(per_row))
 		{
+			bool		found;
+
 			CHECK_FOR_INTERRUPTS();
-			if (count > 0 && tm_seek_key(lookup, tm_require_layout(rel), image) && index_getnext_slot(lookup, ForwardScanDirection, slot))
+			if (count <= 0 || !tm_seek_key(lookup, tm_require_layout(rel), image))
+				continue;
+			/* The scan keeps what it allocates here, such as its list of dead entries, until it ends. */
+			MemoryContextSwitchTo(caller);
+			found = index_getnext_slot(lookup, ForwardScanDirection, slot);
+			MemoryContextSwitchTo(per_row);
+			if (found)
 				(void) is_added(member, rel, &slot->tts_tid);
 		}
 		tm_restore_settings(level);

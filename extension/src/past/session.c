@@ -26,6 +26,7 @@
 #include "nodes/makefuncs.h"
 #include "nodes/nodeFuncs.h"
 #include "parser/parsetree.h"
+#include "utils/acl.h"
 #include "utils/builtins.h"
 #include "utils/guc.h"
 #include "utils/lsyscache.h"
@@ -217,6 +218,15 @@ redirect(Query *query, RangeTblEntry *entry)
 	query->rtable = lappend(query->rtable, former);
 }
 
+/* A view or a function may guard its owner's table by a replicated one, in whose past a former member is still listed. */
+static void
+check_local_table(Oid relid)
+{
+	if (relid >= FirstNormalObjectId && get_rel_relkind(relid) != RELKIND_VIEW && get_rel_namespace(relid) != tm_own_schema() &&
+		pg_class_aclcheck(relid, GetOuterUserId(), ACL_SELECT) != ACLCHECK_OK)
+		aclcheck_error(ACLCHECK_NO_PRIV, OBJECT_TABLE, get_rel_name(relid));
+}
+
 /* For one level of a query.  A view's own entries, which nothing scans, are views. */
 void
 tm_redirect_to_sync_point(Query *query)
@@ -233,7 +243,10 @@ tm_redirect_to_sync_point(Query *query)
 		if (entry->securityQuals != NIL)
 			tm_refuse_row_security(entry->relid);
 		if (!is_applications(entry->relid))
+		{
+			check_local_table(entry->relid);
 			continue;
+		}
 		check_readable(query, number, entry);
 		redirect(query, entry);
 	}
