@@ -1,0 +1,39 @@
+# Checking 800c2806
+
+2027-01-10. This commit added the major upgrade, `tidemark.read_at` and `tidemark prepare` to 429dda29, which had passed the whole suite. Two models that wrote none of it read what was new, and the whole suite was begun.
+
+## The suite found a crash
+
+`major-upgrade-in-place` failed after a minute, with seed 1256103632: a standby's server ended with a segmentation fault in `tidemark.at`. Other labs were crashing too, on 15 and 18, so the run was stopped after 43 tests.
+
+A long read looks up the changed rows by their keys, and reset its memory after each. But a B-tree scan allocates its list of dead entries when it first meets one, in whatever context is current, and keeps it. It then wrote into freed memory.
+The kernel's log gave the instruction: a hash table's free list held `0x100000000`, which is a 32-bit 1 beside a null. That pointed at an array of `int`.
+
+The feature's tests never took that path with dead versions: they changed a third of the rows, and the look-ups begin only below a quarter. No scenario under load had been run on the feature before it was merged, which was the mistake.
+`TestALongReadOfThePastLooksUpRowsThatHaveDeadVersions` crashes the old code at will, and needs no seed. The failed seed passes with the mend.
+
+## What reading found
+
+| Id | What | Now |
+|---|---|---|
+| V3850 | `pg_upgrade` makes each dropped column anew as passed by reference. The values that history still hides there would be taken for pointers: a wrong answer, or a crash. | `pg_upgrade` is refused until history no longer needs them. To correct the catalog afterwards would leave a moment before the agent has done so. |
+| V3851 | With `read_at`, a view that guards an excluded table by a replicated one judged the guard by the past, and showed today's rows to a former member. | The session's own role needs the right to that table. A guard on one of PostgreSQL's catalogs is still judged so. |
+| V3852 | A row that is written with `tidemark.internal` on, between a primary's `pg_upgrade` and its admission, may never reach the twin. | Not tried, and not mended. The runbook says so. |
+| V3853 | Two agents could each insert the row of `tidemark.major`. | It has a key. No test makes that race. |
+| V3800 | The seal's new wait for publications stood behind any exclusive lock on a table with a row filter, with all writes stopped, until the switchover was aborted. | The lock's holder is ended, as an open writer is. |
+| V3801 | Behind such a lock the twin's list grows old, and the new primary leaves it out. | A seal that meets the lock waits for a fresh list. A lock that ends just before the seal is among the known issues. |
+| V3802 | A rebuild dropped a takeover's record that it had just read from etcd. | It keeps it. |
+
+The tests of V3800, V3802, V3850 and V3851 fail without their mends. Nobody else has read these mends.
+
+## Tests that were replaced
+
+Two new fault tests, of R3100 and R3101, were replaced before they were merged, because on starved cores they never made their fault. The reader judged both successors weaker.
+R3100's is as strict for the wrong answer, but no longer sees reads begin again, or a live coordinator that the new leader has not reached. R3101's compares the record, and not the rows.
+A test that a spool drops a rival's frames after it is opened again now fills a part of that gap. No test plays the whole story.
+
+## Other runs
+
+- `make demo` passed. So did the guide, from packages, before the other two features were merged.
+- PgBouncer 1.26.2, built from its source, showed O102 and O103 before their mends and not after.
+- `make pg-suites` and `make test-tools` were begun on a machine that was full, took its load to 580, and were stopped. Two parts of the regression suite had ended with no find. A third part and one tool failed as etcd lost its quorum or a lease lapsed, and so did several tests of others in those minutes. Neither target has passed on this release.
