@@ -24,7 +24,20 @@ The feature's tests never took that path with dead versions: they changed a thir
 | V3801 | Behind such a lock the twin's list grows old, and the new primary leaves it out. | A seal that meets the lock waits for a fresh list. A lock that ends just before the seal is among the known issues. |
 | V3802 | A rebuild dropped a takeover's record that it had just read from etcd. | It keeps it. |
 
-The tests of V3800, V3802, V3850 and V3851 fail without their mends. Nobody else has read these mends.
+The tests of V3800, V3802, V3850 and V3851 fail without their mends. V3801 has none. After two takeovers, an older copy on a server still overrides the fuller record in etcd.
+
+## What a third reader found in those mends
+
+Two of the seven mends, written in ten minutes, had faults of their own. One was worse than the bug that it mended.
+
+| Id | What | Now |
+|---|---|---|
+| V3900 | V3802's mend gave the record to both twins, which share its key. etcd refuses a key that is put twice, and by then the rebuild had erased the old records. | Only the primary's is stored. The test fails without that. |
+| V3901 | V3851's check also refused column grants and views in other databases. | The check runs as a query starts, and only in the standby's database. |
+| V3902 | It ran at planning, so a function's cached plan passed it for the next role. | The same mend. The test has both cases, but was not run on the former code. |
+| V3903 | An update of an excluded table that joins `tidemark.at` could skip a row that another session had just updated, because a probe cannot be evaluated again. | A query that locks rows gets no probe. It has no test. |
+
+Nobody else has read these last mends.
 
 ## Tests that were replaced
 

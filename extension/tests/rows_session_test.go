@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/lab/pgserver"
@@ -169,6 +171,19 @@ func TestAGuardsPastOpensNoExcludedTable(t *testing.T) {
 	w.fails(former, `SELECT count(*) FROM scratch.guarded`, "42501")
 	w.exec(local, `GRANT SELECT ON scratch.secret TO former`)
 	w.expect(former, `SELECT count(*) FROM scratch.guarded`, "1")
+
+	// A plan that was made for one role is checked again for the next.
+	w.exec(local, `CREATE FUNCTION scratch.opened() RETURNS int SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN RETURN (TABLE scratch.secret); END';
+		REVOKE SELECT ON scratch.secret FROM former`)
+	pooled := w.standby.Connect("postgres")
+	w.exec(pooled, fmt.Sprint(`SET tidemark.read_at = `, before), `SELECT scratch.opened()`, `SET ROLE former`)
+	w.fails(pooled, `SELECT scratch.opened()`, "42501")
+
+	w.exec(local, `CREATE DATABASE other`)
+	elsewhere, err := pgx.Connect(t.Context(), w.standby.Conninfo("postgres")+" dbname=other")
+	pgtest.Must(t, err)
+	defer elsewhere.Close(t.Context())
+	w.exec(elsewhere, `CREATE TABLE t (a int); GRANT SELECT (a) ON t TO former`, `SET tidemark.read_at = 'latest'; SET ROLE former`, `SELECT a FROM t`)
 }
 
 // A permit covers a replica's rows, but a marker is stored after its publication.

@@ -278,7 +278,8 @@ gives_lost_rows(RangeTblEntry *entry)
 static void
 on_set_pathlist(PlannerInfo *root, RelOptInfo *rel, Index number, RangeTblEntry *entry)
 {
-	if (rel->reloptkind == RELOPT_OTHER_MEMBER_REL && gives_lost_rows(entry) && bms_is_empty(rel->lateral_relids) && !IS_DUMMY_REL(rel))
+	/* A query that locks rows may evaluate its joins again for one of them, which a probe cannot. */
+	if (rel->reloptkind == RELOPT_OTHER_MEMBER_REL && root->rowMarks == NIL && gives_lost_rows(entry) && bms_is_empty(rel->lateral_relids) && !IS_DUMMY_REL(rel))
 	{
 		ListCell   *cell;
 

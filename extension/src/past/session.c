@@ -223,7 +223,7 @@ static void
 check_local_table(Oid relid)
 {
 	if (relid >= FirstNormalObjectId && get_rel_relkind(relid) != RELKIND_VIEW && get_rel_namespace(relid) != tm_own_schema() &&
-		pg_class_aclcheck(relid, GetOuterUserId(), ACL_SELECT) != ACLCHECK_OK)
+		!is_applications(relid) && pg_class_aclcheck(relid, GetOuterUserId(), ACL_SELECT) != ACLCHECK_OK)
 		aclcheck_error(ACLCHECK_NO_PRIV, OBJECT_TABLE, get_rel_name(relid));
 }
 
@@ -243,10 +243,7 @@ tm_redirect_to_sync_point(Query *query)
 		if (entry->securityQuals != NIL)
 			tm_refuse_row_security(entry->relid);
 		if (!is_applications(entry->relid))
-		{
-			check_local_table(entry->relid);
 			continue;
-		}
 		check_readable(query, number, entry);
 		redirect(query, entry);
 	}
@@ -290,6 +287,8 @@ tm_check_planned_point(QueryDesc *query, bool reads_present)
 	{
 		RangeTblEntry *entry = lfirst(cell);
 
+		if (entry->rtekind == RTE_RELATION && entry->relkind != RELKIND_COMPOSITE_TYPE && tm_reads_at_sync_point())
+			check_local_table(entry->relid);
 		if (entry->relkind != RELKIND_COMPOSITE_TYPE || strncmp(entry->eref->aliasname, FORMER_ENTRY, strlen(FORMER_ENTRY)) != 0)
 			continue;
 		if (strcmp(entry->eref->aliasname, former_name()) != 0)
