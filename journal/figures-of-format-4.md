@@ -24,6 +24,47 @@ CPU is in µs a transfer: agents, decoding, the standby's servers, coordinators 
 
 Within each build the rate follows the host's waiting, so this set cannot tell the builds apart. It does show that physical streaming has slack where Tidemark has none.
 
+## `local` against the first version, on a quiet host
+
+The same command. All six runs have a score.
+
+| Replicator | Committed | Age p50, p99, most (ms) | Commit p50, p99 (ms) | Points a second | CPU | Waited | Seed |
+|---|---|---|---|---|---|---|---|
+| 675a3df | 19,996 | 165, 305, 355 | 3.1, 71 | 19 | 126, 41, 71, 23, 525 | 18 | 210622864 |
+| 9f0a4df3 | 20,023 | 198, 424, 517 | 19, 961 | 36 | 173, 17, 107, 46, 626 | 5 | 4242932144 |
+| 675a3df | 20,000 | 147, 188, 211 | 2.6, 14 | 22 | 134, 45, 66, 26, 526 | 7 | 3898722854 |
+| 9f0a4df3 | 20,002 | 153, 260, 339 | 6.5, 280 | 47 | 175, 16, 101, 50, 592 | 1 | 694314643 |
+| 675a3df | 20,000 | 142, 172, 182 | 1.9, 9.0 | 23 | 130, 50, 61, 24, 478 | 1 | 1427001565 |
+| 9f0a4df3 | 20,001 | 148, 246, 275 | 5.8, 179 | 48 | 171, 15, 98, 50, 580 | 3 | 401666813 |
+
+**The first version is still faster,** in each round: our p99 age is 1.4 times its, and our commit p99 14 to 20 times. Its commits waited for no second machine.
+
+## `local` against the last release, again
+
+The same command. Physical streaming shared the turn of 800c2806, and the last turn had `week` too.
+
+| Replicator | Committed | Age p50, p99, most (ms) | Commit p50, p99 (ms) | Points a second | CPU | Waited | Seed |
+|---|---|---|---|---|---|---|---|
+| 62775a52 | 20,207 | 246, 416, 485 | 645, 1,875 | 16 | 155, 20, 99, 34, 661 | 9 | 2137938522 |
+| 800c2806: **no score** | 19,657 | 196, 297, 376 | 3,118, 4,578 | 41 | 167, 18, 100, 48, 617 | 213 | 619788981 |
+| Physical | 20,003 | 46, 58, 68 | 3.7, 17 | | 0, 17, 64, 0, 487 | | 1307858930 |
+| 62775a52: **no score** | 18,128 | 218, 308, 346 | 3,327, 5,316 | 23 | 173, 23, 94, 43, 707 | 56 | 2060992880 |
+| 800c2806: **no score** | 18,206 | 195, 276, 364 | 2,698, 4,624 | 42 | 180, 20, 109, 54, 646 | 79 | 167310204 |
+| Physical | 20,002 | 45, 52, 68 | 2.1, 8.5 | | 0, 23, 82, 0, 437 | | 350556549 |
+| 62775a52 | 20,000 | 188, 297, 349 | 11, 642 | 31 | 160, 19, 91, 39, 641 | 6 | 2147857146 |
+| 800c2806 | 19,996 | 180, 289, 386 | 151, 791 | 44 | 164, 17, 101, 48, 606 | 194 | 1794511109 |
+| Physical | 20,000 | 45, 55, 69 | 2.7, 13 | | 0, 19, 72, 0, 458 | | 1644565152 |
+| 800c2806, `week` at 10,000 a second: **no score** | 9,934 | 196, 547, 809 | 20, 4,082 | 34 | 605, 27, 402, 95, 842 | | 2961326722 |
+
+Our p99 age was lower in each round, but by less than the last release's own range, so **no gain is shown**. The primary's servers took 5 to 9% less CPU. Commit latency was worse in two rounds of three.
+Our turns waited more for the host, so we cannot say whether the build or the host did that. 800c2806 has a changed resolver, and never had a quiet host: a regression since 9f0a4df3 is not ruled out.
+
+**Three of the four checks of 800c2806 did not finish:** a read of the standby at a sync point ended with `unexpected EOF`. We kept no logs. That build had a crash in such reads, which fb5582f2 mends, and we take it for the cause.
+ab30b9ed has that mend, and had one whole run, on a host for which it waited 949 s (seed 1486919457). It committed 5,106 a second with ages of 405, 836 and 1,002 ms. Its check of 29 million rows finished, with no violation but the rate.
+Our time limit ended a second run before its report. One run at a quarter of the load does not prove the mend.
+
+In `week`, the secured age's p99 was 362 ms. The chores' highest ages, in their order, were 216, 357, 356, 808, 574, 404, 682, 308, 207, 681, 226 and 368 ms.
+
 ## `dense`: no regression against the last release
 
 `bench --size dense --warmup 30s --for 15s`, ended after 250 s. [Three builds](spacing-the-marks.md#the-figures) had committed 5,351, 4,060 and 2,480 a second, each on another host. The one violation of each finished run was the rate.
@@ -37,15 +78,15 @@ Within each build the rate follows the host's waiting, so this set cannot tell t
 | 62775a52 | 56 s | 2,325 | 1,188, 2,321, 3,436 | 6.5 | 7,150, 523, 2,144, 862, 8,062 | 13 | 4179684186 |
 | 429dda29 | 26 s | 4,134 | 1,081, 1,714, 1,807 | 10.2 | 2,666, 150, 945, 613, 2,795 | 4 | 2476870832 |
 
-The old lab's link had [a fault of its own](spacing-the-marks.md#why-dense-lost-etcd-it-was-the-lab), so not all of the gain is the product's. One build on one quiet host varies from 2,811 to 4,134, which is most of the spread of those three.
-But no run reached the first one's 5,351, so a loss since that build is not ruled out. [Builds before the first release](earlier-figures.md#dense) carried the whole load.
+The old lab's link had [a fault of its own](spacing-the-marks.md#why-dense-lost-etcd-it-was-the-lab), so not all of the gain is the product's. One build on one quiet host varies from 2,811 to 4,134, which is about the step between the last two of those three.
+But no run reached the first one's 5,351, so a loss since that build is not ruled out. [Much earlier builds](earlier-figures.md#dense) carried the whole load.
 
 The agents took 11 cores in every run, whatever was committed, and the primary's servers 11 to 12. Up to 320 processes waited for the disk. We took no profile.
 In the second run of 429dda29 the agents logged 120 times that replication had stopped and would start again. We did not keep why, or when.
 
 ## The drain, and an idle pair
 
-`bench --size local --drain --backlog 1000000`, all with the lab of 429dda29. All six have a score. The last release's drain left out the primary's decoding, so it was not run.
+`bench --size local --drain --backlog 1000000`, all with the lab of 429dda29. All six have a score. The last release was not run.
 
 | Replicator | A second | CPU: agents, decoding, standby | Waited | Seed |
 |---|---|---|---|---|
