@@ -50,3 +50,5 @@ A test that a spool drops a rival's frames after it is opened again now fills a 
 - `make demo` passed. So did the guide, from packages, before the other two features were merged.
 - PgBouncer 1.26.2, built from its source, showed O102 and O103 before their mends and not after.
 - `make pg-suites` and `make test-tools` were begun on a machine that was full, took its load to 580, and were stopped. Two parts of the regression suite had ended with no find. A third part and one tool failed as etcd lost its quorum or a lease lapsed, and so did several tests of others in those minutes. Neither target has passed on this release.
+- The whole suite on ab30b9ed passed 2,794 tests and failed `TestNoFailoverCrossesTheReplacementOfANodeWhileItsSuccessorIsSilent`, with seed 3551640772. The test was wrong. It kills a new node and expects a dry run to pass, but if that node has archived the sync point by then, the failover rightly objects that a silent agent may lack its keys.
+  The test keeps its timing, and takes that objection only if the archive does have the sync point. A second test makes that order at will. An independent reader agreed that the product was right, and asked for the look at the archive. No test makes the other order at will.

@@ -50,6 +50,11 @@ func failOverBesideASilentSuccessor(t *testing.T, archived bool) {
 	const keysUnknown = "n2 would stay closed if its agent lacks a key"
 	later := fmt.Sprint(failover, after, " --dry-run")
 	if _, err := o.Output(ctx, strings.Fields(later)...); err != nil && strings.Contains(err.Error(), keysUnknown) {
+		pgtest.Eventually(t, "the archive does have the later sync point", func() bool {
+			_, err := o.Output(ctx, "verify", "--archive", "--point", fmt.Sprint(after))
+			t.Log(err)
+			return err == nil
+		})
 		o.must(later + " --accept-closed-nodes")
 		o.expectError("n1 has been retired since", fmt.Sprint(failover, before, " --accept-closed-nodes"))
 	} else if err != nil || archived {
