@@ -52,6 +52,6 @@ A test that a spool drops a rival's frames after it is opened again now fills a 
 - `make pg-suites` and `make test-tools` were begun on a machine that was full, took its load to 580, and were stopped. Two parts of the regression suite had ended with no find. A third part and one tool failed as etcd lost its quorum or a lease lapsed, and so did several tests of others in those minutes. Neither target has passed on this release.
 - The whole suite on ab30b9ed passed 2,794 tests and failed `TestNoFailoverCrossesTheReplacementOfANodeWhileItsSuccessorIsSilent`, with seed 3551640772. The test was wrong. It kills a new node and expects a dry run to pass, but if that node has archived the sync point by then, the failover rightly objects that a silent agent may lack its keys.
   The test keeps its timing, and takes that objection only if the archive does have the sync point. A second test makes that order at will. An independent reader agreed that the product was right, and asked for the look at the archive. No test makes the other order at will.
-- The next run, on 59666fbd, failed `TestTheOnlyServerOfAStandbysNodeAsksUntilItHasJoinedTheBarrier` with seed 2880739315, and was stopped there. The restart found the batch that creates the test's table still prepared, with no coordinator to finish it, so reads failed with `42P01`.
-  That error is among the known issues, unmended. The test is about permits, and took a published table for a committed one. It now waits for the table before its faults, and its assertions are the same.
+- The next run, on 59666fbd, failed `TestTheOnlyServerOfAStandbysNodeAsksUntilItHasJoinedTheBarrier` with seed 2880739315, and was stopped there. The coordinators were killed while the batch that creates the test's table was published but still prepared, so reads failed with `42P01`.
+  That error is among the known issues, unmended. The test is about permits, and took a published table for a committed one. It now waits for the table before its faults, and its assertions are the same. My first version also made a checkpoint, which an independent reader rejected as a milder fault.
 - On a quiet host, `local` on 77c9db3f had an age p99 of 260, 286, 373, 259 and 246 ms in the five runs of six that carried the load, and every check finished. In the same turns 9f0a4df3 had 388 and 257 ms, and 62775a52 had 346 and 273. Each build failed to carry the load once.

@@ -75,9 +75,8 @@ func TestTheOnlyServerOfAStandbysNodeAsksUntilItHasJoinedTheBarrier(t *testing.T
 	n, ctx := startOneNode(t, 0), t.Context()
 	n.exec(primary, "CREATE TABLE public.t (id int PRIMARY KEY)")
 	n.awaitPoint(primary)
-	// A schema change is still prepared when it is published, and one that a restart finds so waits for a coordinator.
+	// A schema change is still prepared when it is published, and is committed only while a coordinator is up.
 	pgtest.Eventually(t, "the standby has committed the table", func() bool { return n.is(server, "to_regclass('public.t') IS NOT NULL") })
-	n.exec(server, "CHECKPOINT")
 	pgtest.Must(t, n.Kill(ctx, "coordinator:west"))
 	pgtest.Must(t, n.Restart(ctx, "server:west"))
 	n.requireNoPermit(server)
