@@ -33,8 +33,8 @@
 #define TM_APPLIED_ORIGIN_LSN ((XLogRecPtr) 1)
 
 /* The levels of what we store: release.Format, FormerFormat and FileFormat in the programs. */
-#define TM_FORMAT 4
-#define TM_FORMER_FORMAT 3
+#define TM_FORMAT 5
+#define TM_FORMER_FORMAT 4
 #define TM_CHANGE_FORMAT 2
 
 /* With a table's former id, this names the table in our schema that holds its files.  See past/aside.c. */

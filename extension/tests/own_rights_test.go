@@ -64,7 +64,7 @@ func TestAnUpdateKeepsEachGrantOnOurObjectsAsItWas(t *testing.T) {
 		SELECT proacl FROM pg_proc UNION ALL SELECT relacl FROM pg_class UNION ALL SELECT attacl FROM pg_attribute UNION ALL SELECT nspacl FROM pg_namespace
 		) o (acl), unnest(acl) item WHERE item::text ~ '^(lead|helper|reader)='`
 	const want = "helper=X/lead lead=X*/postgres reader=U/postgres reader=r/postgres"
-	commitExpect(t, admin, `SET tidemark.internal = on`, "", `DROP EXTENSION tidemark`, "", `CREATE EXTENSION tidemark VERSION '3.0'`, "", `
+	commitExpect(t, admin, `SET tidemark.internal = on`, "", `DROP EXTENSION tidemark`, "", `CREATE EXTENSION tidemark VERSION '4.0'`, "", `
 		CREATE ROLE lead; CREATE ROLE helper; CREATE ROLE reader;
 		GRANT EXECUTE ON FUNCTION tidemark.rows_at TO lead WITH GRANT OPTION; SET ROLE lead; GRANT EXECUTE ON FUNCTION tidemark.rows_at TO helper; RESET ROLE;
 		ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO reader; ALTER DEFAULT PRIVILEGES GRANT USAGE ON SCHEMAS TO reader;

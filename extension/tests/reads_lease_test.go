@@ -20,6 +20,17 @@ import (
 const readsTables = `INSERT INTO t VALUES (1); CREATE VIEW v AS TABLE t; CREATE MATERIALIZED VIEW m AS TABLE t; GRANT SELECT ON v, m TO app;
 	CREATE FUNCTION paid() RETURNS bigint PARALLEL SAFE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM t); END'`
 
+// readsLease lets a server be read for some time, or for ever if that is 0. The time runs from the call, though the lease is given only after a delay.
+func readsLease(t *testing.T, agent *pgx.Conn, as history.Standing, length, delay time.Duration, mustReach fleet.Timestamp) {
+	var until int64
+	if length != 0 {
+		pgtest.Must(t, agent.QueryRow(t.Context(), `SELECT tidemark.monotonic() + $1`, length.Microseconds()).Scan(&until))
+	}
+	time.Sleep(delay)
+	_, err := agent.Exec(t.Context(), `SELECT tidemark.admit_readers($1, $2), tidemark.limit_readers($3)`, int64(mustReach), bool(as), until)
+	pgtest.Must(t, err)
+}
+
 func TestALeaderOfThePrimaryIsReadOnlyUnderItsLease(t *testing.T) {
 	s, admin, app := commitPrimary(t)
 	s.Exec(readsTables)
@@ -114,7 +125,7 @@ func TestAReplicaOfThePrimaryIsReadOnlyUnderItsAgentsLease(t *testing.T) {
 	replica := commitReplica(t, s, admin)
 	agent := replica.Connect("postgres")
 	lease := func(length time.Duration, mustReach fleet.Timestamp) {
-		pgtest.Must(t, history.LeaseToReaders(t.Context(), agent, history.AsReplica, length, func(context.Context) (fleet.Timestamp, error) { return mustReach, nil }))
+		readsLease(t, agent, history.AsReplica, length, 0, mustReach)
 	}
 	vouched, err := strconv.ParseInt(commitAsk(t, agent, `SELECT vouched FROM tidemark.clock_ceiling`), 10, 64)
 	pgtest.Must(t, err)

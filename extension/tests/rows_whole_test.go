@@ -10,7 +10,6 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/database"
-	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/lab/pgserver"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
@@ -331,10 +330,7 @@ func TestPlainReadsEndWithTheirLease(t *testing.T) {
 	finish()
 	s.run(`UPDATE tidemark.pins SET follows_ledger = true`)
 	lease := func(length, etcdTakes time.Duration) {
-		pgtest.Must(t, history.LeaseToReaders(t.Context(), s.rowsConn.Conn, history.AsLeader, length, func(context.Context) (fleet.Timestamp, error) {
-			time.Sleep(etcdTakes)
-			return 200, nil
-		}))
+		readsLease(t, s.rowsConn.Conn, history.AsLeader, length, etcdTakes, 200)
 	}
 	reader := s.as(pgserver.Superuser)
 	lease(time.Hour, 0)
@@ -345,7 +341,7 @@ func TestPlainReadsEndWithTheirLease(t *testing.T) {
 	reader.run(`COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ`)
 	reader.expect("0", `SELECT v FROM tidemark.at(NULL::shard_1.debits, 101)`)
 	result := wholeRead(t, s, reader, wholeQuery(reader, wholeSums))
-	lease(history.NoLimit, 0)
+	lease(0, 0)
 	if got, err := result(); got != "-5/5" {
 		t.Fatalf("after a late renewal the read gave %q, error %v", got, err)
 	}
@@ -360,8 +356,6 @@ func TestAFunctionInAParallelWorkerReadsNoServerThatIsBehind(t *testing.T) {
 	reader := s.as(pgserver.Superuser)
 	reader.run(`SELECT set_config(name, 'on', false) FROM pg_settings WHERE name IN ('force_parallel_mode', 'debug_parallel_query')`)
 	reader.refuses("40001", sql)
-	pgtest.Must(t, history.LeaseToReaders(t.Context(), s.rowsConn.Conn, history.AsLeader, history.NoLimit, func(context.Context) (fleet.Timestamp, error) {
-		return 200, nil
-	}))
+	readsLease(t, s.rowsConn.Conn, history.AsLeader, 0, 0, 200)
 	reader.expect("-5", sql)
 }

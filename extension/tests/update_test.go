@@ -54,7 +54,7 @@ func TestAnUpdatedCatalogEqualsAFreshOne(t *testing.T) {
 		return lines
 	}
 	fresh := after(`SET tidemark.internal = on`)
-	updated := after(`DROP EXTENSION tidemark`, `CREATE EXTENSION tidemark VERSION '3.0'`,
+	updated := after(`DROP EXTENSION tidemark`, `CREATE EXTENSION tidemark VERSION '4.0'`,
 		// What an application has built on the documented objects must not stand in the way.
 		`CREATE VIEW public.own AS SELECT tidemark.clock(), tidemark.last_commit_ts(), tidemark.current_epoch() FROM tidemark.sync_points, tidemark.shards`,
 		`ALTER EXTENSION tidemark UPDATE`)
@@ -92,15 +92,15 @@ func TestASchemaChangeOfALaterReleaseIsNotApplied(t *testing.T) {
 func TestTheLibraryDoesNoWorkOnAnEarlierCatalog(t *testing.T) {
 	s := pgtest.Start(t)
 	s.Exec(`SELECT tidemark.enrol('test', 'east', 'n0', 'primary', 1, 'shard_*', '{}')`)
-	for _, version := range []string{"1.0", "2.0", "3.0"} {
+	for _, version := range []string{"1.0", "2.0", "3.0", "4.0"} {
 		s.Exec(`SET tidemark.internal = on; UPDATE pg_extension SET extversion = '` + version + `' WHERE extname = 'tidemark'`)
 		admin := s.Connect(pgserver.Superuser)
 		for _, statement := range []string{`SELECT tidemark.grant_lease(tidemark.begin_lease(), 1, 6000, 20000)`, `SELECT tidemark.take_term()`,
 			`SELECT tidemark.hold_replies(0, 0, 0)`, `SELECT tidemark.prepared_part('tidemark:n0:1')`} {
 			_, err := admin.Exec(t.Context(), `SET tidemark.internal = on; `+statement)
-			if version == "3.0" {
+			if version == "4.0" {
 				pgtest.Must(t, err)
-			} else if !strings.Contains(fmt.Sprint(err), "this database has "+version) || !strings.Contains(database.ServerError(err).Hint, "release 0.3.0") {
+			} else if !strings.Contains(fmt.Sprint(err), "this database has "+version) || !strings.Contains(database.ServerError(err).Hint, "release 0.4.0") {
 				t.Errorf("%s gave %v", statement, err)
 			}
 		}
@@ -110,7 +110,7 @@ func TestTheLibraryDoesNoWorkOnAnEarlierCatalog(t *testing.T) {
 // Every commit needs the keeper to write to that table, the update's own commit too.
 func TestARollingUpdateDoesNotLockOutTheKeeper(t *testing.T) {
 	admin := pgtest.Start(t).Connect(pgserver.Superuser)
-	commitExpect(t, admin, `SET tidemark.internal = on`, "", `DROP EXTENSION tidemark`, "", `CREATE EXTENSION tidemark VERSION '3.0'`, "",
+	commitExpect(t, admin, `SET tidemark.internal = on`, "", `DROP EXTENSION tidemark`, "", `CREATE EXTENSION tidemark VERSION '4.0'`, "",
 		`BEGIN`, "", `ALTER EXTENSION tidemark UPDATE`, "",
 		`SELECT count(*) FROM pg_locks WHERE relation = 'tidemark.clock_ceiling'::regclass AND pid = pg_backend_pid() AND mode <> 'AccessShareLock'`, "0")
 }

@@ -4,14 +4,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// Before format 4, history cannot hold a change that was made by hand. So during the upgrade from format 3, a dump of the standby
-// just after such a change is an object of its own. A route that passes its batch takes it as it takes a dump that the primary has logged.
+// Before format 4, history could not hold a change that was made by hand. So an archive from the upgrade to that format may have a dump of the
+// standby, just after such a change, as an object of its own. A route that passes its batch takes it as it takes a dump that the primary has logged.
 
 const (
 	dumpFolder = "dumps"
@@ -35,19 +34,6 @@ func (a *Archive) standbyDumps(ctx context.Context, node fleet.NodeName) (dumps 
 		}
 	}
 	return dumps, err
-}
-
-// KeepStandbyDump stores a sealed dump of the standby as of the batch at u. Its local file goes in the folder scratch.
-func (a *Archive) KeepStandbyDump(ctx context.Context, node fleet.NodeName, u fleet.Timestamp, schema *wire.CopySchema, scratch string) error {
-	w, err := a.Create(standbyDump{u, fleet.TimestampAt(time.Now())}.key(node), scratch)
-	if err != nil {
-		return err
-	}
-	defer w.Close()
-	if err := w.Block(&wire.BaseManifest{Schema: schema}); err != nil {
-		return err
-	}
-	return w.Store(ctx)
 }
 
 // addStandbyDump puts the last such dump on the route among the schema changes.

@@ -18,7 +18,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/maxloss"
 	"github.com/tidemark-db/tidemark/internal/partner"
-	"github.com/tidemark-db/tidemark/internal/primary/gossip"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/standby/second"
 	"github.com/tidemark-db/tidemark/internal/statedir"
@@ -181,9 +180,6 @@ func coordinatorCommand(o *options) *cobra.Command {
 		group.Go(func() error { return lease.KeepLookout(ctx, leases, self.Cluster, automatic.Enabled) })
 		group.Go(func() error { return automatic.Run(ctx) })
 		group.Go(func() error { return lease.BackUp(ctx, leases, lease.WardsOfCoordinator) })
-		group.Go(func() error {
-			return gossip.StandIn(ctx, cfg, self.Cluster, d.store.WatchRole(ctx), d.transport, clock)
-		})
 		group.Go(func() error { return supervise.Follow(ctx, d.store.WatchRole(ctx), partners.DateFolder) })
 		group.Go(func() error { return lease.KeepVigil(ctx, leases, name) })
 		overseer := maxloss.Overseer{Store: d.store, Log: o.log, Clock: clock, AfterFailover: cfg.Failover.SuspendMaxLoss}

@@ -31,7 +31,7 @@ func upgradeCommand(o *options) *cobra.Command {
 First restart every process and server with this release, one at a time. This command then updates the extension and
 raises the format, while writes go on. It refuses until everything is known to run this release.
 
-The deployment must have format 3, that of release 0.3.0. One of format 1 or 2 is upgraded by that release first.
+The deployment must have format 4, that of release 0.4.0. An earlier one is upgraded to that release first.
 
 If a run is interrupted, run it again.`,
 		Example: "  tidemark upgrade --dry-run\n  tidemark upgrade --yes",

@@ -42,32 +42,28 @@ const (
 )
 
 // UpdateExtension brings a leader's extension to this release's version, while the server is in use. It tries until ctx ends.
-// Each of the guards runs first in the update's transaction, and may refuse it.
-func UpdateExtension(ctx context.Context, conn *pgx.Conn, guards ...UpdateGuard) error {
-	return updateUntilLocked(ctx, conn, pgx.Tx.Commit, guards)
+func UpdateExtension(ctx context.Context, conn *pgx.Conn) error {
+	return updateUntilLocked(ctx, conn, pgx.Tx.Commit)
 }
 
 // RehearseUpdate fails where UpdateExtension would, and changes nothing.
-func RehearseUpdate(ctx context.Context, conn *pgx.Conn, guards ...UpdateGuard) error {
-	return updateUntilLocked(ctx, conn, pgx.Tx.Rollback, guards)
+func RehearseUpdate(ctx context.Context, conn *pgx.Conn) error {
+	return updateUntilLocked(ctx, conn, pgx.Tx.Rollback)
 }
 
-// UpdateGuard sees the former release's catalog.
-type UpdateGuard func(context.Context, pgx.Tx) error
-
-func updateUntilLocked(ctx context.Context, conn *pgx.Conn, end func(pgx.Tx, context.Context) error, guards []UpdateGuard) error {
+func updateUntilLocked(ctx context.Context, conn *pgx.Conn, end func(pgx.Tx, context.Context) error) error {
 	if updated, err := Updated(ctx, conn); err != nil || updated {
 		return err
 	}
 	for {
-		err := tryUpdate(ctx, conn, end, guards)
+		err := tryUpdate(ctx, conn, end)
 		if code := ServerError(err).Code; code != "55P03" && code != "40P01" || supervise.Pause(ctx, updatePause) != nil {
 			return err
 		}
 	}
 }
 
-func tryUpdate(ctx context.Context, conn *pgx.Conn, end func(pgx.Tx, context.Context) error, guards []UpdateGuard) error {
+func tryUpdate(ctx context.Context, conn *pgx.Conn, end func(pgx.Tx, context.Context) error) error {
 	tx, err := conn.Begin(ctx)
 	if err != nil {
 		return err
@@ -76,11 +72,6 @@ func tryUpdate(ctx context.Context, conn *pgx.Conn, end func(pgx.Tx, context.Con
 	// An application's event triggers would fire for each statement of the script, on both twins and past the fence.
 	if _, err := tx.Exec(ctx, `SET LOCAL session_replication_role = replica; SET LOCAL lock_timeout = '`+updateLockPatience+`'`); err != nil {
 		return err
-	}
-	for _, guard := range guards {
-		if err := guard(ctx, tx); err != nil {
-			return err
-		}
 	}
 	var grants []string
 	var objects []uint32

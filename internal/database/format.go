@@ -13,11 +13,11 @@ import (
 
 // The extension's version in this release, and in the one before.
 const (
-	ExtensionVersion       = "4.0"
-	FormerExtensionVersion = "3.0"
+	ExtensionVersion       = "5.0"
+	FormerExtensionVersion = "4.0"
 )
 
-var catalogFormats = map[string]int{ExtensionVersion: release.Format, FormerExtensionVersion: release.FormerFormat, "2.0": 2, "1.0": 1}
+var catalogFormats = map[string]int{ExtensionVersion: release.Format, FormerExtensionVersion: release.FormerFormat, "3.0": 3, "2.0": 2, "1.0": 1}
 
 // Formats says how a server stores things.
 type Formats struct {

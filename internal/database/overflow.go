@@ -34,9 +34,6 @@ func ReadLog(ctx context.Context, q Querier) (Log, error) {
 	if err != nil || slot == 0 {
 		return Log{}, err
 	}
-	if updated, err := Updated(ctx, q); err != nil || !updated {
-		return Log{Slot: slot}, err
-	}
 	rows, _ := q.Query(ctx, `SELECT `+SpanColumns+` FROM tidemark.overflow ORDER BY from_lsn`)
 	spans, err := pgx.CollectRows(rows, pgx.RowToStructByPos[Span])
 	return Log{Slot: slot, Overflow: leadingTo(slot, spans)}, err

@@ -72,9 +72,6 @@ func SlotGap(ctx context.Context, q Querier, above fleet.Timestamp) (gap bool, e
 
 // NoteSlotAtEnrolment records where the slot of a new primary stands. A repeat changes nothing.
 func NoteSlotAtEnrolment(ctx context.Context, q Querier) error {
-	if updated, err := Updated(ctx, q); err != nil || !updated {
-		return err
-	}
 	_, err := q.Exec(ctx, `
 		UPDATE tidemark.slot_gap SET enrolled_at = confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = $1 AND enrolled_at IS NULL`, SlotName)
 	return err
@@ -87,10 +84,9 @@ func SlotLeftEnrolment(ctx context.Context, q Querier) (left bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	// The row is read as JSON, since the former release's catalog lacks the column.
 	err = q.QueryRow(ctx, `
-		SELECT made > 1 OR through IS NULL OR (pg_lsn($1::bigint) > (to_jsonb(g) ->> 'enrolled_at')::pg_lsn) IS TRUE
-		FROM tidemark.slot_gap g`, int64(log.Start())).Scan(&left)
+		SELECT made > 1 OR through IS NULL OR (pg_lsn($1::bigint) > enrolled_at) IS TRUE
+		FROM tidemark.slot_gap`, int64(log.Start())).Scan(&left)
 	return left, err
 }
 

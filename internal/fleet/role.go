@@ -105,7 +105,7 @@ type Role struct {
 	FirstNumber uint64 `json:"first_number,omitempty"`
 	// LostWatermark is set by a rebuild, for the rest of the reign. No earlier etcd has shown a secured watermark above it.
 	LostWatermark Timestamp `json:"lost_watermark,omitempty"`
-	// GossipedThrough is set by the upgrade to format 4. The lines up to it are from before the timekeepers, and need no verdict.
+	// GossipedThrough was set by the upgrade to format 4. The lines up to it are from before the timekeepers, and need no verdict.
 	GossipedThrough Timestamp `json:"gossiped_through,omitempty"`
 	// RebuiltAt is when the last rebuild wrote the records. The etcd that took them was running by then.
 	RebuiltAt Timestamp `json:"rebuilt_at,omitempty"`
@@ -144,7 +144,7 @@ func (r Role) Covering() []NodeName {
 
 // Awaits reports whether a node that is no member may be copied under this record, ahead of its joining.
 func (r Role) Awaits(node NodeName) bool {
-	return r.Upgraded() && len(r.Nodes) > 0 && r.Phase != Revoked && !slices.Contains(r.Nodes, node) && !slices.Contains(r.Retired, node)
+	return len(r.Nodes) > 0 && r.Phase != Revoked && !slices.Contains(r.Nodes, node) && !slices.Contains(r.Retired, node)
 }
 
 // NoteJoining gives the record with the clocks of nodes that it adds.

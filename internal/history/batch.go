@@ -46,9 +46,6 @@ func (b Batch) ChainPart() fleet.Digest { return checksum.ChainPart(b.Link, b.ID
 // ChainParts gives those of the newest batches that differ from their links, by U.
 func ChainParts(ctx context.Context, q database.Querier, limit int) (map[fleet.Timestamp]fleet.Digest, error) {
 	parts := map[fleet.Timestamp]fleet.Digest{}
-	if updated, err := database.Updated(ctx, q); err != nil || !updated {
-		return parts, err
-	}
 	var u fleet.Timestamp
 	var part []byte
 	rows, _ := q.Query(ctx, `SELECT * FROM (SELECT u, chain_part FROM tidemark.batches ORDER BY u DESC LIMIT $1) b WHERE chain_part IS NOT NULL`, limit)

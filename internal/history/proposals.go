@@ -60,11 +60,8 @@ func Remembers(ctx context.Context, q database.Querier, role fleet.Role, head fl
 	return slices.ContainsFunc(proposals, func(m fleet.Marker) bool { return m.Hash() == hash }), err
 }
 
-// hasRunSince reports whether this life of the server led before a head was published. Until format 4 it cannot tell, and is believed.
+// hasRunSince reports whether this life of the server led before a head was published.
 func hasRunSince(ctx context.Context, q database.Querier, head fleet.Marker) (ran bool, err error) {
-	if updated, err := database.Updated(ctx, q); !updated || err != nil {
-		return true, err
-	}
 	err = q.QueryRow(ctx, `SELECT coalesce(tidemark.first_head() < $1, false)`, int64(head.U)).Scan(&ran)
 	return ran, err
 }

@@ -173,7 +173,7 @@ func (a *aside) fill(ctx context.Context, export, folder string, plan *wire.Copy
 	})
 	for _, id := range a.tables {
 		start := end
-		if err := a.readTable(ctx, id, newPieceDigest(plan), out); err != nil {
+		if err := a.readTable(ctx, id, newPieceDigest(), out); err != nil {
 			return err
 		}
 		a.places[change.TableID(id)] = place{start, end - start}

@@ -192,7 +192,7 @@ func (c *copier) copyLoad(ctx context.Context, conn *pgx.Conn, plan *wire.CopyPl
 	var pages int64
 	if err := c.Term.Hold(ctx, conn, func(tx pgx.Tx) error {
 		for _, piece := range pieces {
-			if err := c.storePiece(ctx, tx, piece, newPieceDigest(plan), in); err != nil {
+			if err := c.storePiece(ctx, tx, piece, newPieceDigest(), in); err != nil {
 				return err
 			}
 			pages += piece.Pages

@@ -52,7 +52,7 @@ func takeSnapshot(ctx context.Context, server config.Server, folder string, shie
 		return nil, err
 	}
 	defer database.Close(guard)
-	s := &snapshot{spoilers: spoilers, plan: &wire.CopyPlan{Handle: rand.Text(), Schema: &wire.CopySchema{}}}
+	s := &snapshot{spoilers: spoilers, plan: &wire.CopyPlan{Handle: rand.Text(), Schema: &wire.CopySchema{}, DigestsBytes: true}}
 	slot, err := database.EnsureSlot(ctx, guard)
 	if err != nil {
 		return nil, fmt.Errorf("could not create the replication slot: %w", err)
@@ -63,9 +63,6 @@ func takeSnapshot(ctx context.Context, server config.Server, folder string, shie
 	}
 	if s.plan.Slot = uint64(slot); len(log.Overflow) > 0 {
 		s.plan.OverflowFrom = uint64(log.Start())
-	}
-	if s.plan.DigestsBytes, err = database.Updated(ctx, guard); err != nil {
-		return nil, err
 	}
 	if err := trackStrays(ctx, guard); err != nil {
 		return nil, err
@@ -310,7 +307,7 @@ func (s *snapshot) read(ctx context.Context, server config.Server, pieces []*wir
 			continue
 		}
 		if _, exists := s.tables[change.TableID(piece.Table)]; !exists { // see fingerprint
-			if err := out.send(&wire.Parcel{Digest: newPieceDigest(s.plan).bytes()}); err != nil {
+			if err := out.send(&wire.Parcel{Digest: newPieceDigest().bytes()}); err != nil {
 				return err
 			}
 			continue
@@ -321,7 +318,7 @@ func (s *snapshot) read(ctx context.Context, server config.Server, pieces []*wir
 		if err := s.admit(ctx, conn, piece); err != nil {
 			return err
 		}
-		if err := sendPiece(ctx, conn, piece, newPieceDigest(s.plan), out); err != nil {
+		if err := sendPiece(ctx, conn, piece, newPieceDigest(), out); err != nil {
 			return err
 		}
 		if _, err := conn.Exec(ctx, `ROLLBACK TO piece; RELEASE piece`); err != nil {

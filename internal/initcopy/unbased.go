@@ -31,9 +31,6 @@ func (s *Service) noteUnbasedTwin(ctx context.Context) error {
 		return err
 	}
 	defer database.Close(conn)
-	if updated, err := database.Updated(ctx, conn); err != nil || !updated {
-		return err
-	}
 	_, err = conn.Exec(ctx, `
 		WITH earlier AS (DELETE FROM tidemark.unbased_twin) INSERT INTO tidemark.unbased_twin SELECT reign, tidemark.clock() FROM tidemark.node`)
 	return err

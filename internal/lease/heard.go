@@ -141,9 +141,6 @@ func lacksHeard(ctx context.Context, q database.Querier, o Observation, incumben
 
 // mayLack is for a disk that ends between a note's two positions.
 func mayLack(ctx context.Context, q database.Querier, note partner.Recalled) (may bool, err error) {
-	if updated, err := database.Updated(ctx, q); err != nil || !updated {
-		return true, err
-	}
 	err = q.QueryRow(ctx, `SELECT tidemark.lease_may_lack($1, $2, $3)`, note.Reign, note.Life, note.Ahead[:]).Scan(&may)
 	return may, err
 }

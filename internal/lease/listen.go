@@ -32,12 +32,6 @@ func (k *keeper) listen(ctx context.Context, token int64, o Observation) (_ stor
 		k.reportPartner(found.Name)
 	}
 	heard := store.Heard{Life: o.Incarnation}
-	// The clock of a cluster's only node need not wait for an agent to compare it.
-	if !k.role.Upgraded() && len(k.role.Nodes) == 1 && (o.LeaseLeft <= 0 || o.Epoch != k.role.Epoch) {
-		if _, err := k.conn.Exec(ctx, `SELECT tidemark.lease_alone()`); err != nil {
-			return store.Heard{}, found, err
-		}
-	}
 	err := k.conn.QueryRow(ctx, `
 		SELECT coalesce(serial, 0), coalesce(through, 0), partners FROM tidemark.lease_listen($1, $2, $3, $4, $5, $6, $7, coalesce($8, ''::bytea), $9)`,
 		token, found.Name, found.Secret, found.Clock, found.Patience.Milliseconds(), found.Line.Addr().Unmap().String(), int32(found.Line.Port()), found.LineKey, int64(found.Edition)).

@@ -18,12 +18,9 @@ import (
 // formerPatience is how long a renewal waits for a partner that it replaces. That one is usually dead or frozen, and commits are waiting.
 const formerPatience = 100 * time.Millisecond
 
-// askEtcd asks for a renewal that names found as the partner. From format 4 on, no lease comes of it unless the server recognises what
+// askEtcd asks for a renewal that names found as the partner. No lease comes of it unless the server recognises what
 // etcd and its partners have.
 func (k *keeper) askEtcd(ctx context.Context, r store.Renewal, found partner.Found) (store.Verdict, error) {
-	if !k.role.Upgraded() {
-		return k.env.Store.Renew(ctx, r)
-	}
 	if err := k.number(ctx, &r, found.Serial); err != nil {
 		return store.Verdict{}, err
 	}
@@ -65,9 +62,6 @@ func recognise(ctx context.Context, env Env, q database.Querier, serials ...[]by
 // on one of those would pass the commits that it has lost. A revert breaks the stream that was open, so this is where they are stopped.
 // It needs the word of etcd or of a partner.
 func RequireOwnNotes(ctx context.Context, env Env, q database.Querier, role fleet.Role) error {
-	if !role.Upgraded() {
-		return nil
-	}
 	asking, cancel := context.WithTimeout(ctx, askPatience(role))
 	defer cancel()
 	incumbent, silence := env.Store.Incumbent(asking, role, env.Server.Cluster, env.Server.Node)

@@ -54,12 +54,8 @@ type Proof struct {
 	NotCompared string
 }
 
-// TakeFingerprint gives the fingerprint for a dump that is taken under the transaction's snapshot. It gives none before the server has
-// format 4, since the former release would take the stored step for SQL.
+// TakeFingerprint gives the fingerprint for a dump that is taken under the transaction's snapshot.
 func TakeFingerprint(ctx context.Context, q database.Querier) (*wire.Fingerprint, error) {
-	if updated, err := database.Updated(ctx, q); err != nil || !updated {
-		return nil, err
-	}
 	var own []string
 	if err := q.QueryRow(ctx, `SELECT ARRAY(SELECT pg_get_userbyid(tidemark.own_roles()))`).Scan(&own); err != nil {
 		return nil, err

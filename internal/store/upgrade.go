@@ -49,12 +49,8 @@ func (s *Store) AskMembersIfRestarted(ctx context.Context) []error {
 
 // RaiseFormat writes the role record in this release's format, if it is still the same. From then on an earlier release's
 // programs can neither read it, nor write under the one that they last read.
-//
-// No server has checked the lines up to ordered against a timekeeper, and the standby may have a backlog of them.
-func (s *Store) RaiseFormat(ctx context.Context, role fleet.Role, ordered fleet.Timestamp) error {
-	raised := role.Upgrade()
-	raised.GossipedThrough = ordered
-	raise := put(s.roleKey(), raised)
+func (s *Store) RaiseFormat(ctx context.Context, role fleet.Role) error {
+	raise := put(s.roleKey(), role.Upgrade())
 	reply, err := s.txn(ctx, s.roleIs(role), []clientv3.Op{raise}, clientv3.OpGet(s.roleKey()))
 	if err != nil || reply.Succeeded {
 		return err

@@ -46,7 +46,7 @@ func audienceOf(method string) audience {
 		return everyone
 	case service == "Partner", service == "Relief" && call == "StandIn":
 		return renewers
-	case service == "SecondSpool" && call == "Read", service == "Barrier" && call == "Secure", service == "Gossip", service == "Timekeeper":
+	case service == "SecondSpool" && call == "Read", service == "Barrier" && call == "Secure", service == "Timekeeper":
 		return region
 	case service == "Barrier", service == "SecondSpool":
 		return agents

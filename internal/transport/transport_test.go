@@ -50,7 +50,7 @@ func newSite(t *testing.T) *site {
 	s := &site{T: t, address: listener.Addr().String()}
 	s.cfg = newConfig(t, "payments", s.address)
 	server := s.as(s.cfg, "east-a").NewServer()
-	for _, service := range []string{"Status", "Feed", "Gossip", "Spool", "Audit", "Other"} {
+	for _, service := range []string{"Status", "Feed", "Timekeeper", "Spool", "Audit", "Other"} {
 		answer := func(ctx context.Context, _ any) (any, error) {
 			return &emptypb.Empty{}, nil
 		}
@@ -118,9 +118,9 @@ func (s *site) authority() *identity.Authority {
 func TestEachRoleReachesOnlyItsServices(t *testing.T) {
 	s := newSite(t)
 	for name, want := range map[string]string{
-		"viewer": "Status", "operator": "Status Audit Other", "east-a": "Status Feed Gossip Spool", "west-a": "Status Feed", "west-b": "Status",
+		"viewer": "Status", "operator": "Status Audit Other", "east-a": "Status Feed Timekeeper Spool", "west-a": "Status Feed", "west-b": "Status",
 	} {
-		for _, service := range []string{"Status", "Feed", "Gossip", "Spool", "Audit", "Other"} {
+		for _, service := range []string{"Status", "Feed", "Timekeeper", "Spool", "Audit", "Other"} {
 			err := s.call(s.as(s.cfg, name), service)
 			if allowed := strings.Contains(want, service); allowed && err != nil || !allowed && !problem.Has(err, problem.Forbidden) {
 				t.Errorf("%s calling %s: %v", name, service, err)

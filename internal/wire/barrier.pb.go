@@ -191,8 +191,6 @@ type Report struct {
 	StoredMarker uint64 `protobuf:"varint,8,opt,name=stored_marker,json=storedMarker,proto3" json:"stored_marker,omitempty"`
 	// In the first report: the node stores each proposal that it is sent, and answers with noted.
 	NotesProposals bool `protobuf:"varint,40,opt,name=notes_proposals,json=notesProposals,proto3" json:"notes_proposals,omitempty"`
-	// In the first report: the node goes by a role record from before format 4, so its seals will not cover its tables' ids.
-	LacksIds bool `protobuf:"varint,60,opt,name=lacks_ids,json=lacksIds,proto3" json:"lacks_ids,omitempty"`
 	// In the first report: as in Secured.
 	Ended int64 `protobuf:"varint,61,opt,name=ended,proto3" json:"ended,omitempty"`
 	// The hash of the newest proposal that the node has stored durably, if that is news.
@@ -313,13 +311,6 @@ func (x *Report) GetStoredMarker() uint64 {
 func (x *Report) GetNotesProposals() bool {
 	if x != nil {
 		return x.NotesProposals
-	}
-	return false
-}
-
-func (x *Report) GetLacksIds() bool {
-	if x != nil {
-		return x.LacksIds
 	}
 	return false
 }
@@ -669,7 +660,7 @@ const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\x05twice\x18\a \x01(\x03R\x05twice\x12\x14\n" +
 	"\x05sound\x18\x14 \x01(\fR\x05sound\x12\x14\n" +
 	"\x05ended\x18\x15 \x01(\x03R\x05ended\"\r\n" +
-	"\vSecureReply\"\xc5\x03\n" +
+	"\vSecureReply\"\xae\x03\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x03R\x04term\x12\x1a\n" +
@@ -682,12 +673,11 @@ const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\x05sound\x182 \x01(\fR\x05sound\x12'\n" +
 	"\x05seals\x18\a \x03(\v2\x11.tidemark.v1.SealR\x05seals\x12#\n" +
 	"\rstored_marker\x18\b \x01(\x04R\fstoredMarker\x12'\n" +
-	"\x0fnotes_proposals\x18( \x01(\bR\x0enotesProposals\x12\x1b\n" +
-	"\tlacks_ids\x18< \x01(\bR\blacksIds\x12\x14\n" +
+	"\x0fnotes_proposals\x18( \x01(\bR\x0enotesProposals\x12\x14\n" +
 	"\x05ended\x18= \x01(\x03R\x05ended\x12\x14\n" +
 	"\x05noted\x18) \x01(\fR\x05noted\x12\x1d\n" +
 	"\n" +
-	"lacks_head\x18* \x01(\bR\tlacksHead\"\x95\x01\n" +
+	"lacks_head\x18* \x01(\bR\tlacksHeadJ\x04\b<\x10=\"\x95\x01\n" +
 	"\x04Seal\x12\f\n" +
 	"\x01u\x18\x01 \x01(\x03R\x01u\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12%\n" +

@@ -246,139 +246,6 @@ func (x *BasePart) GetCallersResume() uint64 {
 	return 0
 }
 
-// ClockReading is the fastest clock in the cluster, as far as the sender knows.
-type ClockReading struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Fastest int64                  `protobuf:"varint,1,opt,name=fastest,proto3" json:"fastest,omitempty"`
-	// Up to this timestamp, some node's clock is taken to lag behind the fastest.
-	UnevenUntil int64 `protobuf:"varint,2,opt,name=uneven_until,json=unevenUntil,proto3" json:"uneven_until,omitempty"`
-	// The fastest wall clock, which no client or other node has raised.
-	FastestWall int64 `protobuf:"varint,3,opt,name=fastest_wall,json=fastestWall,proto3" json:"fastest_wall,omitempty"`
-	// How far the slowest wall clock is behind that, and how far a node with a silent agent may have fallen back. Each of the two
-	// fades by 1% of the time that passes, and is given as the timestamp at which it has faded away.
-	SpreadUntil int64 `protobuf:"varint,4,opt,name=spread_until,json=spreadUntil,proto3" json:"spread_until,omitempty"`
-	DriftUntil  int64 `protobuf:"varint,5,opt,name=drift_until,json=driftUntil,proto3" json:"drift_until,omitempty"`
-	// The sender is keeping its server's clock level.
-	Steering bool `protobuf:"varint,6,opt,name=steering,proto3" json:"steering,omitempty"`
-	// Its server's clock has been compared with the others since it started. Until then, these are the nodes whose clocks it has heard of.
-	Compared bool     `protobuf:"varint,7,opt,name=compared,proto3" json:"compared,omitempty"`
-	Present  []string `protobuf:"bytes,8,rep,name=present,proto3" json:"present,omitempty"`
-	// Up to a timestamp, some node may not have followed a jump of the fastest wall clock by so many microseconds.
-	Leap      int64 `protobuf:"varint,9,opt,name=leap,proto3" json:"leap,omitempty"`
-	LeapUntil int64 `protobuf:"varint,10,opt,name=leap_until,json=leapUntil,proto3" json:"leap_until,omitempty"`
-	// Up to this timestamp, some agent is taken to hear nothing of a node that it asks.
-	GapUntil      int64 `protobuf:"varint,11,opt,name=gap_until,json=gapUntil,proto3" json:"gap_until,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ClockReading) Reset() {
-	*x = ClockReading{}
-	mi := &file_internal_wire_role_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ClockReading) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ClockReading) ProtoMessage() {}
-
-func (x *ClockReading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_role_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
-func (*ClockReading) Descriptor() ([]byte, []int) {
-	return file_internal_wire_role_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *ClockReading) GetFastest() int64 {
-	if x != nil {
-		return x.Fastest
-	}
-	return 0
-}
-
-func (x *ClockReading) GetUnevenUntil() int64 {
-	if x != nil {
-		return x.UnevenUntil
-	}
-	return 0
-}
-
-func (x *ClockReading) GetFastestWall() int64 {
-	if x != nil {
-		return x.FastestWall
-	}
-	return 0
-}
-
-func (x *ClockReading) GetSpreadUntil() int64 {
-	if x != nil {
-		return x.SpreadUntil
-	}
-	return 0
-}
-
-func (x *ClockReading) GetDriftUntil() int64 {
-	if x != nil {
-		return x.DriftUntil
-	}
-	return 0
-}
-
-func (x *ClockReading) GetSteering() bool {
-	if x != nil {
-		return x.Steering
-	}
-	return false
-}
-
-func (x *ClockReading) GetCompared() bool {
-	if x != nil {
-		return x.Compared
-	}
-	return false
-}
-
-func (x *ClockReading) GetPresent() []string {
-	if x != nil {
-		return x.Present
-	}
-	return nil
-}
-
-func (x *ClockReading) GetLeap() int64 {
-	if x != nil {
-		return x.Leap
-	}
-	return 0
-}
-
-func (x *ClockReading) GetLeapUntil() int64 {
-	if x != nil {
-		return x.LeapUntil
-	}
-	return 0
-}
-
-func (x *ClockReading) GetGapUntil() int64 {
-	if x != nil {
-		return x.GapUntil
-	}
-	return 0
-}
-
 var File_internal_wire_role_proto protoreflect.FileDescriptor
 
 const file_internal_wire_role_proto_rawDesc = "" +
@@ -403,27 +270,10 @@ const file_internal_wire_role_proto_rawDesc = "" +
 	"\x0ecallers_resume\x18\x05 \x01(\x04R\rcallersResume\x1a7\n" +
 	"\tSumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xd4\x02\n" +
-	"\fClockReading\x12\x18\n" +
-	"\afastest\x18\x01 \x01(\x03R\afastest\x12!\n" +
-	"\funeven_until\x18\x02 \x01(\x03R\vunevenUntil\x12!\n" +
-	"\ffastest_wall\x18\x03 \x01(\x03R\vfastestWall\x12!\n" +
-	"\fspread_until\x18\x04 \x01(\x03R\vspreadUntil\x12\x1f\n" +
-	"\vdrift_until\x18\x05 \x01(\x03R\n" +
-	"driftUntil\x12\x1a\n" +
-	"\bsteering\x18\x06 \x01(\bR\bsteering\x12\x1a\n" +
-	"\bcompared\x18\a \x01(\bR\bcompared\x12\x18\n" +
-	"\apresent\x18\b \x03(\tR\apresent\x12\x12\n" +
-	"\x04leap\x18\t \x01(\x03R\x04leap\x12\x1d\n" +
-	"\n" +
-	"leap_until\x18\n" +
-	" \x01(\x03R\tleapUntil\x12\x1b\n" +
-	"\tgap_until\x18\v \x01(\x03R\bgapUntil2\x85\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x012\x85\x01\n" +
 	"\x05Reign\x122\n" +
 	"\x04Base\x12\x11.tidemark.v1.Twin\x1a\x15.tidemark.v1.BasePart0\x01\x12H\n" +
-	"\tAbandoned\x12\x1d.tidemark.v1.AbandonedRequest\x1a\x1a.tidemark.v1.AbandonedPart0\x012J\n" +
-	"\x06Gossip\x12@\n" +
-	"\bExchange\x12\x19.tidemark.v1.ClockReading\x1a\x19.tidemark.v1.ClockReadingB/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
+	"\tAbandoned\x12\x1d.tidemark.v1.AbandonedRequest\x1a\x1a.tidemark.v1.AbandonedPart0\x01B/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_role_proto_rawDescOnce sync.Once
@@ -437,28 +287,25 @@ func file_internal_wire_role_proto_rawDescGZIP() []byte {
 	return file_internal_wire_role_proto_rawDescData
 }
 
-var file_internal_wire_role_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_wire_role_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_wire_role_proto_goTypes = []any{
 	(*AbandonedRequest)(nil), // 0: tidemark.v1.AbandonedRequest
 	(*AbandonedPart)(nil),    // 1: tidemark.v1.AbandonedPart
 	(*BasePart)(nil),         // 2: tidemark.v1.BasePart
-	(*ClockReading)(nil),     // 3: tidemark.v1.ClockReading
-	nil,                      // 4: tidemark.v1.BasePart.SumsEntry
-	(*Twin)(nil),             // 5: tidemark.v1.Twin
-	(*Position)(nil),         // 6: tidemark.v1.Position
+	nil,                      // 3: tidemark.v1.BasePart.SumsEntry
+	(*Twin)(nil),             // 4: tidemark.v1.Twin
+	(*Position)(nil),         // 5: tidemark.v1.Position
 }
 var file_internal_wire_role_proto_depIdxs = []int32{
-	5, // 0: tidemark.v1.AbandonedRequest.twin:type_name -> tidemark.v1.Twin
-	6, // 1: tidemark.v1.BasePart.position:type_name -> tidemark.v1.Position
-	4, // 2: tidemark.v1.BasePart.sums:type_name -> tidemark.v1.BasePart.SumsEntry
-	5, // 3: tidemark.v1.Reign.Base:input_type -> tidemark.v1.Twin
+	4, // 0: tidemark.v1.AbandonedRequest.twin:type_name -> tidemark.v1.Twin
+	5, // 1: tidemark.v1.BasePart.position:type_name -> tidemark.v1.Position
+	3, // 2: tidemark.v1.BasePart.sums:type_name -> tidemark.v1.BasePart.SumsEntry
+	4, // 3: tidemark.v1.Reign.Base:input_type -> tidemark.v1.Twin
 	0, // 4: tidemark.v1.Reign.Abandoned:input_type -> tidemark.v1.AbandonedRequest
-	3, // 5: tidemark.v1.Gossip.Exchange:input_type -> tidemark.v1.ClockReading
-	2, // 6: tidemark.v1.Reign.Base:output_type -> tidemark.v1.BasePart
-	1, // 7: tidemark.v1.Reign.Abandoned:output_type -> tidemark.v1.AbandonedPart
-	3, // 8: tidemark.v1.Gossip.Exchange:output_type -> tidemark.v1.ClockReading
-	6, // [6:9] is the sub-list for method output_type
-	3, // [3:6] is the sub-list for method input_type
+	2, // 5: tidemark.v1.Reign.Base:output_type -> tidemark.v1.BasePart
+	1, // 6: tidemark.v1.Reign.Abandoned:output_type -> tidemark.v1.AbandonedPart
+	5, // [5:7] is the sub-list for method output_type
+	3, // [3:5] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
 	3, // [3:3] is the sub-list for extension extendee
 	0, // [0:3] is the sub-list for field type_name
@@ -476,9 +323,9 @@ func file_internal_wire_role_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_role_proto_rawDesc), len(file_internal_wire_role_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   4,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   1,
 		},
 		GoTypes:           file_internal_wire_role_proto_goTypes,
 		DependencyIndexes: file_internal_wire_role_proto_depIdxs,

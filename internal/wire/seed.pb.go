@@ -373,7 +373,7 @@ type CopyPlan struct {
 	Slot uint64 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
 	// Where the log can be read from, if some of it has gone from the slot to the archive.
 	OverflowFrom uint64 `protobuf:"varint,180,opt,name=overflow_from,json=overflowFrom,proto3" json:"overflow_from,omitempty"`
-	// A piece's digest is the XXH3-128 of its deltas' bytes, and not the checksum of its rows. It is set from format 4 on.
+	// A piece's digest is the XXH3-128 of its deltas' bytes, and not the checksum of its rows. It is always set, for a twin of format 4.
 	DigestsBytes bool `protobuf:"varint,181,opt,name=digests_bytes,json=digestsBytes,proto3" json:"digests_bytes,omitempty"`
 	// The tables whose rows must keep their order, because a BRIN index or CLUSTER rests on it.
 	Ordered []int64 `protobuf:"varint,182,rep,packed,name=ordered,proto3" json:"ordered,omitempty"`

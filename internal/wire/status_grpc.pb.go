@@ -27,7 +27,7 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // Status is served by every agent and coordinator. It is the one service that viewers may call, so nothing in it may
-// hold the contents of a row or the text of a statement.
+// hold the contents of a row. A statement is cut before its first constant.
 type StatusClient interface {
 	Describe(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*ProcessStatus, error)
 }
@@ -55,7 +55,7 @@ func (c *statusClient) Describe(ctx context.Context, in *StatusRequest, opts ...
 // for forward compatibility.
 //
 // Status is served by every agent and coordinator. It is the one service that viewers may call, so nothing in it may
-// hold the contents of a row or the text of a statement.
+// hold the contents of a row. A statement is cut before its first constant.
 type StatusServer interface {
 	Describe(context.Context, *StatusRequest) (*ProcessStatus, error)
 	mustEmbedUnimplementedStatusServer()

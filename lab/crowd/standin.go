@@ -60,12 +60,10 @@ func newStandIn(cfg *config.Config, server config.Server, j *journal, log *slog.
 func (a *standIn) run(ctx context.Context) error {
 	defer a.store.Close()
 	group, ctx := errgroup.WithContext(ctx)
-	// Coordinators ask an agent for the last sync point that it has seen, and whether it steers its clock. They wait for a silent
-	// one, or take over its work.
+	// Coordinators ask an agent for the last sync point that it has seen, and wait for a silent one.
 	server := a.transport.NewServer()
 	a.status = probe.New(a.transport, func(context.Context, *wire.ProcessStatus) {})
 	a.status.Register(server)
-	wire.RegisterGossipServer(server, steering{})
 	group.Go(func() error { return transport.Serve(ctx, server, a.server.Listen) })
 	group.Go(func() error { return a.status.Run(ctx, a.store) })
 	// Backups ask nothing of etcd but the role record while their wards are well.
@@ -79,13 +77,6 @@ func (a *standIn) run(ctx context.Context) error {
 		})
 	})
 	return group.Wait()
-}
-
-// steering answers as an agent does that keeps its server's clock level with the others.
-type steering struct{ wire.UnimplementedGossipServer }
-
-func (steering) Exchange(context.Context, *wire.ClockReading) (*wire.ClockReading, error) {
-	return &wire.ClockReading{Steering: true}, nil
 }
 
 func (a *standIn) serve(ctx context.Context, role fleet.Role) error {

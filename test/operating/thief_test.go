@@ -146,8 +146,8 @@ func TestAStandbysStolenKeyHarmsNothingButItsOwnNodesProgress(t *testing.T) {
 
 		conn, err := th.transport.Shared(th.config.Cluster("east").Node(node).Servers[0].Address)
 		must(t, err)
-		_, err = wire.NewGossipClient(conn).Exchange(ctx, &wire.ClockReading{Fastest: time.Now().Add(24 * time.Hour).UnixMicro()})
-		refused("pushing the primary's clock", err)
+		_, err = wire.NewTimekeeperClient(conn).Enlist(ctx, &wire.EnlistRequest{})
+		refused("getting a key to push the primary's clock with", err)
 	}
 
 	// With the machine as well, the thief can show that it is at work in the server. But it has not got the primary's word.

@@ -46,7 +46,7 @@ func TestEtcdIsRestoredFromBeforeTheUpgrade(t *testing.T) {
 		t.Fatal("both sides take writes")
 	}
 	s.awaitNote("west", "later")
-	s.refuses(s.command(s.former, "tidemark", "-c", stale, "switchover", "--to", "east", "--yes"), "It has format 4")
+	s.refuses(s.command(s.former, "tidemark", "-c", stale, "switchover", "--to", "east", "--yes"), "It has format 5")
 }
 
 func TestTheDatabasesOfARemovedDeploymentAreUpdated(t *testing.T) {
@@ -58,7 +58,7 @@ func TestTheDatabasesOfARemovedDeploymentAreUpdated(t *testing.T) {
 	pgtest.Must(t, s.lab.Restart(t.Context(), "server:all"))
 	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), `etcd member "witness" has not been restarted`)
 	for _, server := range s.lab.Servers() {
-		if version, err := trial.Ask[string](t.Context(), server.AdminConninfo, `SELECT extversion FROM pg_extension WHERE extname = 'tidemark'`); version != "4.0" {
+		if version, err := trial.Ask[string](t.Context(), server.AdminConninfo, `SELECT extversion FROM pg_extension WHERE extname = 'tidemark'`); version != "5.0" {
 			t.Errorf("%s has version %q (%v)", server.Name, version, err)
 		}
 	}
@@ -84,8 +84,8 @@ func TestAServerReturnsWithADiskFromBeforeTheUpgrade(t *testing.T) {
 
 	pgtest.Must(t, s.lab.Kill(t.Context(), "agent:west-n0-a"))
 	withServerDown(`rm -r "$1"; mv "$2" "$1"`)
-	s.refuses(s.tidemark(s.present, "agent", "--server", "west-n0-a"), "Its extension has version 3.0")
-	if out := s.must(s.tidemark(s.present, "upgrade", "--yes", "--json")); strings.TrimSpace(out) != `{"format":4,"updated":["west-n0-a"]}` {
+	s.refuses(s.tidemark(s.present, "agent", "--server", "west-n0-a"), "Its extension has version 4.0")
+	if out := s.must(s.tidemark(s.present, "upgrade", "--yes", "--json")); strings.TrimSpace(out) != `{"format":5,"updated":["west-n0-a"]}` {
 		t.Errorf("the upgrade says %s", out)
 	}
 	pgtest.Must(t, s.lab.Start(t.Context(), "agent:west-n0-a"))

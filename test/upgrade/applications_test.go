@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tidemark-db/tidemark/internal/archive/restore"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/trial"
 )
@@ -39,29 +38,27 @@ func TestAnUpgradeLeavesEventTriggersConsumersAndGrantsAlone(t *testing.T) {
 	s.must(s.tidemark(s.present, "verify", "--deep"))
 }
 
-// The update drops tidemark.hand_dumps.
-func TestAViewOverADroppedTableStopsTheUpdateAndIsStillRestored(t *testing.T) {
+func TestWhatIsInTheUpdatesWayIsNamedBeforeAnythingChanges(t *testing.T) {
 	t.Parallel()
 	s := startFormer(t, "--nodes", "1")
-	east := s.lab.Leaders("east")[0].AdminConninfo
-	pgtest.Must(t, trial.Exec(t.Context(), east, `CREATE SCHEMA ops; CREATE VIEW ops.waiting AS SELECT count(u) FROM tidemark.hand_dumps`))
-	pgtest.Must(t, s.as("east", `CREATE TABLE shard_0000.notes AS SELECT 'with the view' AS note`))
-	s.awaitNote("west", "with the view")
-	point := s.head(s.former).Number + 2
-	pgtest.Eventually(t, "a sync point has the view", func() bool { return s.head(s.former).Number >= point })
-
 	s.upgradeUntil("finishing the upgrade")
-	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), "view ops.waiting depends on")
-	s.expectExtension("3.0")
-	pgtest.Must(t, trial.Exec(t.Context(), east, `DROP VIEW ops.waiting; INSERT INTO shard_0000.notes VALUES ('without')`))
-	s.awaitNote("west", "without")
+	// The primary is updated last, so the standby would have been by then.
+	byHand := func(sql string) {
+		pgtest.Must(t, trial.Exec(t.Context(), s.lab.Leaders("east")[0].AdminConninfo, `SET tidemark.internal = on`, sql))
+	}
+	byHand(`CREATE TABLE tidemark.replaced_lives ()`)
+	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), `"replaced_lives" already exists`)
+	s.expectExtension("4.0")
+	byHand(`DROP TABLE tidemark.replaced_lives`)
 	s.upgradeWith(s.present)
+	s.expectExtension("5.0")
+}
 
-	into := strings.TrimSpace(s.must(s.labTool(s.present, "spare", "audit")))
-	s.must(s.tidemark(s.present, "restore", "--point", fmt.Sprint(point), "--into", into))
-	target, err := restore.LoadTarget(into)
-	pgtest.Must(t, err)
-	if count, err := trial.Ask[int](t.Context(), target.Nodes[0].Servers[0].Conninfo, `TABLE ops.waiting`); count != 0 || err != nil {
-		t.Errorf("the restored view gives %d (%v)", count, err)
+func TestNoNodeIsAddedInTheMiddleOfAnUpgrade(t *testing.T) {
+	t.Parallel()
+	s := startFormer(t, "--nodes", "1")
+	s.upgradeUntil("finishing the upgrade")
+	if _, err := s.lab.AddNode(t.Context()); !strings.Contains(fmt.Sprint(err), "in the middle of an upgrade") {
+		t.Fatalf("adding a node gave %v", err)
 	}
 }

@@ -12,9 +12,9 @@ import (
 	"github.com/tidemark-db/tidemark/lab/trial"
 )
 
-// These tests follow the changelog's path for deployments of formats 1 and 2, which leads through the former release.
+// These tests follow the changelog's path for deployments of formats 1 to 3, which leads through each later release.
 
-const throughTheFormerRelease = "Upgrade it with release 0.3.0 (commit " + format3Commit + ") first"
+const throughTheFormerRelease = "Upgrade it to release 0.4.0 (commit " + format4Commit + ") first"
 
 // expectRefusal starts this release's programs too early. They must name the path, and change nothing.
 func (s *site) expectRefusal() {
@@ -35,6 +35,43 @@ func (s *site) expectRefusal() {
 	}
 	s.must(s.labTool(s.former, "fault", "start", "agent:east-n0-a", "coordinator:east-c0"))
 	s.awaitWrites("east")
+}
+
+// Release 0.4.0 drops tidemark.hand_dumps, and until it has, it archives a dump of the standby after each change by hand.
+// Sync points that need either must still restore.
+func TestADeploymentOfFormat3ReachesThisFormat(t *testing.T) {
+	t.Parallel()
+	s := startRelease(t, format3Commit, "--nodes", "1")
+	east, between := s.lab.Leaders("east")[0].AdminConninfo, formerPrograms(t, format4Commit)
+	pgtest.Must(t, trial.Exec(t.Context(), east, `CREATE SCHEMA ops; CREATE VIEW ops.waiting AS SELECT count(u) FROM tidemark.hand_dumps`))
+	l := s.use("east", "west")
+	s.reconcile("east")
+	s.expectRefusal()
+
+	s.upgradeWithUntil(between, "finishing the upgrade")
+	for _, cluster := range []string{"west", "east"} {
+		pgtest.Must(t, trial.Exec(t.Context(), s.lab.Leaders(cluster)[0].AdminConninfo, `SET tidemark.internal = on`, `CREATE FUNCTION public.fee() RETURNS int RETURN 5`))
+	}
+	pgtest.Must(t, s.as("east", `ALTER TABLE shard_0000.notes ADD cents int DEFAULT public.fee()`, `INSERT INTO shard_0000.notes (note) VALUES ('fee')`))
+	s.awaitNote("west", "fee")
+	point := s.head(between).Number + 2
+	pgtest.Eventually(t, "a sync point has the fee", func() bool { return s.head(between).Number >= point })
+	pgtest.Must(t, trial.Exec(t.Context(), east, `DROP VIEW ops.waiting; INSERT INTO shard_0000.notes (note) VALUES ('without')`))
+	s.awaitNote("west", "without")
+
+	s.upgradeWith(between)
+	s.upgradeWith(s.present)
+	s.expectExtension("5.0")
+	into := strings.TrimSpace(s.must(s.labTool(s.present, "spare", "audit")))
+	s.must(s.tidemark(s.present, "restore", "--point", fmt.Sprint(point), "--into", into))
+	target, err := restore.LoadTarget(into)
+	pgtest.Must(t, err)
+	got, err := trial.Ask[string](t.Context(), target.Nodes[0].Servers[0].Conninfo, `
+		SELECT concat_ws(' ', note, cents, (TABLE ops.waiting)) FROM shard_0000.notes ORDER BY id DESC LIMIT 1`)
+	if err != nil || got != "fee 5 0" {
+		t.Fatalf("the restore should have the row, its default and the view, and gives %q (%v)", got, err)
+	}
+	s.checkUpgraded(l)
 }
 
 func TestADeploymentOfFormat2ReachesThisFormat(t *testing.T) {
@@ -70,8 +107,9 @@ func TestADeploymentOfFormat2ReachesThisFormat(t *testing.T) {
 		done, _ := trial.Ask[bool](t.Context(), s.lab.Leaders("west")[0].AdminConninfo, `SELECT NOT EXISTS (TABLE tidemark.dump_owed)`)
 		return done
 	})
+	s.upgradeWith(formerPrograms(t, format4Commit))
 	s.upgradeWith(s.present)
-	s.expectExtension("4.0")
+	s.expectExtension("5.0")
 	s.checkUpgraded(l)
 }
 
@@ -90,8 +128,9 @@ func TestADeploymentOfFormat1ReachesThisFormat(t *testing.T) {
 	point := s.holdAPointThatNamesFormerTables()
 
 	s.upgradeWith(formerPrograms(t, format3Commit))
+	s.upgradeWith(formerPrograms(t, format4Commit))
 	s.upgradeWith(s.present)
-	s.expectExtension("4.0")
+	s.expectExtension("5.0")
 	s.expectFormat1ToStop(stale)
 	pgtest.Must(t, s.lab.Mend(t.Context()))
 	s.awaitWrites("east")

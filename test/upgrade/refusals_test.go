@@ -27,21 +27,21 @@ func TestAnAgentStopsAtWhatALaterReleaseHasStored(t *testing.T) {
 	if text, _ := os.ReadFile(stamp); string(text) != "tidemark state 2\n" {
 		t.Fatalf("the state folder's stamp is %q", text)
 	}
-	pgtest.Must(t, os.WriteFile(stamp, []byte("tidemark state 5\n"), 0o600))
+	pgtest.Must(t, os.WriteFile(stamp, []byte("tidemark state 6\n"), 0o600))
 	before := s.fingerprint(folder)
-	s.refuses(agent(), "It has format 5")
+	s.refuses(agent(), "It has format 6")
 	if after := s.fingerprint(folder); after != before {
 		t.Errorf("the state folder was\n%s\nand is\n%s", before, after)
 	}
 	pgtest.Must(t, os.Remove(stamp))
 
 	pgtest.Must(t, trial.Exec(t.Context(), s.lab.Leaders("west")[0].AdminConninfo, `SET tidemark.internal = on`,
-		`UPDATE pg_extension SET extversion = '5.0' WHERE extname = 'tidemark'`))
-	s.refuses(agent(), "Its extension has version 5.0")
-	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), "Its extension has version 5.0")
+		`UPDATE pg_extension SET extversion = '6.0' WHERE extname = 'tidemark'`))
+	s.refuses(agent(), "Its extension has version 6.0")
+	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), "Its extension has version 6.0")
 	pgtest.Eventually(t, "the replica has that version", func() bool {
 		version, _ := trial.Ask[string](t.Context(), s.lab.ConninfoFrom("", "west-n0-b"), `SELECT extversion FROM pg_extension WHERE extname = 'tidemark'`)
-		return version == "5.0"
+		return version == "6.0"
 	})
-	s.refuses(s.tidemark(s.present, "agent", "--server", "west-n0-b"), "Its extension has version 5.0")
+	s.refuses(s.tidemark(s.present, "agent", "--server", "west-n0-b"), "Its extension has version 6.0")
 }

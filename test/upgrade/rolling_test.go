@@ -30,6 +30,38 @@ func (s *site) upgradeUntil(last string) {
 	}
 }
 
+// killUpgradeAt runs a release's "tidemark-lab upgrade", and kills it as it announces the first step that stop names. It gives that
+// step, or nothing if the upgrade has ended.
+func (s *site) killUpgradeAt(programs string, stop func(step string) bool) string {
+	cmd := s.labTool(programs, "upgrade")
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	progress, err := cmd.StderrPipe()
+	pgtest.Must(s, err)
+	pgtest.Must(s, cmd.Start())
+	var said []string
+	done := false
+	for lines := bufio.NewScanner(progress); lines.Scan(); {
+		said = append(said, lines.Text())
+		_, step, isStep := strings.Cut(lines.Text(), "s  ")
+		if done = step == "upgraded"; isStep && !done && stop(step) {
+			pgtest.Must(s, syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL))
+			_ = cmd.Wait() // it tells of the signal
+			return step
+		}
+	}
+	if err := cmd.Wait(); err != nil || !done {
+		s.Fatalf("the upgrade: %v\n%s", err, strings.Join(said, "\n"))
+	}
+	return ""
+}
+
+// upgradeWithUntil is upgradeUntil for another release's programs.
+func (s *site) upgradeWithUntil(programs, last string) {
+	if s.killUpgradeAt(programs, func(step string) bool { return step == last }) == "" {
+		s.Fatalf("the upgrade did not stop before %s", last)
+	}
+}
+
 func (s *site) expectExtension(version string) {
 	s.Helper()
 	for _, server := range append(s.lab.Leaders("east"), s.lab.Leaders("west")...) {
@@ -62,8 +94,8 @@ func TestWritesGoOnThroughARollingUpgrade(t *testing.T) {
 			if steps < 20 {
 				t.Errorf("the upgrade had only %d steps", steps)
 			}
-			s.expectExtension("4.0")
-			if out := s.must(s.tidemark(s.present, "upgrade", "--yes", "--json")); strings.TrimSpace(out) != `{"format":4}` {
+			s.expectExtension("5.0")
+			if out := s.must(s.tidemark(s.present, "upgrade", "--yes", "--json")); strings.TrimSpace(out) != `{"format":5}` {
 				t.Errorf("a repeat says %s", out)
 			}
 			s.checkUpgraded(l)
@@ -78,24 +110,11 @@ func TestAnUpgradeIsKilledAtEachStep(t *testing.T) {
 	s.must(s.tidemark(s.former, "switchover", "--to", "west", "--yes"))
 	l := s.use("west", "east")
 	reached := map[string]bool{}
-	for done, last := false, ""; !done; s.keepLoad(last, "west") {
-		cmd := s.labTool(s.present, "upgrade")
-		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-		progress, err := cmd.StderrPipe()
-		pgtest.Must(t, err)
-		pgtest.Must(t, cmd.Start())
-		var said []string
-		killed := false
-		for lines := bufio.NewScanner(progress); !killed && lines.Scan(); {
-			said = append(said, lines.Text())
-			_, step, isStep := strings.Cut(lines.Text(), "s  ")
-			if done = step == "upgraded"; isStep && !done && !reached[step] {
-				reached[step], killed, last = true, true, step
-				pgtest.Must(t, syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL))
-			}
-		}
-		if err := cmd.Wait(); !killed && (err != nil || !done) {
-			t.Fatalf("after %d kills: %v\n%s", len(reached), err, strings.Join(said, "\n"))
+	for done := false; !done; {
+		last := s.killUpgradeAt(s.present, func(step string) bool { return !reached[step] })
+		if done = last == ""; !done {
+			reached[last] = true
+			s.keepLoad(last, "west")
 		}
 	}
 	if len(reached) < 25 {
@@ -111,7 +130,7 @@ func TestTheFormatRisesOnlyOnceEverythingRunsThisRelease(t *testing.T) {
 
 	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), `etcd member "witness" has not been restarted`)
 	s.upgradeUntil("restarting agent:east-n0-a")
-	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), `the agent of "east-n0-a" runs `+format3Commit)
+	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), `the agent of "east-n0-a" runs 0.4.0`)
 	s.upgradeUntil("restarting PostgreSQL in east")
 	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), `server "east-n0-a" has not loaded`)
 	s.upgradeUntil("finishing the upgrade")
@@ -119,46 +138,41 @@ func TestTheFormatRisesOnlyOnceEverythingRunsThisRelease(t *testing.T) {
 	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), `coordinator "west-c1" does not answer`)
 	pgtest.Must(t, s.lab.Start(t.Context(), "coordinator:west-c1"))
 	pgtest.Eventually(t, "a dry run passes", func() bool { return s.tidemark(s.present, "upgrade", "--dry-run").Run() == nil })
-	ignoreChecksums := func(value string) {
-		pgtest.Must(t, trial.Exec(t.Context(), s.lab.Leaders("west")[0].AdminConninfo,
-			"SET tidemark.internal = on", "ALTER SYSTEM SET ignore_checksum_failure = "+value, "SELECT pg_reload_conf()"))
-		pgtest.Eventually(t, "the server has reloaded", func() bool {
-			is, _ := trial.Ask[string](t.Context(), s.lab.Leaders("west")[0].AdminConninfo, "SHOW ignore_checksum_failure")
-			return is == value
-		})
-	}
-	ignoreChecksums("on")
-	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), `"west-n0-a": page checksums are off or ignored`)
-	ignoreChecksums("off")
-	s.expectExtension("3.0")
+	s.expectExtension("4.0")
 	s.must(s.tidemark(s.former, "points", "--last", "1"))
 
 	s.must(s.labTool(s.present, "upgrade"))
-	s.expectExtension("4.0")
+	s.expectExtension("5.0")
 	for _, args := range [][]string{{"switchover", "--to", "west", "--yes"}, {"failover", "--to", "west", "--yes"}, {"rebuild", "--yes"}} {
-		s.refuses(s.command(s.former, "tidemark", append([]string{"-c", stale}, args...)...), "It has format 4")
+		s.refuses(s.command(s.former, "tidemark", append([]string{"-c", stale}, args...)...), "It has format 5")
 	}
-	s.refuses(s.tidemark(s.former, "witness", "--name", "witness"), "It has format 4")
+	s.refuses(s.tidemark(s.former, "witness", "--name", "witness"), "It has format 5")
 	s.awaitWrites("east")
 
 	t.Log("a rebuild of etcd keeps the format")
 	for _, leader := range append(s.lab.Leaders("east"), s.lab.Leaders("west")...) {
 		pgtest.Eventually(t, leader.Name+" has pinned the raised record", func() bool {
-			pinned, _ := trial.Ask[bool](t.Context(), leader.AdminConninfo, `SELECT pins::text ~ 'format"+: ?4' FROM tidemark.pins`)
+			pinned, _ := trial.Ask[bool](t.Context(), leader.AdminConninfo, `SELECT pins::text ~ 'format"+: ?5' FROM tidemark.pins`)
 			return pinned
 		})
 	}
 	s.must(s.labTool(s.present, "fault", "lose-etcd"))
 	s.must(s.tidemark(s.present, "rebuild", "--yes"))
-	s.refuses(s.command(s.former, "tidemark", "-c", stale, "switchover", "--to", "west", "--yes"), "It has format 4")
+	s.refuses(s.command(s.former, "tidemark", "-c", stale, "switchover", "--to", "west", "--yes"), "It has format 5")
 }
 
-// The primary is lost when only the standby's servers have the new library. It rejoins with the old one.
+// The primary is lost before each of these steps. It rejoins with whatever it ran then.
 func TestAFailoverInTheMiddleOfARollingUpgrade(t *testing.T) {
+	for _, step := range []string{"restarting agent:west-n1-a", "restarting agent:east-n0-a", "installing the extension", "switching over to west", "finishing the upgrade"} {
+		t.Run(strings.NewReplacer(" ", "_", ":", "_").Replace(step), func(t *testing.T) { failOverBefore(t, step) })
+	}
+}
+
+func failOverBefore(t *testing.T, step string) {
 	t.Parallel()
 	s := startFormer(t)
 	s.use("east", "west")
-	s.upgradeUntil("switching over to west")
+	s.upgradeUntil(step)
 	s.stopLoads()
 	pgtest.Must(t, s.lab.Pause(t.Context(), "east"))
 	s.must(s.tidemark(s.present, "failover", "--to", "west", "--yes"))
@@ -172,7 +186,7 @@ func TestAFailoverInTheMiddleOfARollingUpgrade(t *testing.T) {
 	s.must(s.tidemark(s.present, "rejoin", "--yes", "--lost-writes", filepath.Join(t.TempDir(), "lost")))
 	s.awaitNote("east", "promoted")
 	s.must(s.labTool(s.present, "upgrade"))
-	s.expectExtension("4.0")
+	s.expectExtension("5.0")
 	s.must(s.tidemark(s.present, "verify", "--deep"))
 }
 
@@ -196,7 +210,7 @@ func TestTheWayBackIsOpenUntilTheFormatRises(t *testing.T) {
 	pgtest.Must(t, s.lab.Restart(t.Context(), "server:east"))
 	s.upgradeWith(s.former) // which restarts each process with its own programs
 
-	s.expectExtension("3.0")
+	s.expectExtension("4.0")
 	pgtest.Must(t, s.as("west", `INSERT INTO shard_0000.notes (note) VALUES ('back')`))
 	s.awaitNote("east", "between")
 	s.awaitNote("east", "back")

@@ -124,6 +124,7 @@ func (s *site) checkUpgraded(l legacy) {
 	s.must(s.tidemark(s.present, "archive", "check", "--from", fmt.Sprint(l.point)))
 	s.must(s.tidemark(s.present, "proof", "check", l.proof))
 	s.checkLedger(l.point)
+	s.checkFeed(l.point)
 
 	// The later one replays what both releases have archived.
 	for name, number := range map[string]uint64{"before": l.point, "after": s.head(s.present).Number} {
@@ -137,6 +138,13 @@ func (s *site) checkUpgraded(l legacy) {
 	s.must(s.tidemark(s.present, "failover", "--to", l.standby, "--yes"))
 	pgtest.Must(s, s.as(l.standby, `INSERT INTO shard_0000.notes (note) VALUES ('promoted')`))
 	s.awaitNote(l.standby, "after")
+}
+
+// checkFeed resumes at a sync point of an earlier release, and expects the last note, which this one has replicated.
+func (s *site) checkFeed(after uint64) {
+	if feed := s.must(s.tidemark(s.present, "feed", "--after-point", fmt.Sprint(after), "--table", "notes")); strings.Count(feed, `"note":"after"`) != 1 {
+		s.Errorf("the feed after sync point %d does not have the last note once:\n%s", after, feed)
+	}
 }
 
 // checkLedger expects every number from a sync point of the former release on, across the change of epoch.

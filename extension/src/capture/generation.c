@@ -82,7 +82,7 @@ can_be_set_aside(Relation rel)
 bool
 tm_twin_needs_old_rows(void)
 {
-	return tm_catalog_updated() && !tm_nothing_is_small() &&
+	return !tm_nothing_is_small() &&
 		tm_query("SELECT max('yes') FROM tidemark.unbased_twin JOIN tidemark.node USING (reign)", true, 0, NULL) != 0;
 }
 

@@ -305,7 +305,7 @@ with_paced_rows(PlannedStmt *plan)
 	CopyStmt   *copy;
 	Oid			function;
 
-	if (!tm_catalog_updated() || tm_schema_aclcheck(tm_own_schema(), ACL_USAGE) != ACLCHECK_OK ||
+	if (tm_schema_aclcheck(tm_own_schema(), ACL_USAGE) != ACLCHECK_OK ||
 		!OidIsValid(function = LookupFuncName(name, 0, NULL, true)) || tm_function_aclcheck(function, GetUserId(), ACL_EXECUTE) != ACLCHECK_OK)
 		return plan;
 	plan = copyObject(plan);

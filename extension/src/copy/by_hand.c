@@ -104,7 +104,7 @@ process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, Proc
 	bool		logs;
 
 	/* Roles may be the server's own, and a restore makes up any that a statement lacks.  So those wait for the dump. */
-	if (by_hand && tm_catalog_updated() && !tm_changes_shared_objects(plan->utilityStmt))
+	if (by_hand && !tm_changes_shared_objects(plan->utilityStmt))
 		statement = describe(plan, source);
 	/* A fenced primary must add nothing to the stream.  It logs the dump once it takes writes again. */
 	logs = statement != NULL && tm_is_primary() && tm_fence_verdict(TM_NEED_OPEN, 0) == TM_ALLOWED;

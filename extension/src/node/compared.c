@@ -4,7 +4,7 @@
  *
  * This matters only during the upgrade to format 4, which brings timekeepers.c.
  *
- * It is once the gossip has compared them (internal/primary/gossip).  Until then
+ * It is once the gossip has compared them.  Until then
  * commits allow for the worst difference (commit/order.c).
  *
  * A machine that is paused with its clocks wakes behind the others, and cannot tell

@@ -215,7 +215,7 @@ tm_await_replica(PG_FUNCTION_ARGS)
 		pg_usleep(FIRST_POLL_US + waited / 8);
 		CHECK_FOR_INTERRUPTS();
 	}
-	if (tm_mode() == TM_STANDBY && tm_catalog_updated())
+	if (tm_mode() == TM_STANDBY)
 		tm_outlast_readers_of_batch(flushed);
 	values[0] = Int64GetDatum(flushed);
 	values[1] = Int64GetDatum(replicated);

@@ -109,7 +109,7 @@ before_call(Oid function)
 		ereport(ERROR,
 				(errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
 				 errmsg("Tidemark's library is for version %s of the extension, and this database has %s", OWN_VERSION, version),
-				 errhint("Restart the server with the package that matches. Versions before %s are first upgraded by release 0.%d.0: see docs/runbooks/upgrade.md.",
+				 errhint("Restart the server with the package that matches. Versions before %s are first upgraded to release 0.%d.0: see docs/runbooks/upgrade.md.",
 						 FORMER_VERSION, TM_FORMER_FORMAT)));
 	return next_needs_hook != NULL && next_needs_hook(function);
 }

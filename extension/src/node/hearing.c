@@ -73,7 +73,7 @@ tm_hearing_begin(const TmListeners *listeners, int64 serial)
 		return;
 	if (listeners->partner_secret != hearing->listeners.partner_secret)
 		tm_clock_change_partner(listeners, hearing->listeners.required);
-	if (listeners->partner_secret != hearing->listeners.partner_secret || listeners->line.numbered != hearing->listeners.line.numbered)
+	if (listeners->partner_secret != hearing->listeners.partner_secret || listeners->line.address.salen != hearing->listeners.line.address.salen)
 		tm_overlap_change_partner(&listeners->line);
 	hearing->listeners = *listeners;
 	pg_atomic_write_u32(&hearing->required, listeners->required);

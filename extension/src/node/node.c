@@ -283,7 +283,7 @@ read_node(TmNode *node)
 	node->epoch = DatumGetInt64(field(row, columns, "epoch"));
 	node->sealed_epoch = DatumGetInt64(field(row, columns, "sealed_epoch"));
 	node->drained_epoch = DatumGetInt64(field(row, columns, "drained_epoch"));
-	/* The former release's catalog lacks this column.  A row from before the upgrade does not store it, and reads as null here. */
+	/* A catalog that is too old to use lacks this column.  A row from before format 4 does not store it, and reads as null here. */
 	joining = SPI_fnumber(columns, "joining");
 	node->joining = joining > 0 && !heap_attisnull(row, joining, columns) && DatumGetBool(field(row, columns, "joining"));
 	strlcpy(node->name, TextDatumGetCString(field(row, columns, "name")), TM_NAME_SIZE);

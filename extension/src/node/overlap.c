@@ -56,7 +56,7 @@ tm_overlap_change_partner(const TmLine *line)
 
 	SpinLockAcquire(&questions->mutex);
 	begin_version(&questions->overlap);
-	questions->overlap.is_understood = line->numbered;
+	questions->overlap.is_understood = line->address.salen != 0;
 	SpinLockRelease(&questions->mutex);
 }
 

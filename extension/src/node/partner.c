@@ -183,12 +183,9 @@ make_note(void)
 	pq_sendint64(&note, tm_shared->incarnation);
 	pq_sendint64(&note, through);
 	pq_sendint64(&note, signature(reign, tm_shared->incarnation, through));
-	if (tm_catalog_updated())
-	{
-		if (!tm_serial_next(&serial, through))
-			elog(ERROR, "could not sign a note");
-		pq_sendbytes(&note, (char *) &serial, sizeof(serial));
-	}
+	if (!tm_serial_next(&serial, through))
+		elog(ERROR, "could not sign a note");
+	pq_sendbytes(&note, (char *) &serial, sizeof(serial));
 	return pq_endtypsend(&note);
 }
 

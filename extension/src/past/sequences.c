@@ -360,7 +360,7 @@ tm_redirect_sequence_call(FuncExpr *call)
 	Oid			argument = REGCLASSOID;
 	Oid			ours;
 
-	if (likely(name == NULL) || tm_internal || tm_in_gate() || !tm_catalog_updated())
+	if (likely(name == NULL) || tm_internal || tm_in_gate())
 		return;
 	ours = GetSysCacheOid3(PROCNAMEARGSNSP, Anum_pg_proc_oid, CStringGetDatum(name),
 						   PointerGetDatum(buildoidvector(&argument, 1)), ObjectIdGetDatum(tm_own_schema()));

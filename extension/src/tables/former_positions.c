@@ -93,8 +93,6 @@ has_overflow(void)
 	SysScanDesc scan;
 	bool		found;
 
-	if (!tm_catalog_updated())
-		return false;
 	relid = tm_own_relid("overflow");
 	tm_lock_own_relation(relid, AccessShareLock);
 	spans = table_open(relid, NoLock);

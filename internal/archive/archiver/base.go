@@ -121,15 +121,11 @@ func (t *baseTaker) describe(ctx context.Context, earliest fleet.Timestamp) erro
 			return err
 		}
 	}
-	updated, err := database.Updated(ctx, t.conn)
-	if err != nil {
-		return err
-	}
-	if differs && updated {
+	if differs {
 		// The primary's next dump spares the next snapshot the statements up to now. It also sets right a dump of the standby.
 		defer func() { _ = wantDump(ctx, t.conn) }() // the next snapshot asks again
 	}
-	if differs && updated && !t.closesGap && owedAfter == 0 {
+	if differs && !t.closesGap && owedAfter == 0 {
 		if err = t.describeByArchive(ctx, earliest); err == nil || problem.Has(err, archive.Unavailable) || ctx.Err() != nil {
 			return err
 		}

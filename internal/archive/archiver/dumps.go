@@ -81,11 +81,8 @@ func (a *Archiver) tendPrimary(ctx context.Context, role fleet.Role) error {
 	})
 }
 
-// logDump does nothing until the server takes writes and has format 4.
+// logDump does nothing until the server takes writes.
 func (a *Archiver) logDump(ctx context.Context, conn *pgx.Conn, _ fleet.Role, wishes []uint64) error {
-	if updated, err := database.Updated(ctx, conn); err != nil || !updated {
-		return err
-	}
 	if state, err := database.ReadState(ctx, conn); err != nil || !state.Writable {
 		return err
 	}
@@ -150,13 +147,10 @@ func readDefinitions(ctx context.Context, tx pgx.Tx) ([]change.Definition, error
 	})
 }
 
-// askForDump needs only the twin's leader to answer. Before format 4 the primary can log no dump: see format3.go.
+// askForDump needs only the twin's leader to answer.
 func (a *Archiver) askForDump(ctx context.Context, conn *pgx.Conn, role fleet.Role, wishes []uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, askPatience)
 	defer cancel()
-	if updated, err := database.Updated(ctx, conn); err != nil || !updated {
-		return err
-	}
 	err := a.withAnyTwin(ctx, role, func(ctx context.Context, twin wire.ArrearsClient) error {
 		_, err := twin.WantDump(ctx, &wire.ArrearsRequest{})
 		return err

@@ -12,9 +12,6 @@ import (
 // releaseOldRows lets a primary destroy rows without logging them again, once the archive can restore a sync point of its twin's copy.
 // initcopy.TwinRestsOnPrimary has the reason.
 func (a *Archiver) releaseOldRows(ctx context.Context, q database.Querier, role fleet.Role) error {
-	if updated, err := database.Updated(ctx, q); err != nil || !updated {
-		return err
-	}
 	var since fleet.Timestamp
 	err := q.QueryRow(ctx, `SELECT coalesce(max(since), 0) FROM tidemark.unbased_twin WHERE reign = $1`, int64(role.Reign)).Scan(&since)
 	if err != nil || since == 0 {

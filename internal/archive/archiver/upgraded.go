@@ -7,8 +7,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 )
 
-// While tidemark.dump_owed has a row a base snapshot is due, and only one with a new dump of the standby removes that. An update of the
-// extension leaves such a row if the former release's dumps may not restore. So does a change by hand before format 4.
+// While tidemark.dump_owed has a row a base snapshot is due, and only one with a new dump of the standby removes that. The upgrades
+// to formats 3 and 4 have left such a row where older dumps may not restore, and the snapshot may still be due.
 
 // dumpOwedAfter gives the node's newest batch at the time when a dump last became owed, or 0 if no dump is owed.
 func dumpOwedAfter(ctx context.Context, q database.Querier) (u fleet.Timestamp, err error) {

@@ -59,7 +59,7 @@ func (a *audit) withIndexChecker(ctx context.Context, step func(*pgx.Conn) error
 	})
 }
 
-// damagedIndexes describes the first damaged index of each of the tables that has one. It finds none before format 4, or on a server
+// damagedIndexes describes the first damaged index of each of the tables that has one. It finds none on a server
 // without amcheck's library, of which "tidemark doctor" warns. If the check of one index keeps failing, as when schema changes end it again
 // and again, passOver is told and the others are checked. With no passOver, that is an error.
 func (a *audit) damagedIndexes(ctx context.Context, tables []int64, passOver func(btree, error)) (map[change.TableID]string, error) {
@@ -100,9 +100,6 @@ func (a *audit) damagedIndexes(ctx context.Context, tables []int64, passOver fun
 }
 
 func listIndexes(ctx context.Context, conn *pgx.Conn, tables []int64) ([]btree, error) {
-	if updated, err := database.Updated(ctx, conn); err != nil || !updated {
-		return nil, err
-	}
 	if _, err := conn.Exec(ctx, `LOAD '$libdir/amcheck'`); database.ServerError(err).Code == undefinedFile {
 		return nil, nil
 	} else if err != nil {

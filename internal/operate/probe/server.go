@@ -229,10 +229,7 @@ func (s *Server) query(ctx context.Context, l *look) (result *wire.Database, dat
 	if err != nil || result.Replica || result.MaxLoss == nil { // only a primary has that
 		return result, dataDir, err
 	}
-	updated, err := database.Updated(ctx, s.conn)
-	if updated {
-		result.Sound, err = timekeeper.Verdicts(ctx, s.conn)
-	}
+	result.Sound, err = timekeeper.Verdicts(ctx, s.conn)
 	return result, dataDir, err
 }
 

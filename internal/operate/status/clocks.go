@@ -88,7 +88,7 @@ func recentRuns(db *wire.Database) fleet.Runs {
 
 // uncheckedClocks names the primary's leaders that find no lines sound against the timekeeper that serves the most nodes.
 func (d *diagnosis) uncheckedClocks() (holdups []Holdup) {
-	if !d.Role.Upgraded() || len(d.pairs) < 2 {
+	if len(d.pairs) < 2 {
 		return nil
 	}
 	served, best := map[int64]int{}, int64(0)

@@ -24,7 +24,7 @@ const (
 //
 // No sync point moves any slot during a copy. With an archive the log overflows into that, so there is nothing to check.
 func RequireCopyFits(ctx context.Context, cfg *config.Config, role fleet.Role, copied []fleet.NodeName) error {
-	if cfg.Archive.URL != "" && role.Upgraded() {
+	if cfg.Archive.URL != "" {
 		return nil
 	}
 	primary := cfg.Cluster(role.Primary)

@@ -262,9 +262,6 @@ func (p Planner) archivingObstacle(ctx context.Context, plan Plan, goesBack bool
 				if why == "" && !goesBack && chore.Point < plan.Head.Number && !p.hasSecondHolder(ctx, plan, node) {
 					why = fmt.Sprintf("only its own machine would have the sync points after %d, since neither the archive nor a partner has them", chore.Point)
 				}
-				if why == "" && !goesBack && !plan.Role.Upgraded() {
-					why = owedDump(ctx, standby.Node(node))
-				}
 				if why != "" {
 					obstacles[i] = fmt.Sprintf("%s: %s", leader, why)
 				}
@@ -274,24 +271,6 @@ func (p Planner) archivingObstacle(ctx context.Context, plan Plan, goesBack bool
 	}
 	_ = group.Wait() // none fails
 	return cmp.Or(obstacles...)
-}
-
-// owedDump is empty unless the node still has to store a base snapshot for a change by hand, as it must before format 4.
-func owedDump(ctx context.Context, node config.Node) string {
-	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
-	defer cancel()
-	var owed bool
-	conn, _, err := database.ConnectLeader(ctx, node, "handoff")
-	if err == nil {
-		err = conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tidemark.dump_owed)`).Scan(&owed)
-		database.Close(conn)
-	}
-	if err != nil {
-		return fmt.Sprintf("it could not be asked whether it owes a base snapshot: %v", err)
-	} else if owed {
-		return "it was changed by hand, and no base snapshot has that yet"
-	}
-	return ""
 }
 
 // hasSecondHolder reports whether a second machine of the standby has a node's changes through the plan's head, and takes those that

@@ -1,11 +1,9 @@
 package upgrade
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -41,14 +39,8 @@ func (u *Upgrade) Plan(ctx context.Context, now store.Standing) error {
 			WithDetail("Nothing was changed. %s", Summary(err)).
 			WithHint("Restart those with this release, as docs/runbooks/upgrade.md says, and run this again.")
 	}
-	if err := u.requirePageChecksums(ctx, now.Role); err != nil {
-		return err
-	}
 	return u.onLeaders(ctx, now.Role, func(ctx context.Context, conn *pgx.Conn, name string) error {
-		if err := u.onceArchived(ctx, conn, database.RehearseUpdate); errors.Is(err, errUnarchived) {
-			return problem.New(problem.Refused, "cannot update the extension of %s yet: %w", name, err).WithDetail("Nothing was changed.").
-				WithHint(`"tidemark status" says what holds the node or the archive back. Run this again once that is mended.`)
-		} else if err != nil {
+		if err := database.RehearseUpdate(ctx, conn); err != nil {
 			return problem.New(problem.Refused, "cannot update the extension of %s: %w", name, err).
 				WithDetail("Nothing was changed. %s", database.ServerError(err).Detail).
 				WithHint("Remove what is in the way, or end the transaction that holds one of Tidemark's tables, and run this again.")
@@ -61,7 +53,7 @@ func (u *Upgrade) Plan(ctx context.Context, now store.Standing) error {
 func (u *Upgrade) Roll(ctx context.Context, role fleet.Role) error {
 	err := u.onLeaders(ctx, role, func(ctx context.Context, conn *pgx.Conn, name string) error {
 		u.Say("updating the extension of " + name)
-		if err := u.onceArchived(ctx, conn, database.UpdateExtension); err != nil {
+		if err := database.UpdateExtension(ctx, conn); err != nil {
 			return fmt.Errorf("could not update the extension of %s: %w", name, err)
 		}
 		return nil
@@ -69,20 +61,8 @@ func (u *Upgrade) Roll(ctx context.Context, role fleet.Role) error {
 	if err != nil {
 		return err
 	}
-	// The gossip has kept commits in order up to the slowest clock. The timekeepers take over once the format has been raised.
-	slowest := fleet.Timestamp(math.MaxInt64)
-	for _, node := range role.Nodes {
-		conn, err := u.connectLeader(ctx, role.Primary, node)
-		if err != nil {
-			return err
-		}
-		err = conn.QueryRow(ctx, `SELECT least(tidemark.clock(), $1)`, int64(slowest)).Scan(&slowest)
-		if database.Close(conn); err != nil {
-			return err
-		}
-	}
 	u.Say("raising the format in etcd")
-	return u.Store.RaiseFormat(ctx, role, slowest)
+	return u.Store.RaiseFormat(ctx, role)
 }
 
 // onLeaders works on one leader at a time. The standby's come first, so that they can apply whatever an updated primary sends.
@@ -158,19 +138,4 @@ func (u *Upgrade) requireServersRestarted(ctx context.Context, role fleet.Role) 
 		}
 		return err
 	})
-}
-
-// requirePageChecksums asks for a safeguard that the former release did not. It names one server, since most lack it for one reason.
-func (u *Upgrade) requirePageChecksums(ctx context.Context, role fleet.Role) error {
-	servers := u.servers(role, true)
-	refusals := make([]error, len(servers))
-	err := each(ctx, servers, func(ctx context.Context, i int, server config.Server) error {
-		conn, err := database.Connect(ctx, server, "upgrade")
-		if err == nil {
-			defer database.Close(conn)
-			refusals[i] = database.RequirePageChecksums(ctx, conn, u.Config, server, "upgrade")
-		}
-		return err
-	})
-	return cmp.Or(err, cmp.Or(refusals...))
 }

@@ -18,7 +18,7 @@ type Order struct {
 
 // OrderOf gives the rule under a role record. A stored watermark was sound when it was stored, though a spool may have lost the verdict since.
 func OrderOf(role fleet.Role, watermark fleet.Timestamp) Order {
-	if !role.Upgraded() || len(role.Covering()) <= 1 {
+	if len(role.Covering()) <= 1 {
 		return Order{}
 	}
 	return Order{role.Grid, fleet.Runs{{Through: role.GossipedThrough}, {From: watermark - 1, Through: watermark}}, role.CatchingUp}

@@ -222,10 +222,6 @@ func (c *Coordinator) Attend(stream wire.Barrier_AttendServer) error {
 	if r == nil || !slices.Contains(r.authority.Role.Nodes, fleet.NodeName(hello.Node)) {
 		return c.idle()
 	}
-	// The node has yet to hear of the upgrade. A marker covers the tables' ids of all its nodes, or of none.
-	if hello.LacksIds && r.authority.Role.Upgraded() {
-		return c.idle()
-	}
 	// One of the two has yet to hear of a takeover.
 	if hello.Ended != r.authority.Takeovers.Ended[fleet.NodeName(hello.Node)] {
 		return c.idle()
