@@ -1,36 +1,20 @@
 package seed
 
 import (
-	"maps"
 	"testing"
-	"testing/fstest"
 )
 
-func TestOnlyAChangeOfTheCodeDrawsAnotherSeed(t *testing.T) {
-	tree := fstest.MapFS{".gitignore": {Data: []byte("/bin/\n*.o\n/extension/tidemark--*.sql\n")}, "internal/a.go": {Data: []byte("a")}}
-	seedWith := func(file, test string) uint64 {
-		changed := maps.Clone(tree)
-		if file != "" {
-			changed[file] = &fstest.MapFile{Data: []byte("b")}
-		}
-		code, err := Hash(changed)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return code.For(test)
+func TestOnlyTheBaseAndTheNameChooseASeed(t *testing.T) {
+	const name = "lab/check TestEveryScenario/random"
+	drawn := from("base 01\nafter aaaa\n", name)
+	if from("# a comment\nbase 01\nafter bbbb\n", name) != drawn {
+		t.Error("the same base drew another seed")
 	}
-	first := seedWith("", "lab TestOne")
-	for file, isCode := range map[string]bool{
-		"internal/a.go": true, "extension/sql/1.sql": true, "Makefile": true, "lab/docs/a.go": true, "cmd/bin/a.go": true,
-		"": false, "README.md": false, "docs/a.svg": false, "journal/data/a.csv": false, "evidence/a.txt": false, ".git/HEAD": false,
-		"test/runner/costs.txt": false, "run.log": false, "bin/tidemark": false, "extension/src/a.o": false, "extension/tidemark--4.0.sql": false,
-	} {
-		if drewAnew := seedWith(file, "lab TestOne") != first; drewAnew != isCode {
-			t.Errorf("with a change of %q, a new seed is %v", file, drewAnew)
-		}
+	if from("base 02\nafter aaaa\n", name) == drawn || from("base 01\nafter aaaa\n", name+"2") == drawn {
+		t.Error("another base or another test drew the same seed")
 	}
-	if seedWith("", "lab TestTwo") == first {
-		t.Error("two tests have one seed")
+	if kept, _ := Base(); For(name) != from("base "+kept, name) {
+		t.Error("the seeds do not follow from base.txt")
 	}
 }
 

@@ -24,6 +24,19 @@ type job struct {
 	name string
 	cost
 	run func(context.Context) result
+	// isChanged is for a test that is new or changed.
+	isChanged bool
+}
+
+// urgency is highest for the steps, which find the tests.
+func (j job) urgency() int {
+	switch {
+	case math.IsInf(j.seconds, 1):
+		return 2
+	case j.isChanged:
+		return 1
+	}
+	return 0
 }
 
 type result struct {
@@ -52,7 +65,7 @@ func (c cost) headStart(cores float64) time.Duration {
 	return min(time.Duration(c.seconds*c.cores/cores/2*float64(time.Second)), longestStart)
 }
 
-// drain runs the jobs and all that they find, the longest first, on so many cores. No job passes one that waits for
+// drain runs the jobs and all that they find, the changed and then the longest first, on so many cores. No job passes one that waits for
 // cores, which would otherwise wait to the end. One that needs more cores than there are runs alone. While
 // the machine is crowded, because the costs are out of date or it has other work, none joins those that run.
 func drain(ctx context.Context, cores float64, crowded func() bool, waiting []job, report func(result)) {
@@ -66,7 +79,9 @@ func drain(ctx context.Context, cores float64, crowded func() bool, waiting []jo
 	var nextStart time.Time
 	started := 0 // the last of them has that head start
 	for {
-		slices.SortStableFunc(waiting, func(a, b job) int { return cmp.Compare(b.seconds, a.seconds) })
+		slices.SortStableFunc(waiting, func(a, b job) int {
+			return cmp.Or(cmp.Compare(b.urgency(), a.urgency()), cmp.Compare(b.seconds, a.seconds))
+		})
 		for len(waiting) > 0 && ctx.Err() == nil && (running == 0 || busy+waiting[0].cores <= cores && !crowded() && !time.Now().Before(nextStart)) {
 			j := waiting[0]
 			waiting, running, busy = waiting[1:], running+1, busy+j.cores

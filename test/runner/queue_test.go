@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"testing"
@@ -14,12 +15,30 @@ func calm() bool { return false }
 
 func TestTheLongestJobStartsFirstAndFoundJobsJoinTheQueue(t *testing.T) {
 	finding := func(name string, seconds float64, next ...job) job {
-		return job{name, cost{seconds, 1}, func(context.Context) result { return result{next: next} }}
+		return job{name: name, cost: cost{seconds, 1}, run: func(context.Context) result { return result{next: next} }}
 	}
 	var order []string
 	drain(t.Context(), 1, calm, []job{finding("short", 1), finding("long", 9, finding("found", 5)), finding("middling", 3)},
 		func(r result) { order = append(order, r.name) })
 	if want := []string{"long", "found", "middling", "short"}; !slices.Equal(order, want) {
+		t.Fatalf("the jobs ran in the order %v, and not %v", order, want)
+	}
+}
+
+func TestAChangedTestStartsAfterTheStepsAndBeforeLongerTests(t *testing.T) {
+	changed := testsInDiff(`+++ b/feed/feed_test.go
+@@ -9 +9 @@ func TestEdited(t *testing.T) {
++	more()
+@@ -20,0 +21,2 @@ func helper() {
++func TestNew(t *testing.T) {
+`)
+	var jobs []job
+	for name, seconds := range map[string]float64{"feed TestOld": 9, "client TestNew": 8, "feed TestEdited": 1, "feed TestNew": 2, "link": math.Inf(1)} {
+		jobs = append(jobs, job{name: name, cost: cost{seconds, 1}, isChanged: changed[name], run: func(context.Context) result { return result{} }})
+	}
+	var order []string
+	drain(t.Context(), 1, calm, jobs, func(r result) { order = append(order, r.name) })
+	if want := []string{"link", "feed TestNew", "feed TestEdited", "feed TestOld", "client TestNew"}; !slices.Equal(order, want) {
 		t.Fatalf("the jobs ran in the order %v, and not %v", order, want)
 	}
 }
@@ -31,7 +50,7 @@ func TestEveryJobRunsAndOnlyOneAloneExceedsTheCores(t *testing.T) {
 	var jobs []job
 	for i := range 200 {
 		needs := float64(1 + i%6)
-		jobs = append(jobs, job{"", cost{float64(i % 7), needs}, func(context.Context) result {
+		jobs = append(jobs, job{name: "", cost: cost{float64(i % 7), needs}, run: func(context.Context) result {
 			mu.Lock()
 			if busy += needs; busy > max(cores, needs) {
 				t.Errorf("%v cores are busy", busy)
@@ -62,7 +81,7 @@ func TestLabsDoNotAllStartBeforeTheMachineShowsThatItIsCrowded(t *testing.T) {
 			most = max(most, loading)
 			return loading
 		}
-		lab := job{"", cost{140, 2.5}, func(context.Context) result {
+		lab := job{name: "", cost: cost{140, 2.5}, run: func(context.Context) result {
 			time.Sleep(5 * time.Second)
 			add(1)
 			time.Sleep(135 * time.Second)
@@ -79,7 +98,7 @@ func TestLabsDoNotAllStartBeforeTheMachineShowsThatItIsCrowded(t *testing.T) {
 func TestAJobThatHasEndedHoldsNoOtherBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		lasting := func(name string, span time.Duration) job {
-			return job{name, unmeasured, func(context.Context) result { time.Sleep(span); return result{} }}
+			return job{name: name, cost: unmeasured, run: func(context.Context) result { time.Sleep(span); return result{} }}
 		}
 		jobs, began := []job{lasting("long", time.Minute)}, time.Now()
 		for i := range 100 {

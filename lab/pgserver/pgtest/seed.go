@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"sync"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/lab/seed"
@@ -17,21 +16,17 @@ func root() string {
 	return filepath.Join(filepath.Dir(file), "..", "..", "..")
 }
 
-var code = sync.OnceValues(func() (seed.Code, error) { return seed.Hash(os.DirFS(root())) })
-
-// Seed gives this test's seed, and logs it. It is the same in every run of the same code; see package seed.
+// Seed gives this test's seed, and logs it. It is the same in every run until a new base is drawn; see package seed.
 func Seed(t testing.TB) uint64 {
 	t.Helper()
 	drawn, given, err := seed.Given()
 	Must(t, err)
 	if !given {
-		hash, err := code()
-		Must(t, err)
 		here, err := os.Getwd()
 		Must(t, err)
 		folder, err := filepath.Rel(root(), here)
 		Must(t, err)
-		drawn = hash.For(folder + " " + t.Name())
+		drawn = seed.For(folder + " " + t.Name())
 	}
 	t.Logf("to draw the same again, set %s=%d", seed.Variable, drawn)
 	return drawn
