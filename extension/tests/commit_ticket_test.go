@@ -129,3 +129,15 @@ func TestTheHomeRefusesATicketOfAnotherDeployment(t *testing.T) {
 	commitExpect(t, app, `BEGIN; INSERT INTO t VALUES (1); SELECT tidemark.decide('`+gid+`', '`+ticket+`'); COMMIT`, "22023", `COMMIT`, "")
 	commitExpect(t, admin, `SELECT (SELECT count(*) FROM t) + count(*) FROM tidemark.decisions`, "0")
 }
+
+// The call of decide stands for the home's half of that leg, such as a debit, and is rolled back with it.
+func TestATicketIsRolledBackWithTheSavepointThatAddedIt(t *testing.T) {
+	_, admin, app := commitPrimary(t)
+	const gid = "tidemark:n0:a"
+	own := `SELECT tidemark.decide('` + gid + `', '` + commitAsk(t, app, commitPrepare(gid)) + `'); `
+	other := commitDecide(gid) + `; `
+	commitExpect(t, app, `BEGIN; SAVEPOINT a; `+own+`RELEASE a;
+		SAVEPOINT b; SAVEPOINT c; `+other+own+`RELEASE c; ROLLBACK TO b;
+		DO $$BEGIN `+strings.Replace(other, "SELECT", "PERFORM", 1)+`RAISE check_violation; EXCEPTION WHEN check_violation THEN END$$; COMMIT`, "")
+	commitExpect(t, admin, commitIsNamed, "t")
+}

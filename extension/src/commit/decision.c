@@ -43,7 +43,6 @@ static struct
 	List	   *tickets;		/* of TmTicket, in the transaction's memory */
 	Oid			table;
 	Oid			forgotten;
-	SubTransactionId made_in;
 }			decision;
 
 static void
@@ -109,6 +108,7 @@ read_new_tickets(const char *gid, ArrayType *texts)
 		bool		repeated = earlier != NULL && earlier->part == ticket->part;
 
 		CHECK_FOR_INTERRUPTS();
+		ticket->added_in = GetCurrentSubTransactionId();
 		if (ticket->node[0] != '\0' && (ticket_of_node(given, ticket->node) != NULL || (earlier != NULL && !repeated)))
 			ereport(ERROR,
 					(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
@@ -169,7 +169,6 @@ tm_decision_make(const char *gid, ArrayType *texts)
 	{
 		decision.table = tm_own_table("decisions");
 		decision.forgotten = tm_own_table("forgotten");
-		decision.made_in = GetCurrentSubTransactionId();
 		strlcpy(decision.gid, gid, GIDSIZE);
 	}
 	decision.tickets = list_concat(decision.tickets, tickets);
@@ -315,11 +314,19 @@ tm_decision_forget(void)
 	decision.tickets = NIL;
 }
 
-/* Subtransaction ids only rise, so those from the aborted one on are it and its children. */
+/*
+ * A call of decide() is rolled back with its savepoint, like the home's writes beside it.  The parts
+ * whose tickets it added must then not commit.  Subtransaction ids only rise, so those from the aborted
+ * one on are it and its children.
+ */
 static void
 on_subtransaction_event(SubXactEvent event, SubTransactionId id, SubTransactionId parent, void *arg)
 {
-	if (event == SUBXACT_EVENT_ABORT_SUB && decision.made_in >= id)
+	if (event != SUBXACT_EVENT_ABORT_SUB)
+		return;
+	while (decision.tickets != NIL && ((TmTicket *) llast(decision.tickets))->added_in >= id)
+		decision.tickets = list_delete_last(decision.tickets);
+	if (decision.tickets == NIL)
 		tm_decision_forget();
 }
 
