@@ -1,6 +1,9 @@
 package extension_test
 
 import (
+	"fmt"
+	"os"
+	"strings"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
@@ -62,4 +65,42 @@ func TestASubscriptionConfirmsOnlyWhatIsSecured(t *testing.T) {
 		s.tell(0)
 		return commitAsk(t, publisher, `SELECT `+confirmed) == "t"
 	})
+}
+
+// A new worker resumes behind its predecessor's last commit, and tells the publisher so.
+func TestASubscriptionConfirmsNothingThatTheReplicaLacks(t *testing.T) {
+	s := startLossServer(t)
+	replica := commitReplica(t, s.Server, s.admin)
+	commitExpect(t, s.admin, `ALTER DATABASE postgres SET tidemark.stale_reads = on`, "")
+	publisher := s.subscribe().Connect("postgres")
+	const worker = ` FROM pg_stat_activity WHERE backend_type LIKE 'logical replication%worker'`
+	var written string
+	// Without the replica the clock soon reaches its ceiling, and the worker then waits before it commits.
+	for waits := ""; waits != "SyncRep"; {
+		if waits != "" {
+			replica.Boot()
+		}
+		count := commitAsk(t, publisher, `INSERT INTO k SELECT count(*) FROM k; SELECT count(*) FROM k`)
+		commitAwait(t, s.admin, `count(*) = `+count+` FROM k`)
+		replica.Crash()
+		written = commitAsk(t, publisher, `INSERT INTO k SELECT count(*) FROM k RETURNING pg_current_wal_insert_lsn()`)
+		pgtest.Eventually(t, "the worker waits", func() bool {
+			waits = commitAsk(t, s.admin, `SELECT wait_event`+worker+` AND backend_xid IS NOT NULL AND wait_event ~ '^(SyncRep|Extension|Tidemark(?!Pace))'`)
+			return waits != ""
+		})
+	}
+	s.Crash()
+	s.Boot()
+	confirmed := `SELECT confirmed_flush_lsn > '` + written + `' FROM pg_replication_slots`
+	pgtest.Eventually(t, "a new worker is refused", func() bool {
+		if commitAsk(t, publisher, confirmed) == "t" {
+			t.Fatal("the publisher was told of a commit that the replica lacks")
+		}
+		log, err := os.ReadFile(s.LogPath())
+		pgtest.Must(t, err)
+		return strings.Contains(string(log), "It holds no lease")
+	})
+	replica.Boot()
+	s.Exec(fmt.Sprintf(commitGrant, 1, 600_000))
+	pgtest.Eventually(t, "the publisher is told", func() bool { return commitAsk(t, publisher, confirmed) == "t" })
 }
