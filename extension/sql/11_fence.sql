@@ -105,6 +105,8 @@ END $$;
 -- An open writer can never commit, and its locks would hold up the applier. It may have no xid yet, as after LOCK TABLE or amid a COPY, but it has
 -- locked a table. An advisory lock would exclude nobody any more, and a listener would hear nothing: see src/commit/listen.c for its lock.
 --
+-- In any database, a session that is changing a role holds the lock on roles: see src/capture/elsewhere.c.
+--
 -- A write that is about to be refused has its table's lock for a moment too, and its client expects an error and a connection that lasts. So that
 -- lock counts only amid a statement that may have begun before the fence closed.
 CREATE FUNCTION tidemark.end_primarys_sessions() RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
@@ -118,7 +120,9 @@ CREATE FUNCTION tidemark.end_primarys_sessions() RETURNS void LANGUAGE sql SET s
                 WHERE locktype IN ('advisory', 'userlock')
                    OR locktype = 'relation' AND relkind IN ('r', 'p') AND relpersistence <> 't' AND relnamespace <> 'pg_catalog'::regnamespace
                       AND mode NOT IN ('AccessShareLock', 'SIReadLock', 'ShareUpdateExclusiveLock') AND (xact_start > closed_by) IS NOT TRUE
-                      AND (mode <> 'RowExclusiveLock' OR state <> 'idle in transaction' AND (query_start > closed_by) IS NOT TRUE)))
+                      AND (mode <> 'RowExclusiveLock' OR state <> 'idle in transaction' AND (query_start > closed_by) IS NOT TRUE)));
+    SELECT count(pg_terminate_backend(pid)) FROM pg_locks
+     WHERE locktype = 'object' AND classid = 'pg_authid'::regclass AND objid = 0 AND mode = 'ExclusiveLock' AND pid <> pg_backend_pid()
 $$;
 
 -- Records the side for a reign, and voids the lease.

@@ -33,6 +33,7 @@ before_end(XactEvent event)
 		tm_worker_rows_on_transaction(event);	/* it reads the WAL, which it may not do with a timestamp */
 	tm_former_positions_on_transaction(event);	/* it writes */
 	tm_builds_on_transaction(event);	/* it may wait for a commit, and ours must then get a later timestamp */
+	tm_elsewhere_on_transaction(event);
 	if (logs_in)
 		tm_skip_login_triggers(event);
 
@@ -44,7 +45,6 @@ before_end(XactEvent event)
 		tm_report_at_login(event);
 	}
 	tm_holders_on_transaction(event);
-	tm_elsewhere_on_transaction(event);
 	if (is_worker)
 		tm_truncations_on_transaction(event);
 	tm_strays_on_transaction(event);

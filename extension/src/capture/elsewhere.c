@@ -12,6 +12,9 @@
  * The agent does that within a moment, and any schema change does it first, since
  * it may need the role.  One lock keeps the order: a statement from elsewhere holds
  * it exclusively, and whoever holds the lock for schema changes shares it.
+ *
+ * Its client will rely on the change, as on a revoked login.  So the transaction that
+ * leaves the note counts as a write, and commits in the same phases (commit/phases.c).
  */
 #include "postgres.h"
 
@@ -39,6 +42,7 @@
 #include "utils/syscache.h"
 
 #include "capture/capture.h"
+#include "commit/commit.h"
 #include "ddl/ddl.h"
 #include "node/node.h"
 
@@ -136,7 +140,17 @@ has_notes(void)
 	return last_note() != 0;
 }
 
-/* The server may have been fenced since the statement ran.  Nothing could fence the end of a prepared transaction. */
+/* The change enters the stream later, with another timestamp.  A watermark that has passed this commit need not cover it. */
+static void
+refuse_under_max_loss(void)
+{
+	if (tm_max_loss_ms != TM_ANY_LOSS || tm_max_loss_asked() != TM_ANY_LOSS)
+		tm_refuse("a change to a role from another database under tidemark.max_loss",
+				  "It is sent to the standby only after its commit has been answered, so a failover could lose it.",
+				  psprintf("Connect to database \"%s\" and run it there, or set tidemark.max_loss to off.", replicated_database()));
+}
+
+/* Nothing could fence the end of a prepared transaction.  And tidemark.max_loss may have been set since the statement ran. */
 void
 tm_elsewhere_on_transaction(XactEvent event)
 {
@@ -151,7 +165,7 @@ tm_elsewhere_on_transaction(XactEvent event)
 	if (event == XACT_EVENT_PRE_PREPARE)
 		tm_refuse("a prepared transaction that changes a role from another database",
 				  "It could be committed after this server has stopped being the primary.", "Use a plain COMMIT.");
-	tm_require_open_primary();
+	refuse_under_max_loss();
 }
 
 /* Call this before such a statement runs.  It fails where a write to the replicated database would. */
@@ -163,10 +177,11 @@ tm_begin_change_elsewhere(Node *tree)
 		tm_refuse("a role's change of name that is made in another database",
 				  "Stored values can show the name, and this session cannot read them.",
 				  psprintf("Connect to database \"%s\" and run it there.", replicated_database()));
+	refuse_under_max_loss();
 	tm_check_password_change(tree, true);
 	(void) tm_lock_roles(ExclusiveLock, true);
 	may_have_left_a_note = true;
-	tm_require_open_primary();
+	tm_note_fenced_write();
 }
 
 /* Anybody may read the catalog, so a note says whose password was set, and not to what. */

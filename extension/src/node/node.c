@@ -189,12 +189,6 @@ tm_is_beside_enrolled(void)
 	return !tm_node_here() && pg_atomic_read_u32(&tm_shared->database) != InvalidOid && tm_mode() != TM_UNENROLLED;
 }
 
-void
-tm_require_open_primary(void)
-{
-	tm_fence_check(TM_NEED_OPEN);
-}
-
 bool
 tm_is_enrolled(void)
 {
