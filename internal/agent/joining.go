@@ -19,8 +19,8 @@ import (
 // enrolmentEvery is how soon the agent of a node that is no member notices that "tidemark init" has enrolled its server.
 const enrolmentEvery = 250 * time.Millisecond
 
-// prepareToJoin is the duty of a node that is being added: its copy, and then its stream. The primary's server has no lease and no
-// fence yet. If it comes back with an old disk that nobody else notices, the stream misses the mark on which the twin's position rests, and stops.
+// prepareToJoin is the duty of a node that is being added: its copy, and then its stream. The primary's server has no lease yet, and
+// takes no writes. If it comes back with an old disk, that lacks the copy's snapshot (database.LacksLent) or the mark on which the twin's position rests.
 func (a *Agent) prepareToJoin(ctx context.Context, role fleet.Role) error {
 	conn, err := database.Connect(ctx, a.server, "agent")
 	if err != nil {
@@ -34,7 +34,7 @@ func (a *Agent) prepareToJoin(ctx context.Context, role fleet.Role) error {
 	if err := d.awaitPromotion(ctx, conn); err != nil {
 		return err
 	}
-	// Nobody can vouch for the disk after a reboot, since the node has no partner. But nothing has been promised of its commits either.
+	// Nobody can vouch for the disk after a reboot, since the node has no partner. But it has acknowledged nothing since its enrolment either.
 	env := d.leaseEnv()
 	env.TakeDisk = true
 	leader, err := lease.Readmit(ctx, env, conn, role, a.admitted)

@@ -35,7 +35,7 @@ func initCommand(o *options) *cobra.Command {
 The agents then copy the primary, which takes writes throughout. It is safe to repeat. Run "tidemark doctor" first.
 
 This is also how a new pair of nodes is added. That pair is copied while sync points go on without it, and the command
-waits to record it until it has caught up. If the command is interrupted, the copy goes on: run it again.`,
+waits to record it until it has caught up. It takes no writes until then. If the command is interrupted, the copy goes on: run it again.`,
 		Example: "  tidemark init --primary east --dry-run\n  tidemark init --primary east --wait",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -82,8 +82,8 @@ waits to record it until it has caught up. If the command is interrupted, the co
 	cmd.Flags().StringVar(&primary, "primary", "", "the `CLUSTER` that holds the data (default: the first in the configuration)")
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "check, say what would happen, and change nothing")
 	cmd.Flags().BoolVar(&wait, "wait", false, "show the copy's progress until a sync point covers every node")
-	// This gains no speed. It is off because all sync points then wait for the new node's copy. Pass it if the node's twin cannot catch
-	// up, and the node must be a member all the same. See journal/a-node-joins-once-it-has-caught-up.md.
+	// This gains no speed. It is off because all sync points then wait for the new node's copy. Pass it if the node must take
+	// writes during its copy. See journal/a-node-joins-once-it-has-caught-up.md.
 	cmd.Flags().BoolVar(&joinNow, "join-now", false, "record a new node before it is copied, and let sync points wait for it")
 	// This enrols a database whose extension was changed by hand; there is no gain to measure. It is off because the standby would
 	// lack that change. Pass it once you know that the change does not matter. See

@@ -12,7 +12,7 @@ func (s *Service) SetIdleTimeout(d time.Duration) { s.idleTimeout = d }
 
 // OpenPlan takes a snapshot as a standby would.
 func OpenPlan(ctx context.Context, client wire.SeedClient) (*wire.CopyPlan, error) {
-	return (&copier{client: client}).open(ctx, "")
+	return (&copier{client: client}).open(ctx, state{})
 }
 
 // Shields reports whether the next snapshot will keep migrations waiting.

@@ -160,7 +160,7 @@ func (c *copier) copyTables(ctx context.Context) error {
 	if state.wanted {
 		state.handle = "" // the operator may have changed the primary, so that this copy can succeed
 	}
-	plan, err := c.open(ctx, state.handle)
+	plan, err := c.open(ctx, state)
 	if err != nil {
 		return fmt.Errorf("could not get a snapshot from the twin: %w", err)
 	}
@@ -240,10 +240,10 @@ func (c *copier) bindFirst(ctx context.Context) error {
 	return c.bind(ctx, first)
 }
 
-func (c *copier) open(ctx context.Context, handle string) (*wire.CopyPlan, error) {
+func (c *copier) open(ctx context.Context, from state) (*wire.CopyPlan, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := c.client.Open(ctx, &wire.SeedOpen{Twin: c.TwinID, Handle: handle})
+	stream, err := c.client.Open(ctx, &wire.SeedOpen{Twin: c.TwinID, Handle: from.handle, LastSnapshot: from.lastSnapshot})
 	if err != nil {
 		return nil, wire.FromStatus(err)
 	}
@@ -269,6 +269,8 @@ func (s state) obstacle(plan *wire.CopyPlan, reign uint64) string {
 		return "it was made in an earlier reign"
 	case cmp.Or(plan.OverflowFrom, plan.Slot) > s.slot:
 		return "the primary's slot was lost"
+	case plan.LacksLastSnapshot:
+		return "the primary's log may lack commits that it was read with, as after an old disk"
 	case !bytes.Equal(s.fingerprint, planDigest(plan)):
 		return "the primary's schema has changed"
 	}

@@ -2,6 +2,7 @@ package initcopy_test
 
 import (
 	"context"
+	"os/exec"
 	"strings"
 	"sync"
 	"testing"
@@ -243,6 +244,23 @@ func TestTheCopyStartsAgainIfItsStreamCouldNotFollowIt(t *testing.T) {
 			w.mustBeEqual()
 		})
 	}
+}
+
+// O204: the finished table has rows that the primary no longer has, and nothing in the stream would take them out.
+func TestTheCopyStartsAgainIfThePrimaryReturnsWithADiskFromBeforeItsSnapshot(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, twoTables)
+	whileDown := func(script string) {
+		w.primary.Crash()
+		pgtest.Must(t, exec.Command("sh", "-ec", script, "sh", w.primary.Dir).Run())
+		w.primary.Boot()
+	}
+	whileDown(`cp -a "$1" "$1.old"`)
+	w.primary.Exec(`SET tidemark.internal = on; INSERT INTO first VALUES (0)`)
+	w.interrupt(4)
+	whileDown(`rm -r "$1"; mv "$1.old" "$1"`)
+	w.finish()
+	w.mustBeEqual()
 }
 
 // The stream starts at the slot, so a commit that lies before the slot in the log has to be in the copy.

@@ -12,6 +12,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -121,11 +123,25 @@ func (s *Service) Open(request *wire.SeedOpen, stream grpc.ServerStreamingServer
 		}
 		lent = s.lend(snap)
 	}
-	plan, err := proto.Marshal(lent.plan)
+	plan := proto.CloneOf(lent.plan)
+	var err error
+	if plan.LacksLastSnapshot, err = s.lacksLent(ctx, fleet.Timestamp(request.LastSnapshot)); err != nil {
+		return err
+	}
+	encoded, err := proto.Marshal(plan)
 	if err != nil {
 		return err
 	}
-	return newPacker(stream.Send).pack(plan)
+	return newPacker(stream.Send).pack(encoded)
+}
+
+func (s *Service) lacksLent(ctx context.Context, clock fleet.Timestamp) (bool, error) {
+	conn, err := database.Connect(ctx, s.server, "copy guard")
+	if err != nil {
+		return false, err
+	}
+	defer database.Close(conn)
+	return database.LacksLent(ctx, conn, clock)
 }
 
 // Read implements wire.SeedServer.

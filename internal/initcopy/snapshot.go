@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/schema"
@@ -132,6 +133,9 @@ func takeSnapshot(ctx context.Context, server config.Server, folder string, shie
 		}
 	}
 	if err := guard.QueryRow(ctx, `SELECT tidemark.clock(), `+database.MajorSQL+`, `+database.LocaleSQL).Scan(&s.plan.Clock, &s.plan.Major, &s.plan.Locale); err != nil {
+		return nil, err
+	}
+	if err := database.NoteLent(ctx, guard, fleet.Timestamp(s.plan.Clock)); err != nil {
 		return nil, err
 	}
 	// Else a promoted replica could lack commits that the snapshot saw, and give out their transaction ids again.

@@ -28,25 +28,29 @@ const (
 
 // state is what earlier attempts have left.
 type state struct {
-	stage       string
-	reign       uint64
-	slot        uint64
-	fingerprint []byte
-	handle      string // of the newest snapshot; empty once a step has been refused under it
-	unfinished  int    // pieces
-	wanted      bool   // an operator has asked for a new copy
+	stage        string
+	reign        uint64
+	slot         uint64
+	fingerprint  []byte
+	handle       string // of the newest snapshot; empty once a step has been refused under it
+	lastSnapshot int64  // the clock of that snapshot
+	unfinished   int    // pieces
+	wanted       bool   // an operator has asked for a new copy
 }
 
 // unfinishedCopy reports whether a copy or a restore has begun to replace the tables, and has not ended.
 func (s state) unfinishedCopy() bool { return s.stage == stageSchema || s.stage == stageRows }
 
+// lastSnapshot selects the clock of the copy's newest snapshot, or 0. See database.LacksLent.
+const lastSnapshot = `coalesce((SELECT clock FROM tidemark.copy_snapshots ORDER BY number DESC LIMIT 1), 0)`
+
 func readState(ctx context.Context, q database.Querier) (s state, err error) {
 	err = q.QueryRow(ctx, `
 		SELECT stage, reign, coalesce(slot_lsn - '0/0', 0)::bigint, fingerprint,
-		       coalesce((SELECT handle FROM tidemark.copy_snapshots ORDER BY number DESC LIMIT 1), ''),
+		       coalesce((SELECT handle FROM tidemark.copy_snapshots ORDER BY number DESC LIMIT 1), ''), `+lastSnapshot+`,
 		       (SELECT count(*) FROM tidemark.copy_pieces WHERE sum IS NULL),
 		       (wanted_in = (SELECT reign FROM tidemark.node)) IS TRUE
-		FROM tidemark.copy`).Scan(&s.stage, &s.reign, &s.slot, &s.fingerprint, &s.handle, &s.unfinished, &s.wanted)
+		FROM tidemark.copy`).Scan(&s.stage, &s.reign, &s.slot, &s.fingerprint, &s.handle, &s.lastSnapshot, &s.unfinished, &s.wanted)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return state{}, nil
 	}
@@ -209,10 +213,11 @@ func Overlap(ctx context.Context, q database.Querier) (*wire.Overlap, error) {
 	var snapshot string
 	var tables []int64
 	rows, _ := q.Query(ctx, `
-		SELECT s.snapshot, c.ready_at, ARRAY(SELECT DISTINCT table_id FROM tidemark.copy_pieces WHERE snapshot = s.number)
+		SELECT s.snapshot, c.ready_at, `+lastSnapshot+`,
+		       ARRAY(SELECT DISTINCT table_id FROM tidemark.copy_pieces WHERE snapshot = s.number)
 		FROM tidemark.copy_snapshots s, tidemark.copy c, tidemark.node n
 		WHERE c.stage = $1 AND c.reign = n.reign ORDER BY s.number`, stageDone)
-	_, err := pgx.ForEachRow(rows, []any{&snapshot, &overlap.ReadyAt, &tables}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&snapshot, &overlap.ReadyAt, &overlap.LastSnapshot, &tables}, func() error {
 		if len(overlap.Snapshots) == 0 || len(tables) > 0 {
 			overlap.Snapshots = append(overlap.Snapshots, &wire.CopySnapshot{Snapshot: snapshot, Tables: tables})
 		}

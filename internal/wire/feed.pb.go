@@ -434,7 +434,9 @@ type Overlap struct {
 	// The primary's clock after the last snapshot was taken. The copy is a cut by timestamp only from here on.
 	ReadyAt int64 `protobuf:"varint,1,opt,name=ready_at,json=readyAt,proto3" json:"ready_at,omitempty"`
 	// The first is the one that the schema was copied under.
-	Snapshots     []*CopySnapshot `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Snapshots []*CopySnapshot `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	// The CopyPlan.clock of the last snapshot, by which the primary knows whether that was taken from its own log. It filters nothing.
+	LastSnapshot  int64 `protobuf:"varint,3,opt,name=last_snapshot,json=lastSnapshot,proto3" json:"last_snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +483,13 @@ func (x *Overlap) GetSnapshots() []*CopySnapshot {
 		return x.Snapshots
 	}
 	return nil
+}
+
+func (x *Overlap) GetLastSnapshot() int64 {
+	if x != nil {
+		return x.LastSnapshot
+	}
+	return 0
 }
 
 type CopySnapshot struct {
@@ -1265,10 +1274,11 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"\x01u\x18\x01 \x01(\x03R\x01u\x12\x16\n" +
 	"\x06resume\x18\x02 \x01(\x04R\x06resume\x12\x12\n" +
 	"\x04mark\x18\x03 \x01(\x03R\x04mark\x12\x19\n" +
-	"\bmark_lsn\x18\x04 \x01(\x04R\amarkLsn\"]\n" +
+	"\bmark_lsn\x18\x04 \x01(\x04R\amarkLsn\"\x82\x01\n" +
 	"\aOverlap\x12\x19\n" +
 	"\bready_at\x18\x01 \x01(\x03R\areadyAt\x127\n" +
-	"\tsnapshots\x18\x02 \x03(\v2\x19.tidemark.v1.CopySnapshotR\tsnapshots\"B\n" +
+	"\tsnapshots\x18\x02 \x03(\v2\x19.tidemark.v1.CopySnapshotR\tsnapshots\x12#\n" +
+	"\rlast_snapshot\x18\x03 \x01(\x03R\flastSnapshot\"B\n" +
 	"\fCopySnapshot\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x16\n" +
 	"\x06tables\x18\x02 \x03(\x03R\x06tables\"\x81\x04\n" +

@@ -25,7 +25,9 @@ type SeedOpen struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Twin  *Twin                  `protobuf:"bytes,1,opt,name=twin,proto3" json:"twin,omitempty"`
 	// The handle of the snapshot that the caller would like to go on with, if any.
-	Handle        string `protobuf:"bytes,2,opt,name=handle,proto3" json:"handle,omitempty"`
+	Handle string `protobuf:"bytes,2,opt,name=handle,proto3" json:"handle,omitempty"`
+	// The CopyPlan.clock of the last snapshot that the caller has stored rows of, or 0.
+	LastSnapshot  int64 `protobuf:"varint,3,opt,name=last_snapshot,json=lastSnapshot,proto3" json:"last_snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -72,6 +74,13 @@ func (x *SeedOpen) GetHandle() string {
 		return x.Handle
 	}
 	return ""
+}
+
+func (x *SeedOpen) GetLastSnapshot() int64 {
+	if x != nil {
+		return x.LastSnapshot
+	}
+	return 0
 }
 
 type SeedRead struct {
@@ -377,6 +386,8 @@ type CopyPlan struct {
 	DigestsBytes bool `protobuf:"varint,181,opt,name=digests_bytes,json=digestsBytes,proto3" json:"digests_bytes,omitempty"`
 	// The tables whose rows must keep their order, because a BRIN index or CLUSTER rests on it.
 	Ordered []int64 `protobuf:"varint,182,rep,packed,name=ordered,proto3" json:"ordered,omitempty"`
+	// The log may lack commits that the caller's last snapshot saw, so nothing that was read under that can be kept.
+	LacksLastSnapshot bool `protobuf:"varint,183,opt,name=lacks_last_snapshot,json=lacksLastSnapshot,proto3" json:"lacks_last_snapshot,omitempty"`
 	// The clock after the snapshot was taken.
 	Clock  int64       `protobuf:"varint,4,opt,name=clock,proto3" json:"clock,omitempty"`
 	Schema *CopySchema `protobuf:"bytes,5,opt,name=schema,proto3" json:"schema,omitempty"`
@@ -463,6 +474,13 @@ func (x *CopyPlan) GetOrdered() []int64 {
 		return x.Ordered
 	}
 	return nil
+}
+
+func (x *CopyPlan) GetLacksLastSnapshot() bool {
+	if x != nil {
+		return x.LacksLastSnapshot
+	}
+	return false
 }
 
 func (x *CopyPlan) GetClock() int64 {
@@ -902,10 +920,11 @@ var File_internal_wire_seed_proto protoreflect.FileDescriptor
 
 const file_internal_wire_seed_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/seed.proto\x12\vtidemark.v1\x1a\x18internal/wire/feed.proto\"I\n" +
+	"\x18internal/wire/seed.proto\x12\vtidemark.v1\x1a\x18internal/wire/feed.proto\"n\n" +
 	"\bSeedOpen\x12%\n" +
 	"\x04twin\x18\x01 \x01(\v2\x11.tidemark.v1.TwinR\x04twin\x12\x16\n" +
-	"\x06handle\x18\x02 \x01(\tR\x06handle\"y\n" +
+	"\x06handle\x18\x02 \x01(\tR\x06handle\x12#\n" +
+	"\rlast_snapshot\x18\x03 \x01(\x03R\flastSnapshot\"y\n" +
 	"\bSeedRead\x12%\n" +
 	"\x04twin\x18\x01 \x01(\v2\x11.tidemark.v1.TwinR\x04twin\x12\x16\n" +
 	"\x06handle\x18\x02 \x01(\tR\x06handle\x12.\n" +
@@ -924,14 +943,15 @@ const file_internal_wire_seed_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\x03R\x05table\x12\x1d\n" +
 	"\n" +
 	"first_page\x18\x02 \x01(\x03R\tfirstPage\x12\x14\n" +
-	"\x05pages\x18\x03 \x01(\x03R\x05pages\"\xb6\x05\n" +
+	"\x05pages\x18\x03 \x01(\x03R\x05pages\"\xe7\x05\n" +
 	"\bCopyPlan\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x12\n" +
 	"\x04slot\x18\x03 \x01(\x04R\x04slot\x12$\n" +
 	"\roverflow_from\x18\xb4\x01 \x01(\x04R\foverflowFrom\x12$\n" +
 	"\rdigests_bytes\x18\xb5\x01 \x01(\bR\fdigestsBytes\x12\x19\n" +
-	"\aordered\x18\xb6\x01 \x03(\x03R\aordered\x12\x14\n" +
+	"\aordered\x18\xb6\x01 \x03(\x03R\aordered\x12/\n" +
+	"\x13lacks_last_snapshot\x18\xb7\x01 \x01(\bR\x11lacksLastSnapshot\x12\x14\n" +
 	"\x05clock\x18\x04 \x01(\x03R\x05clock\x12/\n" +
 	"\x06schema\x18\x05 \x01(\v2\x17.tidemark.v1.CopySchemaR\x06schema\x126\n" +
 	"\x05pages\x18\x06 \x03(\v2 .tidemark.v1.CopyPlan.PagesEntryR\x05pages\x12B\n" +

@@ -56,7 +56,7 @@ func TestWhatIsInTheUpdatesWayIsNamedBeforeAnythingChanges(t *testing.T) {
 
 func TestNoNodeIsAddedInTheMiddleOfAnUpgrade(t *testing.T) {
 	t.Parallel()
-	s := startFormer(t, "--nodes", "1")
+	s := startFormer(t, "--nodes", "1", "--reserve", "1")
 	s.upgradeUntil("finishing the upgrade")
 	if _, err := s.lab.AddNode(t.Context()); !strings.Contains(fmt.Sprint(err), "in the middle of an upgrade") {
 		t.Fatalf("adding a node gave %v", err)

@@ -128,6 +128,7 @@ func TestADeploymentOfFormat1ReachesThisFormat(t *testing.T) {
 	point := s.holdAPointThatNamesFormerTables()
 
 	s.upgradeWith(formerPrograms(t, format3Commit))
+	l.fed = s.head(formerPrograms(t, format3Commit)).Number // format 1 kept no commits
 	s.upgradeWith(formerPrograms(t, format4Commit))
 	s.upgradeWith(s.present)
 	s.expectExtension("5.0")

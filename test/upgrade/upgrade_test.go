@@ -20,6 +20,8 @@ type legacy struct {
 	primary, standby string
 	point            uint64
 	proof            string
+	// fed is a sync point after which the feed goes on, if it cannot after point.
+	fed uint64
 	// notesOID is that of a table on the standby.
 	notesOID uint32
 }
@@ -124,7 +126,7 @@ func (s *site) checkUpgraded(l legacy) {
 	s.must(s.tidemark(s.present, "archive", "check", "--from", fmt.Sprint(l.point)))
 	s.must(s.tidemark(s.present, "proof", "check", l.proof))
 	s.checkLedger(l.point)
-	s.checkFeed(l.point)
+	s.checkFeed(max(l.point, l.fed))
 
 	// The later one replays what both releases have archived.
 	for name, number := range map[string]uint64{"before": l.point, "after": s.head(s.present).Number} {

@@ -62,6 +62,12 @@ tm_lease_left(void)
 	return Min(left, raw_left);
 }
 
+static inline bool
+is_copied_ahead(TmMode mode)
+{
+	return mode == TM_UNARMED && tm_shared->joining;
+}
+
 /* Never waits, and so allows a lease that is in doubt.  No write may rest on it. */
 TmVerdict
 tm_fence_verdict(TmNeed need, int stated_epoch)
@@ -82,6 +88,10 @@ tm_fence_verdict(TmNeed need, int stated_epoch)
 	/* A server is free until its first lease, so that installing and enrolling stop no writes. */
 	if (unlikely(mode != TM_ARMED) && !tm_is_waived(mode))
 		return mode == TM_UNENROLLED ? TM_NOT_ENROLLED : TM_NO_LEASE;
+
+	/* But a node that is added to a running deployment is in no role record while it is copied, so no handoff would stop its writes. */
+	if (unlikely(is_copied_ahead(mode)))
+		return TM_NO_LEASE;
 
 	pg_read_barrier();
 	epoch = tm_get(&tm_shared->epoch);
@@ -187,6 +197,9 @@ tm_fence_check(TmNeed need)
 				   psprintf("%s For a copy that takes writes, run \"tidemark restore\".", find_primary));
 			break;
 		case TM_NO_LEASE:
+			if (is_copied_ahead(tm_mode()))
+				refuse("Its node is still being added, and has no lease yet.",
+					   "Nothing was written. Retry once \"tidemark init --wait\" has returned.");
 			if (tm_get(&tm_shared->lease_until) == 0)
 				refuse("It holds no lease.", psprintf("%s %s", find_primary, if_clone));
 			refuse("It holds no lease.", find_primary);
