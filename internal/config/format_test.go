@@ -16,7 +16,7 @@ func TestARollingUpgradeChangesOnlyTheFormat(t *testing.T) {
 		if err := c.NoteFormat(); err != nil {
 			t.Fatal(err)
 		}
-		if after, err := c.Reload(); err != nil || after.UnencryptedArchive || after.Format != 4 {
+		if after, err := c.Reload(); err != nil || after.UnencryptedArchive || after.Format != 5 {
 			t.Errorf("with %q it becomes %+v, %v", more, after, err)
 		}
 	}

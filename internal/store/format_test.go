@@ -11,13 +11,13 @@ import (
 )
 
 func TestARecordOfAnotherFormatIsRefused(t *testing.T) {
-	role := fleet.Role{Epoch: 7, Reign: 5, Phase: fleet.Open, Nodes: []fleet.NodeName{"n0"}, Format: 3}
+	role := fleet.Role{Epoch: 7, Reign: 5, Phase: fleet.Open, Nodes: []fleet.NodeName{"n0"}, Format: 4}
 	stored := encode(role)
 	if read, err := ParseRole([]byte(stored)); err != nil || !reflect.DeepEqual(read, role) {
 		t.Fatalf("%s was read as %+v (%v)", stored, read, err)
 	}
 	upgraded := role
-	upgraded.Format = 4
+	upgraded.Format = 5
 	if read, err := ParseRole([]byte(encode(upgraded))); err != nil || !read.Upgraded() || role.Upgraded() {
 		t.Errorf("an upgraded record was read as %+v (%v)", read, err)
 	}
@@ -28,9 +28,9 @@ func TestARecordOfAnotherFormatIsRefused(t *testing.T) {
 	}
 	for text, into := range map[string]any{
 		`{"epoch":7,"reign":5}`:                                        new(fleet.Role),
-		strings.Replace(stored, `"format":3`, `"format":2`, 1):         new(fleet.Role),
-		strings.Replace(stored, `"format":3`, `"format":5`, 1):         new(fleet.Role),
-		`{"format":5,"epoch":{"a":1}}`:                                 new(fleet.Role),
+		strings.Replace(stored, `"format":4`, `"format":3`, 1):         new(fleet.Role),
+		strings.Replace(stored, `"format":4`, `"format":6`, 1):         new(fleet.Role),
+		`{"format":6,"epoch":{"a":1}}`:                                 new(fleet.Role),
 		strings.Replace(stored, `"epoch":7`, `"epoch":7,"new":1`, 1):   new(fleet.Role),
 		`{"epoch":1,"timeline":[{"step":"done","countersigned":"x"}]}`: new(fleet.Handoff),
 		`{"number":1,"new":1}`:                                         new(fleet.Marker),
@@ -39,7 +39,7 @@ func TestARecordOfAnotherFormatIsRefused(t *testing.T) {
 			t.Errorf("%s gave %v", text, err)
 		}
 	}
-	for _, text := range []string{``, `{"epoch":`, `{} {}`, `{"format":3,"epoch":"x"}`} {
+	for _, text := range []string{``, `{"epoch":`, `{} {}`, `{"format":4,"epoch":"x"}`} {
 		if _, err := ParseRole([]byte(text)); !problem.Has(err, problem.Corrupt) {
 			t.Errorf("%q gave %v", text, err)
 		}
