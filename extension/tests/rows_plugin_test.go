@@ -20,7 +20,7 @@ import (
 
 func rowsStartDecoding(t *testing.T, settings ...string) *rowsServer {
 	s := rowsStart(t, "primary", settings...)
-	s.run(`SET application_name = 'tidemark test'`) // or its statements would be logged as an operator's
+	s.run(`SET tidemark_program.session = on`) // or its statements would be logged as an operator's
 	s.define(`CREATE TABLE t (id int PRIMARY KEY, v text)`)
 	s.run(`SELECT pg_create_logical_replication_slot('slot', 'tidemark')`)
 	return s

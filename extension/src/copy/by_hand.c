@@ -59,15 +59,29 @@ sets_only_password(Node *tree)
 	return list_length(options) == 1 && strcmp(linitial_node(DefElem, options)->defname, "password") == 0;
 }
 
+/*
+ * Tidemark's programs name this setting when they connect.  An application_name
+ * would not tell, since an operator may choose any.  The setting is outside our
+ * reserved prefix, because a library that does not know it must not turn the
+ * program away.  The programs of the former release have only their name.
+ */
+static bool
+is_own_session(void)
+{
+	const char *own = GetConfigOption("tidemark_program.session", true, false);
+
+	return (own != NULL && strcmp(own, "on") == 0) || (strncmp(application_name, "tidemark ", 9) == 0 && !tm_catalog_updated());
+}
+
 /* Is it an operator's change to something that a dump has?  Tidemark's own sessions and queries make only what history or a copy has too. */
 static bool
 is_by_hand(Node *tree, ProcessUtilityContext context)
 {
 	char	   *name;
 
-	if (!tm_internal || tm_in_helper || creating_extension || context == PROCESS_UTILITY_SUBCOMMAND || strncmp(application_name, "tidemark ", 9) == 0)
+	if (!tm_internal || tm_in_helper || creating_extension || context == PROCESS_UTILITY_SUBCOMMAND)
 		return false;
-	if (tm_treatment_of(tree) == TM_PASS || IsA(tree, TruncateStmt) || sets_only_password(tree) || !keeps_notes())
+	if (tm_treatment_of(tree) == TM_PASS || IsA(tree, TruncateStmt) || sets_only_password(tree) || is_own_session() || !keeps_notes())
 		return false;
 	if (tm_scripted_extension(tree) != NULL && strcmp(tm_scripted_extension(tree), "tidemark") == 0)
 		return false;

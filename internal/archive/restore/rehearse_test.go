@@ -25,7 +25,7 @@ func (s *site) locally(cluster string, sql string) {
 }
 
 // unnoticed passes the fence as one of Tidemark's own sessions. What a test then plants on a standby gets into no base snapshot.
-const unnoticed = `SET tidemark.internal = on; SET application_name = 'tidemark test'`
+const unnoticed = `SET tidemark.internal = on; SET tidemark_program.session = on`
 
 // despiteFullLocks repeats work that has met the instant at which a rehearsal has filled the server's table of locks.
 func (s *site) despiteFullLocks(work func() error) (err error) {

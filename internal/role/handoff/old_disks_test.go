@@ -27,7 +27,7 @@ func (o operator) disable(cluster string, node int, functions ...string) (restor
 		return statements
 	}
 	original := define(`pg_get_functiondef(oid)`)
-	const unseen = "SET application_name = 'tidemark test'" // else these would count as changes by hand
+	const unseen = "SET tidemark_program.session = on" // else these would count as changes by hand
 	o.admin(cluster, node, unseen, define(`format($f$CREATE OR REPLACE FUNCTION tidemark.%I(%s) RETURNS %s LANGUAGE plpgsql AS $$BEGIN RAISE 'disabled'; END$$ $f$,
 		proname, pg_get_function_arguments(oid), pg_get_function_result(oid))`))
 	return func() { o.admin(cluster, node, unseen, original) }

@@ -27,6 +27,7 @@ func connectFenced(ctx context.Context, server config.Server, purpose string) (*
 		return nil, err
 	}
 	settings.RuntimeParams["tidemark.internal"] = "off"
+	delete(settings.RuntimeParams, database.OwnSession) // a captured statement would carry it along as an application's setting
 	settings.RuntimeParams["tidemark.max_loss"] = "off" // after a failover there is no standby, and no client relies on this commit
 	// A refresh must not outlive the agent's wish for it.
 	settings.RuntimeParams["client_connection_check_interval"] = "1s"
