@@ -38,7 +38,7 @@ func TestASchemaIsPrintedAlikeWhateverTheServersSettings(t *testing.T) {
 		_, err := conn.Exec(t.Context(), "BEGIN ISOLATION LEVEL REPEATABLE READ")
 		pgtest.Must(t, err)
 		pgtest.Must(t, conn.QueryRow(t.Context(), "SELECT pg_export_snapshot()").Scan(&export))
-		steps, err := schema.Dump(t.Context(), server, conn, export, "test")
+		steps, _, err := schema.Dump(t.Context(), server, conn, export, "test")
 		pgtest.Must(t, err)
 		return fmt.Sprint(steps)
 	}

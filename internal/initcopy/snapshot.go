@@ -53,7 +53,7 @@ func takeSnapshot(ctx context.Context, server config.Server, folder string, shie
 		return nil, err
 	}
 	defer database.Close(guard)
-	s := &snapshot{spoilers: spoilers, plan: &wire.CopyPlan{Handle: rand.Text(), Schema: &wire.CopySchema{}, DigestsBytes: true}}
+	s := &snapshot{spoilers: spoilers, plan: &wire.CopyPlan{Handle: rand.Text(), DigestsBytes: true}}
 	slot, err := database.EnsureSlot(ctx, guard)
 	if err != nil {
 		return nil, fmt.Errorf("could not create the replication slot: %w", err)
@@ -106,7 +106,13 @@ func takeSnapshot(ctx context.Context, server config.Server, folder string, shie
 			return nil, err
 		}
 	}
-	if err := s.describe(ctx, server, folder); err != nil {
+	describe := func() error { return s.describe(ctx, server, folder) }
+	if s.aside != nil {
+		err = describe() // those tables can be set aside only once, so the standby's next request is the second attempt
+	} else {
+		err = schema.OutlastReindexing(ctx, server, "copy snapshot", describe)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if _, err := tx.Exec(ctx, `SET LOCAL idle_in_transaction_session_timeout = '`+shieldLimit+`'`); err != nil {
@@ -186,11 +192,17 @@ func finishAbandonedDetaches(ctx context.Context, conn *pgx.Conn) error {
 
 // describe exports the snapshot. Under it, it reads the tables that are to be set aside, and then the schema.
 func (s *snapshot) describe(ctx context.Context, server config.Server, folder string) (err error) {
+	if s.export != "" { // by an earlier attempt
+		if _, err := s.holder.Exec(ctx, `ROLLBACK`); err != nil {
+			return err
+		}
+	}
 	if _, err := s.holder.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL lock_timeout = `+schema.LockPatience); err != nil {
 		return err
 	}
 	var detaching []string
-	dump := s.plan.Schema
+	dump := &wire.CopySchema{}
+	s.plan.Schema = dump
 	if err := s.holder.QueryRow(ctx, `
 		SELECT pg_export_snapshot(), pg_current_snapshot()::text, to_regnamespace('public') IS NOT NULL,
 		       ARRAY(SELECT inhrelid::regclass::text FROM pg_inherits WHERE inhdetachpending LIMIT 5), (`+schema.ReadRoles+`)`).
@@ -238,10 +250,7 @@ func (s *snapshot) describe(ctx context.Context, server config.Server, folder st
 	if err != nil {
 		return err
 	}
-	if dump.Fingerprint, err = schema.TakeFingerprint(ctx, s.holder); err != nil {
-		return err
-	}
-	dump.Steps, err = schema.Dump(ctx, server, s.holder, s.export, "copy dump")
+	dump.Steps, dump.Fingerprint, err = schema.Dump(ctx, server, s.holder, s.export, "copy dump")
 	return err
 }
 

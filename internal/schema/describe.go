@@ -20,17 +20,16 @@ func Describe(ctx context.Context, server config.Server) (*wire.CopySchema, erro
 	}
 	defer database.Close(conn)
 	dump := &wire.CopySchema{}
-	return dump, pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(tx pgx.Tx) (err error) {
-		var export string
-		if err := tx.QueryRow(ctx, `SELECT pg_export_snapshot(), to_regnamespace('public') IS NOT NULL, (`+ReadRoles+`)`).
-			Scan(&export, &dump.HasPublic, &dump.Roles); err != nil {
+	return dump, OutlastReindexing(ctx, server, purpose, func() error {
+		return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(tx pgx.Tx) (err error) {
+			var export string
+			if err := tx.QueryRow(ctx, `SELECT pg_export_snapshot(), to_regnamespace('public') IS NOT NULL, (`+ReadRoles+`)`).
+				Scan(&export, &dump.HasPublic, &dump.Roles); err != nil {
+				return err
+			}
+			dump.Steps, dump.Fingerprint, err = Dump(ctx, server, tx, export, purpose)
 			return err
-		}
-		if dump.Fingerprint, err = TakeFingerprint(ctx, tx); err != nil {
-			return err
-		}
-		dump.Steps, err = Dump(ctx, server, tx, export, purpose)
-		return err
+		})
 	})
 }
 

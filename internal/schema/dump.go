@@ -3,6 +3,7 @@ package schema
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net/url"
 	"os"
 	"os/exec"
@@ -33,22 +34,33 @@ const replicatedSchema = `
 // LocalExtension is a condition on pg_extension, and on the extension's schema n.
 const LocalExtension = `(extname = 'tidemark' OR n.nspname <> 'pg_catalog' AND NOT (` + replicatedSchema + `))`
 
-// Dump runs pg_dump under an exported snapshot, and gives the statements that create the replicated schemas.
-// purpose shows in pg_stat_activity.
-func Dump(ctx context.Context, server config.Server, q database.Querier, export, purpose string) ([]*wire.CopyStep, error) {
+// Dump runs pg_dump under the snapshot that the transaction q has exported. It gives the statements that create the replicated schemas,
+// and the fingerprint that proves them. It fails unless the catalog has stood still meanwhile. purpose shows in pg_stat_activity.
+func Dump(ctx context.Context, server config.Server, q database.Querier, export, purpose string) ([]*wire.CopyStep, *wire.Fingerprint, error) {
+	var ownRoles []string
+	if err := q.QueryRow(ctx, `SELECT ARRAY(SELECT pg_get_userbyid(tidemark.own_roles()))`).Scan(&ownRoles); err != nil {
+		return nil, nil, err
+	}
+	before, err := takeCensus(ctx, q, ownRoles)
+	if err != nil {
+		return nil, nil, err
+	}
+	steps, err := amendedSteps(ctx, server, q, export, purpose)
+	// pg_dump may also fail because an index was replaced, and that is worth another attempt at once.
+	if moved := before.requireUnchanged(ctx, server, purpose); err == nil || errors.Is(moved, errReindexed) {
+		err = moved
+	}
+	return steps, before.print, err
+}
+
+func amendedSteps(ctx context.Context, server config.Server, q database.Querier, export, purpose string) ([]*wire.CopyStep, error) {
 	dump, err := plainScript(ctx, server, q, export, purpose)
 	if err != nil {
 		return nil, err
 	}
-	err = dump.amend(ctx, q, keepColumnOrder, keepDepartures, reconcileParents, keepIdentityTypes, keepConstructors, keepForeignKeys)
-	if err != nil {
-		return nil, err
-	}
-	keepExpressions(dump.steps)
-	if err := dump.amend(ctx, q, keepCatalog, keepListSettings, keepOrphanedChecks, keepMeanings, keepFieldNames, keepIndexOrder, keepMarks); err != nil {
-		return nil, err
-	}
-	return dump.steps, nil
+	err = dump.amend(ctx, q, keepColumnOrder, keepDepartures, reconcileParents, keepIdentityTypes, keepConstructors, keepForeignKeys,
+		keepCatalog, keepListSettings, keepOrphanedChecks, keepMeanings, keepFieldNames, keepIndexOrder, keepMarks)
+	return dump.steps, err
 }
 
 func (dump *script) amend(ctx context.Context, q database.Querier, amendments ...func(context.Context, database.Querier, *script) error) error {

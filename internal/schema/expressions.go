@@ -4,20 +4,19 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-
-	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// PostgreSQL does not read back exactly the expressions that it prints. They keep their meaning, but these four change
+// PostgreSQL does not read back exactly the expressions that it prints. They keep their meaning, but these five change
 // their form:
 //
 //	written                   printed                                   printed after being read back
 //	varchar_column IN ('a')   ANY ((ARRAY['a'::varchar])::text[])       ANY (ARRAY[('a'::varchar)::text])
 //	n BETWEEN 1 AND 2 AND b   (((n >= 1) AND (n <= 2)) AND b)           ((n >= 1) AND (n <= 2) AND b)
+//	-1::integer               (- 1)                                     '-1'::integer
 //	EXISTS (SELECT 'x')       SELECT 'x'::text                          SELECT 'x'::text AS text
 //	ROW(1)::t, before t grew  ROW(1, NULL)::t                           ROW(1, NULL::integer)::t
 //
-// keepExpressions prevents the first two in a copy, and Canonical hides all four from a comparison.
+// A load prevents the first three (see verbatim.go), and Canonical hides them all from a comparison.
 
 // term is a token of SQL, or a pair of brackets with the terms between them.
 type term struct {
@@ -92,39 +91,6 @@ func nestsLikeItself(terms []term) bool {
 		}
 	}
 	return false
-}
-
-// keepExpressions makes a copy's expressions the very ones that the primary has. ATTACH PARTITION and INHERIT compare the
-// text of check constraints, so with another form a later statement would succeed on the primary and fail on the standby.
-func keepExpressions(steps []*wire.CopyStep) {
-	for _, step := range steps {
-		step.Sql = rewrite(step.Sql, true, func(terms []term) []term {
-			// A cast to the type that an operand has leaves no trace, but keeps the parser from joining the two lists.
-			if nestsLikeItself(terms) {
-				terms = slices.Insert(terms, 1, term{text: "::"}, term{text: "boolean"})
-			}
-			// A cast that is written is moved to the array's elements. One that the operator needs is put back where it was.
-			for i := range terms {
-				for _, comparison := range [][]string{{"::", "text", "=", "ANY", "("}, {"::", "text", "<", ">", "ALL", "("}} {
-					if startsWith(terms[i:], comparison...) {
-						list := &terms[i+len(comparison)-1]
-						if len(list.inner) == 4 && startsWith(list.inner, "(", "::", "text", "[") && isVarcharArray(list.inner[0].inner) {
-							list.inner = list.inner[:1]
-						}
-					}
-				}
-			}
-			return terms
-		})
-	}
-}
-
-func isVarcharArray(terms []term) bool {
-	if len(terms) != 2 || !startsWith(terms, "ARRAY", "[") {
-		return false
-	}
-	elements := terms[1].inner
-	return len(elements) > 3 && startsWith(elements[len(elements)-3:], "::", "character", "varying")
 }
 
 // Canonical gives the same text for a dumped statement and for the dump of what that statement creates. It is for comparing,

@@ -38,13 +38,28 @@ func objectOf(p *wire.ObjectPrint) Object { return Object{p.Kind, p.Schema, p.Na
 // Fingerprint gives a digest of each replicated object, without the privileges of ownRoles. q must be a transaction with a single
 // snapshot, and have pg_catalog first on its path. It locks none of the application's tables.
 func Fingerprint(ctx context.Context, q database.Querier, ownRoles []string) (*wire.Fingerprint, error) {
+	c, err := takeCensus(ctx, q, ownRoles)
+	return c.print, err
+}
+
+// census is a fingerprint, with the names that its objects' OIDs have on this server.
+type census struct {
+	print *wire.Fingerprint
+	*names
+}
+
+func takeCensus(ctx context.Context, q database.Querier, ownRoles []string) (census, error) {
 	print := &wire.Fingerprint{Rules: fingerprintRules, OwnRoles: append([]string{}, ownRoles...)}
 	slices.Sort(print.OwnRoles)
 	if err := q.QueryRow(ctx, `SELECT `+database.MajorSQL).Scan(&print.Major); err != nil {
-		return nil, err
+		return census{}, err
+	}
+	names, err := readNames(ctx, q, print.OwnRoles)
+	if err != nil {
+		return census{}, fmt.Errorf("could not take the schema's fingerprint: %w", err)
 	}
 	prints := map[Object]*wire.ObjectPrint{}
-	if err := eachFact(ctx, q, print.OwnRoles, func(o Object, portable bool, text string) {
+	if err := names.eachFact(ctx, q, print.OwnRoles, func(o Object, portable bool, text string) {
 		if prints[o] == nil {
 			prints[o] = &wire.ObjectPrint{Kind: o.Kind, Schema: o.Schema, Name: o.Name}
 		}
@@ -54,12 +69,12 @@ func Fingerprint(ctx context.Context, q database.Querier, ownRoles []string) (*w
 			prints[o].Versioned += binary.BigEndian.Uint64(hash[:])
 		}
 	}); err != nil {
-		return nil, fmt.Errorf("could not take the schema's fingerprint: %w", err)
+		return census{}, fmt.Errorf("could not take the schema's fingerprint: %w", err)
 	}
 	for _, o := range slices.SortedFunc(maps.Keys(prints), Object.compare) {
 		print.Objects = append(print.Objects, prints[o])
 	}
-	return print, nil
+	return census{print, names}, nil
 }
 
 // factReader turns the rows of the catalogs into facts, which are texts without OIDs.
@@ -78,11 +93,8 @@ type storedTree struct {
 	tree tree
 }
 
-func eachFact(ctx context.Context, q database.Querier, ownRoles []string, emit func(o Object, portable bool, text string)) (err error) {
-	r := &factReader{q: q, ownRoles: ownRoles, emit: emit}
-	if r.names, err = readNames(ctx, q, ownRoles); err != nil {
-		return err
-	}
+func (n *names) eachFact(ctx context.Context, q database.Querier, ownRoles []string, emit func(o Object, portable bool, text string)) error {
+	r := &factReader{names: n, q: q, ownRoles: ownRoles, emit: emit}
 	for i := range catalogs {
 		if err := r.read(ctx, &catalogs[i]); err != nil {
 			return fmt.Errorf("could not read %s: %w", catalogs[i].name, err)

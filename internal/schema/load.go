@@ -341,7 +341,7 @@ func (s step) queueText(statements *pgx.Batch, w way, sql string) {
 			SELECT FROM tidemark.tables WHERE CASE WHEN kind = 'table' THEN pg_relation_size(relid) > 0 END))`)
 		defer statements.Queue(`SELECT tidemark.heed_code()`)
 	}
-	if s.KeyChoices == "" {
+	if sql = verbatim(sql); s.KeyChoices == "" {
 		statements.Queue(`SELECT tidemark.run_dumped($1, $2)`, sql, owner)
 	} else {
 		statements.Queue(`SELECT tidemark.run_dumped_key($1, $2, $3::text::jsonb)`, sql, owner, s.KeyChoices)

@@ -97,13 +97,11 @@ func keepMeanings(ctx context.Context, q database.Querier, dump *script) (err er
 		}
 	}
 	for _, d := range dump.droppedDefaults {
-		set := &wire.CopyStep{Kind: d.by.Kind, Sql: d.sql}
-		keepExpressions([]*wire.CopyStep{set})
-		noted, err := r.withNote(ctx, piece{sql: set.Sql, trees: defaults[d.of]})
+		noted, err := r.withNote(ctx, piece{sql: d.sql, trees: defaults[d.of]})
 		if err != nil {
 			return err
 		}
-		if noted != set.Sql {
+		if noted != d.sql {
 			d.by.Sql += "\n" + noteStart + "{}" // or its note would be about the child too
 		}
 		d.by.Sql += "\n" + noted

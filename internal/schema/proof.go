@@ -10,7 +10,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -52,15 +51,6 @@ type Proof struct {
 	Differences []Difference
 	// NotCompared is a sentence on what the fingerprint could not show on this server, or is empty.
 	NotCompared string
-}
-
-// TakeFingerprint gives the fingerprint for a dump that is taken under the transaction's snapshot.
-func TakeFingerprint(ctx context.Context, q database.Querier) (*wire.Fingerprint, error) {
-	var own []string
-	if err := q.QueryRow(ctx, `SELECT ARRAY(SELECT pg_get_userbyid(tidemark.own_roles()))`).Scan(&own); err != nil {
-		return nil, err
-	}
-	return Fingerprint(ctx, q, own)
 }
 
 // StoreDump keeps a dump's steps on the server, with the one that proves them.

@@ -7,6 +7,9 @@
 
 #include "tidemark.h"
 
+/* array_casts.c */
+extern void tm_keep_array_casts(Node *tree);
+
 /* by_hand.c */
 extern void tm_by_hand_init(void);
 

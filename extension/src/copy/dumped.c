@@ -260,6 +260,7 @@ parse_dumped(const char *sql)
 	{
 		RawStmt    *raw = lfirst_node(RawStmt, cell);
 
+		tm_keep_array_casts(raw->stmt);
 		foreach(part, IsA(raw->stmt, GrantStmt) ? tm_fit_grant((GrantStmt *) raw->stmt) : list_make1(raw->stmt))
 		{
 			RawStmt    *fitted = makeNode(RawStmt);
