@@ -131,11 +131,9 @@ func TestAReplicaKeepsACommitThatItHasNotReplayed(t *testing.T) {
 	p.expectPayments("1")
 }
 
-func TestAReplicaWhoseLogHasATornEndFollowsItsLeader(t *testing.T) {
-	p := startReceiverPair(t)
-	commitExpect(t, p.onReplica, `SELECT pg_wal_replay_pause()`, "")
-	commitAwait(t, p.onReplica, `pg_get_wal_replay_pause_state() = 'paused'`)
-	commitExpect(t, p.admin, `INSERT INTO payments VALUES (1)`, "")
+// crashWithTornEnd stops the replica, and spoils the last record that it has received.
+func (p receiverPair) crashWithTornEnd() {
+	t := p.t
 	var name string
 	var end int64
 	pgtest.Must(t, p.admin.QueryRow(t.Context(), `SELECT file_name, file_offset FROM pg_walfile_name_offset(pg_current_wal_flush_lsn())`).Scan(&name, &end))
@@ -146,6 +144,14 @@ func TestAReplicaWhoseLogHasATornEndFollowsItsLeader(t *testing.T) {
 	defer segment.Close()
 	_, err = segment.WriteAt([]byte(strings.Repeat("torn", 8)), end-16)
 	pgtest.Must(t, err)
+}
+
+func TestAReplicaWhoseLogHasATornEndFollowsItsLeader(t *testing.T) {
+	p := startReceiverPair(t)
+	commitExpect(t, p.onReplica, `SELECT pg_wal_replay_pause()`, "")
+	commitAwait(t, p.onReplica, `pg_get_wal_replay_pause_state() = 'paused'`)
+	commitExpect(t, p.admin, `INSERT INTO payments VALUES (1)`, "")
+	p.crashWithTornEnd()
 
 	p.leader.Crash()
 	p.leader.Boot()

@@ -15,14 +15,12 @@
  * nothing.  This needs no agent, and holds from the server's first second.
  *
  * Only whole, valid records count as the replica's own.  A torn or damaged end
- * of its log is fetched again, as it is without Tidemark.
+ * of its log is fetched again, as it is without Tidemark.  archived.c does the same
+ * for what comes from a WAL archive.
  *
  * journal/bugs/B401-a-replica-follows-an-old-disk.md has the other designs.
  */
 #include "postgres.h"
-
-#include <fcntl.h>
-#include <unistd.h>
 
 #include "access/xlog_internal.h"
 #include "access/xlogrecovery.h"
@@ -30,9 +28,9 @@
 #include "miscadmin.h"
 #include "port/pg_bswap.h"
 #include "replication/walreceiver.h"
-#include "storage/fd.h"
 
 #include "node/node.h"
+#include "node/own_log.h"
 
 /* Two messages of the streaming protocol.  Each has its kind in the first byte, and then numbers of 8 bytes. */
 #define LOG_DATA			'w'	/* its start, the sender's end, a time; then the log */
@@ -43,58 +41,17 @@
 static WalReceiverFunctionsType next;
 static WalReceiverFunctionsType ours;
 
-/* A stretch of this server's own log. */
-typedef struct OwnLog
-{
-	TimeLineID	timeline;		/* in the names of its files */
-	XLogRecPtr	end;
-} OwnLog;
-
 /* What the present stream must still repeat.  Its end is 0 if that is nothing. */
-static OwnLog unmatched;
-
-/* Reads within one segment.  It gives false if the server has no such file. */
-static bool
-read_own_log(TimeLineID timeline, XLogRecPtr start, char *buffer, int size)
-{
-	char		path[MAXPGPATH];
-	XLogSegNo	segment;
-	int			file;
-
-	XLByteToSeg(start, segment, wal_segment_size);
-	XLogFilePath(path, timeline, segment, wal_segment_size);
-	file = BasicOpenFile(path, O_RDONLY | PG_BINARY);
-	if (file < 0 && errno == ENOENT)
-		return false;
-	if (file >= 0)
-		errno = EIO;			/* for a file that is too short */
-	if (file < 0 || pread(file, buffer, size, XLogSegmentOffset(start, wal_segment_size)) != size)
-		ereport(ERROR, (errcode_for_file_access(), errmsg("could not read file \"%s\": %m", path)));
-	close(file);
-	return true;
-}
-
-/* Beyond what was received, a recycled file has old records that look valid. */
-static int
-read_received_page(XLogReaderState *reader, XLogRecPtr page, int needed, XLogRecPtr record, char *buffer)
-{
-	OwnLog	   *received = reader->private_data;
-
-	if (page + needed > received->end || !read_own_log(received->timeline, page, buffer, XLOG_BLCKSZ))
-		return -1;
-	return Min(received->end - page, XLOG_BLCKSZ);
-}
+static TmOwnLog unmatched;
 
 /* The end of the last valid record that was received after "start", or else "start". */
 static XLogRecPtr
-end_of_records(XLogRecPtr start, OwnLog *received)
+end_of_records(XLogRecPtr start, TmOwnLog *received)
 {
-	XLogReaderState *reader = XLogReaderAllocate(wal_segment_size, NULL, XL_ROUTINE(.page_read = read_received_page), received);
+	XLogReaderState *reader = tm_own_log_reader(received);
 	XLogRecPtr	end = start;
 	char	   *failure;
 
-	if (reader == NULL)
-		ereport(ERROR, (errcode(ERRCODE_OUT_OF_MEMORY), errmsg("out of memory")));
 	if (start % XLOG_BLCKSZ == 0)
 		start += XLogSegmentOffset(start, wal_segment_size) == 0 ? SizeOfXLogLongPHD : SizeOfXLogShortPHD;
 	XLogBeginRead(reader, start);
@@ -109,11 +66,11 @@ end_of_records(XLogRecPtr start, OwnLog *received)
  * As a rule a stream starts only once all valid records have been replayed.  But
  * after a change of primary_conninfo, replay can be far behind what was confirmed.
  */
-static OwnLog
+static TmOwnLog
 find_own_log(TimeLineID streamed)
 {
-	OwnLog		replayed;
-	OwnLog		received;
+	TmOwnLog	replayed;
+	TmOwnLog	received;
 	XLogRecPtr	end;
 
 	replayed.end = GetXLogReplayRecPtr(&replayed.timeline);
@@ -121,7 +78,7 @@ find_own_log(TimeLineID streamed)
 	if (replayed.end == InvalidXLogRecPtr || received.timeline != streamed || received.end <= replayed.end)
 		return replayed;
 	end = end_of_records(replayed.end, &received);
-	return end > replayed.end ? (OwnLog) {streamed, end} : replayed;
+	return end > replayed.end ? (TmOwnLog) {streamed, end} : replayed;
 }
 
 static bool
@@ -146,7 +103,7 @@ require_same_log(XLogRecPtr position, const char *log, int size)
 		PGAlignedXLogBlock own;
 		int			part = Min(end - position, XLOG_BLCKSZ - position % XLOG_BLCKSZ);
 
-		if (read_own_log(unmatched.timeline, position, own.data, part) && memcmp(own.data, log, part) != 0)
+		if (tm_read_own_log(unmatched.timeline, position, own.data, part) && memcmp(own.data, log, part) != 0)
 		{
 			for (int i = 0; own.data[i] == log[i]; i++)
 				position++;
