@@ -24,12 +24,7 @@ const replicaCatchesUp = 2 * time.Second
 func lacksReplicated(ctx context.Context, env Env, q database.Querier, timeline uint32) (lack string, unsure doubt, err error) {
 	servers := WardsOfAgent(env.Config, env.Server)
 	for patience := time.Now().Add(replicaCatchesUp); ; {
-		replicas := make([]replayed, len(servers))
-		var all sync.WaitGroup
-		for i, server := range servers {
-			all.Go(func() { replicas[i] = askReplayed(ctx, server.As(env.Server.Login)) })
-		}
-		all.Wait()
+		replicas := askAllReplayed(ctx, env)
 		lack, unsure = "", doubt{}
 		for i, replica := range replicas {
 			if !replica.answers {
@@ -68,6 +63,18 @@ type replayed struct {
 	through  fleet.LSN
 	received fleet.LSN
 	timeline uint32
+}
+
+// askAllReplayed asks every server of the node but env.Server, all at once.
+func askAllReplayed(ctx context.Context, env Env) []replayed {
+	servers := WardsOfAgent(env.Config, env.Server)
+	replicas := make([]replayed, len(servers))
+	var all sync.WaitGroup
+	for i, server := range servers {
+		all.Go(func() { replicas[i] = askReplayed(ctx, server.As(env.Server.Login)) })
+	}
+	all.Wait()
+	return replicas
 }
 
 func askReplayed(ctx context.Context, server config.Server) (r replayed) {
