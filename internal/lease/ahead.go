@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -24,7 +23,7 @@ const replicaCatchesUp = 2 * time.Second
 func lacksReplicated(ctx context.Context, env Env, q database.Querier, timeline uint32) (lack string, unsure doubt, err error) {
 	servers := WardsOfAgent(env.Config, env.Server)
 	for patience := time.Now().Add(replicaCatchesUp); ; {
-		replicas := askAllReplayed(ctx, env)
+		replicas := askEachOther(ctx, env, askReplayed)
 		lack, unsure = "", doubt{}
 		for i, replica := range replicas {
 			if !replica.answers {
@@ -65,21 +64,7 @@ type replayed struct {
 	timeline uint32
 }
 
-// askAllReplayed asks every server of the node but env.Server, all at once.
-func askAllReplayed(ctx context.Context, env Env) []replayed {
-	servers := WardsOfAgent(env.Config, env.Server)
-	replicas := make([]replayed, len(servers))
-	var all sync.WaitGroup
-	for i, server := range servers {
-		all.Go(func() { replicas[i] = askReplayed(ctx, server.As(env.Server.Login)) })
-	}
-	all.Wait()
-	return replicas
-}
-
 func askReplayed(ctx context.Context, server config.Server) (r replayed) {
-	ctx, cancel := context.WithTimeout(ctx, otherTimeout)
-	defer cancel()
 	conn, err := database.Connect(ctx, server, "admission")
 	if err != nil {
 		return r

@@ -29,19 +29,21 @@ type other struct {
 	applied fleet.Timestamp
 }
 
-// askOthers asks every server of the node but env.Server, all at once.
-func askOthers(ctx context.Context, env Env) []other {
+// askEachOther asks every server of the node but env.Server, all at once.
+func askEachOther[Answer any](ctx context.Context, env Env, ask func(context.Context, config.Server) Answer) []Answer {
 	ctx, cancel := context.WithTimeout(ctx, otherTimeout)
 	defer cancel()
 	servers := WardsOfAgent(env.Config, env.Server)
-	others := make([]other, len(servers))
+	answers := make([]Answer, len(servers))
 	var all sync.WaitGroup
 	for i, server := range servers {
-		all.Go(func() { others[i] = askOther(ctx, server.As(env.Server.Login)) })
+		all.Go(func() { answers[i] = ask(ctx, server.As(env.Server.Login)) })
 	}
 	all.Wait()
-	return others
+	return answers
 }
+
+func askOthers(ctx context.Context, env Env) []other { return askEachOther(ctx, env, askOther) }
 
 func askOther(ctx context.Context, server config.Server) other {
 	o := other{name: server.Name}

@@ -71,7 +71,8 @@ func isUnrivalled(ctx context.Context, env Env, o Observation) bool {
 		answers <- err == nil && leader.Is(o.Leader)
 	}()
 	go func() {
-		answers <- !slices.ContainsFunc(askAllReplayed(ctx, env), func(r replayed) bool { return r.timeline == 0 || r.timeline > o.Leader.Timeline })
+		answers <- !slices.ContainsFunc(askEachOther(ctx, env, askReplayed), func(r replayed) bool { return r.timeline == 0 || r.timeline > o.Leader.Timeline })
 	}()
-	return <-answers || <-answers
+	first := <-answers
+	return first || <-answers
 }
