@@ -14,8 +14,8 @@ deployment: payments
 shards: "shard_*"
 
 # Optional. Schemas that are not replicated. By default there are none. This and shards are fixed by "tidemark init",
-# which refuses a name that misses its schema. Write each as pg_namespace has it.
-exclude_schemas: [scratch]
+# which refuses a name that no server has. Create each schema first, and write it as pg_namespace has it.
+exclude_schemas: []
 
 # Optional. Where each process keeps its spool, its etcd data and its reports. It must survive a restart of the machine.
 state_dir: /var/lib/tidemark

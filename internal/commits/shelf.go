@@ -5,14 +5,14 @@ import (
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/scratch"
 )
 
-// shelf keeps bytes that are read again in another order. A transaction can be larger than memory, so whatever exceeds room moves to a file
-// that has no name.
+// shelf keeps bytes that are read again in another order. A transaction can be larger than memory, so whatever exceeds room moves to a file.
 type shelf struct {
 	room  int
 	tail  []byte // the newest bytes; a writer appends to it
-	file  *os.File
+	file  *scratch.File
 	filed int64
 }
 
@@ -36,10 +36,7 @@ func (s *shelf) since(start int64) (extent, error) {
 
 func (s *shelf) moveToFile() (err error) {
 	if s.file == nil {
-		if s.file, err = os.CreateTemp("", "tidemark-feed-"); err != nil {
-			return err
-		}
-		if err := os.Remove(s.file.Name()); err != nil {
+		if s.file, err = scratch.Create(""); err != nil {
 			return err
 		}
 	}

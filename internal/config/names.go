@@ -54,12 +54,13 @@ func (c *Config) CheckSchemas(servers [][]string, whole bool) (found []Misnaming
 			found = append(found, Misnaming{fmt.Sprintf("%s, but the schema is called %q, and would be replicated", fact, replicated[likely]),
 				"Write the name as the server has it, in pg_namespace."})
 		case !whole || slices.Contains(all, name):
-		// A schema that is yet to be made may be named, as long as the name can have meant no other.
 		case len(others) > 0:
 			found = append(found, Misnaming{fmt.Sprintf("%s, which no server has, and these would be replicated: %s", fact, some(others)),
 				"Correct the name. If it is right, create that schema first."})
 		case name != plain(name):
 			found = append(found, Misnaming{fact + ", which no server has", fmt.Sprintf("Write %s. If the name is right, create that schema first.", plain(name))})
+		default: // the schema may be made later under another spelling, and its rows would then leave the region unnoticed
+			found = append(found, Misnaming{fact + ", which no server has", "Create that schema first, even if it stays empty for now. The name cannot be corrected later."})
 		}
 	}
 	if !whole || slices.ContainsFunc(replicated, isShard) {

@@ -22,7 +22,7 @@ func TestANameThatMissesItsSchemaIsFound(t *testing.T) {
 		{"shard_*", "card_valut", [][]string{vault}, false, "would be replicated: card_vault"},
 		{"shard_*", "Card_Vault", [][]string{{"Card_Vault"}, vault}, false, `is called "card_vault"`},
 		{"shard_*", "Card_Vault", [][]string{{"Card_Vault", "card_vault"}}, false, ""},
-		{"shard_*", "later", [][]string{{"public", "shard_1"}}, false, ""},
+		{"shard_*", "later", [][]string{{"public", "shard_1"}}, false, "Create that schema first"},
 		{"shard_*", "Later", [][]string{bare}, false, "Write later."},
 		{"shard_*", "scratch", [][]string{vault}, true, ""},
 		{"tenant_*", "Card_Vault", [][]string{vault}, true, `is called "card_vault"`},

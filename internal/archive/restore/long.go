@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/checksum"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/scratch"
 )
 
 // One row can be larger than an agent's memory. So as an agent reads the archive, the large values of each image of over change.Long
@@ -72,11 +73,8 @@ func (l longValues) add(content io.Reader, size int64, folder string) (short cha
 	if syscall.Statfs(folder, &disk) == nil && disk.Blocks > 0 && disk.Bavail*uint64(disk.Bsize) < uint64(size+scratchReserve) {
 		return nil, fmt.Errorf("a long row needs %d MiB in %s, and that much is not free", (size+scratchReserve)>>20+1, folder)
 	}
-	file, err := os.CreateTemp(folder, "row-")
+	file, err := scratch.Create(folder)
 	if err != nil {
-		return nil, err
-	}
-	if err := os.Remove(file.Name()); err != nil {
 		return nil, err
 	}
 	var offset int64

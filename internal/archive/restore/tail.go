@@ -2,12 +2,12 @@ package restore
 
 import (
 	"maps"
-	"os"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/scratch"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -19,7 +19,7 @@ const tailBlockBytes = 4 << 20
 type tail struct {
 	deltas map[change.TableID]change.Delta // oldest first, and not folded
 	bytes  int
-	file   *os.File
+	file   *scratch.File
 	ends   []int64 // of the blocks in it
 }
 
@@ -32,10 +32,7 @@ func (t *tail) add(table change.TableID, p change.Pair) (err error) {
 		return nil
 	}
 	if t.file == nil {
-		if t.file, err = os.CreateTemp("", "tidemark-commits-"); err != nil {
-			return err
-		}
-		if err := os.Remove(t.file.Name()); err != nil {
+		if t.file, err = scratch.Create(""); err != nil {
 			return err
 		}
 		t.ends = []int64{0}
