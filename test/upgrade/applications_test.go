@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/trial"
 )
@@ -61,4 +63,22 @@ func TestNoNodeIsAddedInTheMiddleOfAnUpgrade(t *testing.T) {
 	if _, err := s.lab.AddNode(t.Context()); !strings.Contains(fmt.Sprint(err), "in the middle of an upgrade") {
 		t.Fatalf("adding a node gave %v", err)
 	}
+}
+
+// etcd knows nothing of a member's copy (O205).
+func TestTheFormatDoesNotRiseWhileAMemberIsCopied(t *testing.T) {
+	t.Parallel()
+	s := startFormer(t, "--nodes", "1")
+	s.upgradeUntil("finishing the upgrade")
+	locker, err := pgx.Connect(t.Context(), s.lab.Leaders("east")[0].Conninfo)
+	pgtest.Must(t, err)
+	defer locker.Close(t.Context())
+	_, err = locker.Exec(t.Context(), `BEGIN; LOCK shard_0000.accounts`) // so the copy cannot end
+	pgtest.Must(t, err)
+	s.must(s.tidemark(s.present, "recopy", "--node", "n0", "--yes"))
+	s.refuses(s.tidemark(s.present, "upgrade", "--yes"), "sync points have stopped")
+	s.expectExtension("4.0")
+	pgtest.Must(t, locker.Close(t.Context()))
+	pgtest.Eventually(t, "the upgrade is taken", func() bool { return s.tidemark(s.present, "upgrade", "--yes").Run() == nil })
+	s.expectExtension("5.0")
 }

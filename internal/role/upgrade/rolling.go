@@ -39,6 +39,9 @@ func (u *Upgrade) Plan(ctx context.Context, now store.Standing) error {
 			WithDetail("Nothing was changed. %s", Summary(err)).
 			WithHint("Restart those with this release, as docs/runbooks/upgrade.md says, and run this again.")
 	}
+	if err := u.requireSyncPoints(ctx); err != nil {
+		return err
+	}
 	return u.onLeaders(ctx, now.Role, func(ctx context.Context, conn *pgx.Conn, name string) error {
 		if err := database.RehearseUpdate(ctx, conn); err != nil {
 			return problem.New(problem.Refused, "cannot update the extension of %s: %w", name, err).

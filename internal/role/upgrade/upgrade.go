@@ -8,11 +8,13 @@
 package upgrade
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -54,6 +56,34 @@ func (u *Upgrade) requireRest(ctx context.Context, now store.Standing) error {
 	}
 	return problem.New(problem.Refused, "cannot upgrade yet: %s", why).WithDetail("Nothing was changed.").
 		WithHint(`See that through with "tidemark %s" of the release that is running, and then run this again.`, next)
+}
+
+// The markers that are on their way when a node stops number fewer than pointsToSee. An idle fleet publishes as many within two seconds.
+const (
+	pointsToSee    = 10
+	pointsPatience = 30 * time.Second
+)
+
+// requireSyncPoints refuses while the ledger stands still. Nothing in etcd says that a member is being copied or refilled, but no
+// sync point is published without it.
+func (u *Upgrade) requireSyncPoints(ctx context.Context) error {
+	first, err := u.Store.Head(ctx)
+	if err != nil {
+		return err
+	}
+	waiting, cancel := context.WithTimeout(ctx, pointsPatience)
+	defer cancel()
+	for tips := u.Store.WatchTip(waiting); ; {
+		select {
+		case tip := <-tips:
+			if tip.Number >= first.Number+pointsToSee {
+				return nil
+			}
+		case <-waiting.Done():
+			return cmp.Or[error](ctx.Err(), problem.New(problem.Refused, "cannot upgrade yet: sync points have stopped, as they do while a node is copied").
+				WithDetail("Nothing was changed.").WithHint(`"tidemark status" says what holds them back. Run this again once they flow.`))
+		}
+	}
 }
 
 // mostNamed keeps the refusal readable when a whole fleet has yet to be restarted.
