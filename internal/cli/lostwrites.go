@@ -58,7 +58,7 @@ follow, with all those of a node that was added meanwhile.`,
 					WithHint(`"tidemark rejoin --lost-writes FILE" lists what the old primary lost.`)
 			}
 			// Asked first, so that a node which saves its history meanwhile is not counted as listed.
-			unlisted, err := rejoin.Unlisted(ctx, nodes, role, since)
+			unlisted, err := rejoin.Unlisted(ctx, d.store, nodes, role, since)
 			if err != nil {
 				return err
 			}

@@ -323,3 +323,19 @@ func TestStartingAgainFromAnOldDiskSaysThatItsReportIsIncomplete(t *testing.T) {
 	o.insist(again + " --yes --accept-loss")
 	o.expectError("incomplete for n0", "lost-writes "+filepath.Join(t.TempDir(), "undone.jsonl"))
 }
+
+func TestStartingAgainCallsNoListWholeThatANodeHasNotSaved(t *testing.T) {
+	o, _, awaitReign := startStuck(t)
+	ctx, list := t.Context(), "lost-writes "+filepath.Join(t.TempDir(), "undone.jsonl")
+	o.note("west", 0, "only here")
+	pgtest.Must(t, o.Kill(ctx, "agent:west-n0"))
+	again := fmt.Sprint("failover --to west --point ", o.role().Base.Number)
+	awaitReign(again, 3)
+	o.expectError("incomplete for n0", list)
+
+	t.Log("the commit is lost with the disk. The other node never opened, so it has nothing to list")
+	pgtest.Must(t, o.EmptyDisk(ctx, "server:west-n0"))
+	pgtest.Must(t, o.Start(ctx, "agent:west"))
+	o.insist(again + " --yes --accept-loss")
+	o.expectError("incomplete for n0 (", list)
+}
