@@ -42,7 +42,7 @@ const (
 // audienceOf keeps whatever carries rows between twins. A method that is not named here is for operators alone.
 func audienceOf(method string) audience {
 	switch service, call, _ := strings.Cut(strings.TrimPrefix(method, "/tidemark.v1."), "/"); {
-	case service == "Status", service == "Clock", service == "Receipts":
+	case service == "Status", service == "Clock", service == "Receipts", service == "SecondSpool" && call == "Markers":
 		return everyone
 	case service == "Partner", service == "Relief" && call == "StandIn":
 		return renewers

@@ -432,11 +432,117 @@ func (x *ReadRequest) GetAfter() int64 {
 	return 0
 }
 
+type MarkersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkersRequest) Reset() {
+	*x = MarkersRequest{}
+	mi := &file_internal_wire_second_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkersRequest) ProtoMessage() {}
+
+func (x *MarkersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_second_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkersRequest.ProtoReflect.Descriptor instead.
+func (*MarkersRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_second_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *MarkersRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *MarkersRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+// MarkerRun is markers that follow each other. It is also the content of a file in a process's folder "markers".
+type MarkerRun struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Markers []*Marker              `protobuf:"bytes,1,rep,name=markers,proto3" json:"markers,omitempty"`
+	// Set only in a file.
+	Format        uint32 `protobuf:"varint,2,opt,name=format,proto3" json:"format,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkerRun) Reset() {
+	*x = MarkerRun{}
+	mi := &file_internal_wire_second_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkerRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkerRun) ProtoMessage() {}
+
+func (x *MarkerRun) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_second_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkerRun.ProtoReflect.Descriptor instead.
+func (*MarkerRun) Descriptor() ([]byte, []int) {
+	return file_internal_wire_second_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MarkerRun) GetMarkers() []*Marker {
+	if x != nil {
+		return x.Markers
+	}
+	return nil
+}
+
+func (x *MarkerRun) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
 var File_internal_wire_second_proto protoreflect.FileDescriptor
 
 const file_internal_wire_second_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/second.proto\x12\vtidemark.v1\x1a\x18internal/wire/feed.proto\"&\n" +
+	"\x1ainternal/wire/second.proto\x12\vtidemark.v1\x1a\x1binternal/wire/barrier.proto\x1a\x18internal/wire/feed.proto\"&\n" +
 	"\bDeputies\x12\x1a\n" +
 	"\bpartners\x18\x01 \x03(\tR\bpartners\"\xf8\x02\n" +
 	"\vTendRequest\x12\x12\n" +
@@ -475,10 +581,17 @@ const file_internal_wire_second_proto_rawDesc = "" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05reign\x18\x02 \x01(\x04R\x05reign\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\x03R\x05after2z\n" +
+	"\x05after\x18\x03 \x01(\x03R\x05after\":\n" +
+	"\x0eMarkersRequest\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"R\n" +
+	"\tMarkerRun\x12-\n" +
+	"\amarkers\x18\x01 \x03(\v2\x13.tidemark.v1.MarkerR\amarkers\x12\x16\n" +
+	"\x06format\x18\x02 \x01(\rR\x06format2\xba\x01\n" +
 	"\vSecondSpool\x123\n" +
 	"\x04Tend\x12\x18.tidemark.v1.TendRequest\x1a\x11.tidemark.v1.Kept\x126\n" +
-	"\x04Read\x12\x18.tidemark.v1.ReadRequest\x1a\x12.tidemark.v1.Frame0\x012\x7f\n" +
+	"\x04Read\x12\x18.tidemark.v1.ReadRequest\x1a\x12.tidemark.v1.Frame0\x01\x12>\n" +
+	"\aMarkers\x12\x1b.tidemark.v1.MarkersRequest\x1a\x16.tidemark.v1.MarkerRun2\x7f\n" +
 	"\x06Relief\x128\n" +
 	"\x06Attend\x12\x15.tidemark.v1.Deputies\x1a\x15.tidemark.v1.Deputies(\x01\x12;\n" +
 	"\aStandIn\x12\x18.tidemark.v1.ShipRequest\x1a\x12.tidemark.v1.Frame(\x010\x01B/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
@@ -496,31 +609,37 @@ func file_internal_wire_second_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_second_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_second_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_wire_second_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_wire_second_proto_goTypes = []any{
 	(TendRequest_Order)(0), // 0: tidemark.v1.TendRequest.Order
 	(*Deputies)(nil),       // 1: tidemark.v1.Deputies
 	(*TendRequest)(nil),    // 2: tidemark.v1.TendRequest
 	(*Kept)(nil),           // 3: tidemark.v1.Kept
 	(*ReadRequest)(nil),    // 4: tidemark.v1.ReadRequest
-	(*ShipRequest)(nil),    // 5: tidemark.v1.ShipRequest
-	(*Frame)(nil),          // 6: tidemark.v1.Frame
+	(*MarkersRequest)(nil), // 5: tidemark.v1.MarkersRequest
+	(*MarkerRun)(nil),      // 6: tidemark.v1.MarkerRun
+	(*Marker)(nil),         // 7: tidemark.v1.Marker
+	(*ShipRequest)(nil),    // 8: tidemark.v1.ShipRequest
+	(*Frame)(nil),          // 9: tidemark.v1.Frame
 }
 var file_internal_wire_second_proto_depIdxs = []int32{
 	0, // 0: tidemark.v1.TendRequest.order:type_name -> tidemark.v1.TendRequest.Order
-	2, // 1: tidemark.v1.SecondSpool.Tend:input_type -> tidemark.v1.TendRequest
-	4, // 2: tidemark.v1.SecondSpool.Read:input_type -> tidemark.v1.ReadRequest
-	1, // 3: tidemark.v1.Relief.Attend:input_type -> tidemark.v1.Deputies
-	5, // 4: tidemark.v1.Relief.StandIn:input_type -> tidemark.v1.ShipRequest
-	3, // 5: tidemark.v1.SecondSpool.Tend:output_type -> tidemark.v1.Kept
-	6, // 6: tidemark.v1.SecondSpool.Read:output_type -> tidemark.v1.Frame
-	1, // 7: tidemark.v1.Relief.Attend:output_type -> tidemark.v1.Deputies
-	6, // 8: tidemark.v1.Relief.StandIn:output_type -> tidemark.v1.Frame
-	5, // [5:9] is the sub-list for method output_type
-	1, // [1:5] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	7, // 1: tidemark.v1.MarkerRun.markers:type_name -> tidemark.v1.Marker
+	2, // 2: tidemark.v1.SecondSpool.Tend:input_type -> tidemark.v1.TendRequest
+	4, // 3: tidemark.v1.SecondSpool.Read:input_type -> tidemark.v1.ReadRequest
+	5, // 4: tidemark.v1.SecondSpool.Markers:input_type -> tidemark.v1.MarkersRequest
+	1, // 5: tidemark.v1.Relief.Attend:input_type -> tidemark.v1.Deputies
+	8, // 6: tidemark.v1.Relief.StandIn:input_type -> tidemark.v1.ShipRequest
+	3, // 7: tidemark.v1.SecondSpool.Tend:output_type -> tidemark.v1.Kept
+	9, // 8: tidemark.v1.SecondSpool.Read:output_type -> tidemark.v1.Frame
+	6, // 9: tidemark.v1.SecondSpool.Markers:output_type -> tidemark.v1.MarkerRun
+	1, // 10: tidemark.v1.Relief.Attend:output_type -> tidemark.v1.Deputies
+	9, // 11: tidemark.v1.Relief.StandIn:output_type -> tidemark.v1.Frame
+	7, // [7:12] is the sub-list for method output_type
+	2, // [2:7] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_second_proto_init() }
@@ -528,6 +647,7 @@ func file_internal_wire_second_proto_init() {
 	if File_internal_wire_second_proto != nil {
 		return
 	}
+	file_internal_wire_barrier_proto_init()
 	file_internal_wire_feed_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -535,7 +655,7 @@ func file_internal_wire_second_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_second_proto_rawDesc), len(file_internal_wire_second_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	SecondSpool_Tend_FullMethodName = "/tidemark.v1.SecondSpool/Tend"
-	SecondSpool_Read_FullMethodName = "/tidemark.v1.SecondSpool/Read"
+	SecondSpool_Tend_FullMethodName    = "/tidemark.v1.SecondSpool/Tend"
+	SecondSpool_Read_FullMethodName    = "/tidemark.v1.SecondSpool/Read"
+	SecondSpool_Markers_FullMethodName = "/tidemark.v1.SecondSpool/Markers"
 )
 
 // SecondSpoolClient is the client API for SecondSpool service.
@@ -33,6 +34,8 @@ type SecondSpoolClient interface {
 	Tend(ctx context.Context, in *TendRequest, opts ...grpc.CallOption) (*Kept, error)
 	// Read streams sealed frames: from a leader to its partner, and back.
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Frame], error)
+	// Markers gives those that are kept beside the spools. It starts later if it lacks the first.
+	Markers(ctx context.Context, in *MarkersRequest, opts ...grpc.CallOption) (*MarkerRun, error)
 }
 
 type secondSpoolClient struct {
@@ -72,6 +75,16 @@ func (c *secondSpoolClient) Read(ctx context.Context, in *ReadRequest, opts ...g
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type SecondSpool_ReadClient = grpc.ServerStreamingClient[Frame]
 
+func (c *secondSpoolClient) Markers(ctx context.Context, in *MarkersRequest, opts ...grpc.CallOption) (*MarkerRun, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MarkerRun)
+	err := c.cc.Invoke(ctx, SecondSpool_Markers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // SecondSpoolServer is the server API for SecondSpool service.
 // All implementations must embed UnimplementedSecondSpoolServer
 // for forward compatibility.
@@ -82,6 +95,8 @@ type SecondSpoolServer interface {
 	Tend(context.Context, *TendRequest) (*Kept, error)
 	// Read streams sealed frames: from a leader to its partner, and back.
 	Read(*ReadRequest, grpc.ServerStreamingServer[Frame]) error
+	// Markers gives those that are kept beside the spools. It starts later if it lacks the first.
+	Markers(context.Context, *MarkersRequest) (*MarkerRun, error)
 	mustEmbedUnimplementedSecondSpoolServer()
 }
 
@@ -97,6 +112,9 @@ func (UnimplementedSecondSpoolServer) Tend(context.Context, *TendRequest) (*Kept
 }
 func (UnimplementedSecondSpoolServer) Read(*ReadRequest, grpc.ServerStreamingServer[Frame]) error {
 	return status.Error(codes.Unimplemented, "method Read not implemented")
+}
+func (UnimplementedSecondSpoolServer) Markers(context.Context, *MarkersRequest) (*MarkerRun, error) {
+	return nil, status.Error(codes.Unimplemented, "method Markers not implemented")
 }
 func (UnimplementedSecondSpoolServer) mustEmbedUnimplementedSecondSpoolServer() {}
 func (UnimplementedSecondSpoolServer) testEmbeddedByValue()                     {}
@@ -148,6 +166,24 @@ func _SecondSpool_Read_Handler(srv interface{}, stream grpc.ServerStream) error 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type SecondSpool_ReadServer = grpc.ServerStreamingServer[Frame]
 
+func _SecondSpool_Markers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MarkersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SecondSpoolServer).Markers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: SecondSpool_Markers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SecondSpoolServer).Markers(ctx, req.(*MarkersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // SecondSpool_ServiceDesc is the grpc.ServiceDesc for SecondSpool service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -158,6 +194,10 @@ var SecondSpool_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Tend",
 			Handler:    _SecondSpool_Tend_Handler,
+		},
+		{
+			MethodName: "Markers",
+			Handler:    _SecondSpool_Markers_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

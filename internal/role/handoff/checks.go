@@ -126,6 +126,7 @@ var checks = []check{
 	// With --accept-loss alone the failover goes ahead, and such a node takes its base snapshot before it opens.
 	{"uncovered_copy", flags{FlagUnarchived, FlagLoss}, nil, Facts.findUncoveredCopies},
 	{"no_base_snapshot", flags{FlagUnarchived}, nil, Facts.findOwedBases},
+	{"markers_unread", flags{FlagUnarchived}, nil, Facts.findUnreadMarkers},
 	{"unarchived", flags{FlagUnarchived}, flags{FlagUnarchived}, Facts.findUnarchived},
 	{"unseen", nil, nil, Facts.findUnseen},
 }

@@ -108,6 +108,7 @@ var moves = []move{
 	{"narrow", steps{fleet.CatchingUp}, fleet.CatchingUp, canGetNearer, narrow},
 	{"accept damage", steps{fleet.CatchingUp}, fleet.CatchingUp, acceptingDamage, acceptDamage},
 	{"accept indexes", steps{fleet.CatchingUp}, fleet.CatchingUp, acceptingIndexes, acceptIndexes},
+	{"accept unarchived", steps{fleet.CatchingUp}, fleet.CatchingUp, acceptingUnarchived, acceptUnarchived},
 	{"close", steps{fleet.CatchingUp}, fleet.Closed, mayClose, closeLedger},
 	{"accept", steps{fleet.CatchingUp}, fleet.CatchingUp, consenting, accept},
 	{"announce", steps{fleet.Unbegun}, fleet.Announced, requested(fleet.Switchover), announce},

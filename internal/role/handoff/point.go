@@ -104,6 +104,7 @@ func (p Planner) choosePoint(ctx context.Context, plan *Plan, wish Wish, cluster
 	if nodes := ways.unreported(); len(nodes) > 0 {
 		plan.Losses = append(plan.Losses, describeUnreported(nodes, cluster))
 	}
+	s.findUnreadMarkers(ctx, ways, point)
 	plan.Ways = ways
 	if plan.Course == fleet.Across {
 		plan.FirstNumber = s.firstNumber(ctx, plan.Role)

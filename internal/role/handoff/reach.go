@@ -19,6 +19,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/promote"
+	"github.com/tidemark-db/tidemark/internal/standby/second"
 )
 
 const (
@@ -79,6 +80,10 @@ type Way struct {
 	// secondReach is how far its second spools lead on from the archive, or 0. refill is about how long it would take to get there.
 	secondReach fleet.Timestamp
 	refill      time.Duration
+	// archived is the archive's last sync point for it, if seconds must lead on from there. unreadMarkers says why the later ones cannot all be made again.
+	archived      uint64
+	seconds       second.Sources
+	unreadMarkers error
 	// catalog is what the archive has of the node. It is nil if the archive was not asked, or did not answer.
 	catalog *archive.Catalog
 	// keysNeeded are those of its rows and secrets in the archive. archiveErr says why those could not be looked up.
@@ -345,7 +350,7 @@ func (s *scout) byArchive(ctx context.Context, n *scouted, w *Way, m fleet.Marke
 	if !w.silent && !w.own && newest.Number != 0 {
 		seconds := s.secondSpools(ctx, n, m)
 		if reach := seconds.Reach(newest.U); reach >= max(m.U, newest.U+1) {
-			w.secondReach = reach
+			w.secondReach, w.archived, w.seconds = reach, newest.Number, seconds
 		}
 		for _, source := range seconds {
 			w.refill = max(w.refill, source.Refill)

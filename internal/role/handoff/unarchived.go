@@ -88,8 +88,8 @@ func (p Planner) uncoveredCopies(plan Plan) []fleet.NodeName {
 	})
 }
 
-// acceptingUnarchived: the operator lets the nodes of an ordinary failover open without the base snapshots that they owe, and whoever
-// began it did not.
+// acceptingUnarchived: the operator lets the nodes of an ordinary failover go on without the base snapshots that they owe or the markers
+// that they lack, and whoever began it did not.
 func acceptingUnarchived(s situation) (bool, string) { return s.Request.addsUnarchived(s.Handoff), "" }
 
 func (r Request) addsUnarchived(h fleet.Handoff) bool {

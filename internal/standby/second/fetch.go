@@ -61,12 +61,17 @@ func (all Sources) During(epoch fleet.Epoch) Sources {
 	return all.Of(reign)
 }
 
-// Survey asks for the second spools of this agent's node.
-func (k *Keeper) Survey(ctx context.Context, role fleet.Role) Sources {
+// candidates lists the other processes that may have a second spool of this agent's node.
+func (k *Keeper) candidates(role fleet.Role) []partner.Candidate {
 	if !slices.Contains(role.Nodes, k.Node) { // it has been retired
 		role.Nodes = slices.Sorted(slices.Values(append(slices.Clone(role.Nodes), k.Node)))
 	}
-	candidates := partner.Keepers(k.config(), role, k.Cluster, k.Node)
+	return partner.Keepers(k.config(), role, k.Cluster, k.Node)
+}
+
+// Survey asks for the second spools of this agent's node.
+func (k *Keeper) Survey(ctx context.Context, role fleet.Role) Sources {
+	candidates := k.candidates(role)
 	all := make(Sources, 1+len(candidates))
 	if own, _, _ := k.find(ctx, k.Node); own != nil {
 		all[0] = Source{Candidate: partner.Candidate{Name: k.Name}, Kept: own.kept()}

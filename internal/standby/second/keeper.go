@@ -57,9 +57,10 @@ func (e Env) config() *config.Config {
 type Keeper struct {
 	wire.UnimplementedSecondSpoolServer
 	Env
-	opened chan struct{} // closed once the spools of the process before have been read
-	added  chan struct{} // holds a token when there is a new ward
-	reigns *reignMemory
+	opened  chan struct{} // closed once the spools of the process before have been read
+	added   chan struct{} // holds a token when there is a new ward
+	reigns  *reignMemory
+	markers *markerFiles
 
 	mu    sync.Mutex
 	role  fleet.Role
@@ -69,7 +70,8 @@ type Keeper struct {
 // NewKeeper gives a Keeper that answers nobody until Run.
 func NewKeeper(env Env) *Keeper {
 	return &Keeper{Env: env, opened: make(chan struct{}), added: make(chan struct{}, 1), wards: map[fleet.NodeName]*ward{},
-		reigns: recallReign(filepath.Join(env.Config.StateDir, env.Name, "reign"))}
+		reigns:  recallReign(filepath.Join(env.Config.StateDir, env.Name, "reign")),
+		markers: &markerFiles{dir: filepath.Join(env.Config.StateDir, env.Name, "markers"), limit: int64(env.Config.Agent.SecondSpoolMiB) << 20}}
 }
 
 // Register adds the SecondSpool service to a gRPC server.
@@ -86,6 +88,11 @@ func (k *Keeper) Run(ctx context.Context) error {
 		}
 	}
 	close(k.opened)
+	var keeping sync.WaitGroup
+	defer keeping.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	keeping.Go(func() { k.keepMarkers(ctx) })
 	return supervise.Follow(ctx, k.Store.WatchDuty(ctx), k.serve)
 }
 
@@ -116,6 +123,12 @@ func (k *Keeper) find(ctx context.Context, node fleet.NodeName) (*ward, fleet.Ro
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return k.wards[node], k.role, nil
+}
+
+func (k *Keeper) currentRole() fleet.Role {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.role
 }
 
 func (k *Keeper) all() []*ward {

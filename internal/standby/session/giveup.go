@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/tidemark-db/tidemark/internal/archive"
@@ -82,6 +83,24 @@ func (s *session) awaitKeeperOf(outlines []*wire.BaseManifest, from fleet.Timest
 
 func (s *session) awaitKeeper() error {
 	return s.awaited(fmt.Errorf("%s may have them, and does not answer", s.silentKeeper), "Start it, with an empty disk if its own is lost.")
+}
+
+// awaitMarkers is for markers that somebody who does not answer may have. It gives nil if a failover that waits for this node has the
+// operator's consent to go on without their sync points.
+func (s *session) awaitMarkers(ctx context.Context, role fleet.Role, failure error) error {
+	const advice = "Bring back the servers, the agents, the coordinators and the archive. The node keeps trying."
+	cause := fmt.Errorf("the markers of the sync points that this node has missed cannot be read: %w", failure)
+	ended := role.Epoch
+	if role.Primary == s.Server.Cluster && slices.Contains(role.Nodes, s.Server.Node) {
+		ended = role.Reign - 1
+	} else if !role.CatchingUp {
+		return s.awaited(cause, advice)
+	}
+	if failover, err := s.Store.Standing(ctx, ended); err != nil || failover.Handoff.AcceptUnarchived {
+		return err
+	}
+	return problem.From(s.awaited(cause, advice)).
+		WithHint(`%s To give those sync points up, repeat "tidemark failover --to %s" with --accept-unarchived. It loses no rows by that.`, advice, s.Server.Cluster)
 }
 
 func (s *session) awaited(cause error, advice string) error {

@@ -35,3 +35,16 @@ func (s *session) lastInStep(ctx context.Context) (fleet.Timestamp, error) {
 	}
 	return lacking, err
 }
+
+// storeIfTrimmed stores the markers that a session is about to seal again, unless etcd still has them. The session copies the others from
+// etcd, and older ones from other nodes' tables, but these may have come from a partner. The archive cannot take a sync point without its marker.
+func (s *session) storeIfTrimmed(ctx context.Context, missed []fleet.Marker) error {
+	if len(missed) == 0 {
+		return nil
+	}
+	oldest, err := s.Store.Markers(ctx, missed[0].Number, 1)
+	if err != nil || len(oldest) > 0 && oldest[0].Number == missed[0].Number {
+		return err
+	}
+	return history.SaveMarkers(ctx, s.conn, missed)
+}

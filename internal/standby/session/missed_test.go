@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/standby/second"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/witness"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
@@ -45,17 +46,27 @@ func TestANodeThatCatchesUpFindsTheSyncPointsThatEtcdHasTrimmed(t *testing.T) {
 		s.role, err = s.Store.Install(ctx, 0, store.Contents{Role: role, Markers: published[6:]})
 		pgtest.Must(t, err)
 		s.role.CatchingUp = true
+		s.Config.StateDir = t.TempDir()
+		s.Receiver = &Receiver{keeper: second.NewKeeper(second.Env{Config: s.Config, Cluster: "west", Node: "n0"})}
 		// The search has a time limit, which a busy machine may pass.
 		pgtest.Eventually(t, "the node finds all ten, of which etcd has four", func() bool {
 			missed, err := s.missedPoints(ctx, 99)
 			return err == nil && slices.Equal(missed, published)
 		})
 
+		pgtest.Must(t, s.storeIfTrimmed(ctx, published))
+		if last, err := history.LastMarker(ctx, s.conn); last != head.Number {
+			t.Errorf("the node has stored markers up to %d, of ten: %v", last, err)
+		}
+		emptied.Exec(`DELETE FROM tidemark.markers`)
+
 		// The only server that has the first six stops answering.
-		s.role.CatchingUp, s.Monitor, s.Config.Archive.URL = false, &Monitor{}, "file://"+t.TempDir()
+		s.Monitor, s.Config.Archive.URL = &Monitor{}, "file://"+t.TempDir()
 		s.Config.Clusters[0].Nodes[0].Servers[0].Conninfo = "host=" + t.TempDir()
-		if missed, err := s.missedPoints(ctx, 99); !problem.Has(err, archiver.Awaited) {
-			t.Errorf("the node goes on with %d of ten sync points, unasked: %v", len(missed), err)
+		for _, s.role.CatchingUp = range []bool{true, false} {
+			if missed, err := s.missedPoints(ctx, 99); !problem.Has(err, archiver.Awaited) {
+				t.Errorf("the node goes on with %d of ten sync points, unasked: %v", len(missed), err)
+			}
 		}
 		if missed, err := s.missedPoints(ctx, published[6].U); err != nil || !slices.Equal(missed, published[7:]) {
 			t.Errorf("etcd has all three that the node needs, and it finds %d: %v", len(missed), err)

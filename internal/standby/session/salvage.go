@@ -35,7 +35,7 @@ import (
 // The whole fleet's sync points wait for the node meanwhile, but a copy would destroy what the salvage needs. giveup.go says when it ends.
 
 const (
-	// missedTimeout bounds the search in other servers' tables for the markers that etcd no longer has.
+	// missedTimeout bounds the search among other processes and servers for the markers that etcd no longer has.
 	missedTimeout = 20 * time.Second
 	// maxMissed bounds the markers that a node which has fallen back holds at once.
 	maxMissed = 100_000
@@ -327,7 +327,7 @@ func firstAbove(ctx context.Context, cursor *ledger.Cursor, head fleet.Marker, u
 // missedPoints gives the sync points above u, through the head or up to maxMissed of them, for a node whose tables have fallen back to u.
 //
 // A sync point that the node passes over can never be restored. So the list starts later only if everybody who could have the first
-// markers has answered that they are gone, or if a failover is waiting for the node.
+// markers has answered that they are gone, or if an operator has given those sync points up.
 func (s *session) missedPoints(ctx context.Context, u fleet.Timestamp) (missed []fleet.Marker, err error) {
 	if u >= s.head.U {
 		return nil, nil
@@ -348,19 +348,25 @@ func (s *session) missedPoints(ctx context.Context, u fleet.Timestamp) (missed [
 	if len(oldest) > 0 && (oldest[0].IsFirstFrom(from) || oldest[0].U <= u) && read(ctx, s.Store) == nil {
 		return missed, nil
 	}
+	// The session's own role may be that of an earlier reign.
+	role, err := s.Store.Role(ctx)
+	if err != nil {
+		return nil, err
+	}
 	everywhere, cancel := context.WithTimeout(ctx, missedTimeout)
 	defer cancel()
-	var older ledger.Source = ledger.NewTables(s.Config)
+	older := ledger.NewTables(s.Config)
 	if last.Number > 0 && (len(s.seconds) > 0 || !s.role.CatchingUp) { // the other nodes prune what they have archived
 		older = ledger.NewOlder(s.Config)
 	}
-	failure := read(everywhere, older)
+	failure := read(everywhere, ledger.Any(s.Receiver.keeper.KeptMarkers(role), older))
 	if failure == nil {
 		return missed, nil
 	}
-	if s.Config.Archive.URL != "" && !s.role.CatchingUp && !problem.Has(failure, problem.NoSuchPoint) {
-		return nil, s.awaited(fmt.Errorf("the markers of the sync points that this node has missed cannot be read: %w", failure),
-			"Bring back the servers and the archive. The node keeps trying.")
+	if s.Config.Archive.URL != "" && !problem.Has(failure, problem.NoSuchPoint) {
+		if err := s.awaitMarkers(ctx, role, failure); err != nil {
+			return nil, err
+		}
 	}
 	s.Log.Error("some sync points that this node has missed cannot be read, so it passes over them", "error", failure)
 	if err = read(ctx, s.Store); problem.Has(err, problem.NoSuchPoint) || problem.Has(err, problem.Corrupt) {

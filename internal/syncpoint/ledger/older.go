@@ -12,7 +12,7 @@ import (
 // goroutine.
 type Older struct {
 	config *config.Config
-	tables *Tables
+	tables Source
 	view   *archive.View // while the archive has the answers, since it is slow to list
 }
 
