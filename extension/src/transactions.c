@@ -34,6 +34,7 @@ before_end(XactEvent event)
 	tm_former_positions_on_transaction(event);	/* it writes */
 	tm_builds_on_transaction(event);	/* it may wait for a commit, and ours must then get a later timestamp */
 	tm_elsewhere_on_transaction(event);
+	tm_dblink_on_transaction(event);
 	if (logs_in)
 		tm_skip_login_triggers(event);
 
@@ -70,6 +71,7 @@ after_end(XactEvent event)
 	tm_commit_advance(event);
 
 	tm_announce_on_transaction(event);
+	tm_dblink_on_transaction(event);
 	tm_strays_on_transaction(event);
 	tm_recoded_on_transaction(event);
 	if (event == XACT_EVENT_ABORT)

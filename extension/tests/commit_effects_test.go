@@ -204,3 +204,16 @@ func TestTheSettingsCanBeListedWithoutTheExtension(t *testing.T) {
 	commitExpect(t, pgtest.Start(t).Connect("postgres"), `SET tidemark.internal = on; DROP EXTENSION tidemark`, "",
 		`SELECT count(*) > 0 FROM pg_settings`, "t", `SHOW tidemark.deployment`, "")
 }
+
+// No rollback undoes setval.
+func TestARefusedTransactionHasSetNoSequence(t *testing.T) {
+	s := startLossServer(t)
+	s.Exec(`CREATE PROCEDURE nothing(bigint) LANGUAGE sql AS ''; SELECT setval('q', 100)`)
+	commitExpect(t, s.session(noLoss), `DELETE FROM t; SELECT setval('q', 1)`, "TM001", `CALL nothing(setval('q', 2))`, "TM001")
+	commitExpect(t, s.admin, `SELECT last_value FROM q`, "100")
+	for _, refused := range []string{`SET LOCAL tidemark.epoch = 99`, `SET LOCAL tidemark.max_loss = 0`} {
+		commitExpect(t, s.session(anyLoss), `BEGIN; SELECT setval('q', 3)`, "3", `SELECT 1`, "1", refused+`; COMMIT`, "cut off")
+	}
+	// The next transaction has had no effect.
+	commitExpect(t, s.session(anyLoss), `BEGIN; SELECT setval('q', 4); ROLLBACK`, "4", `SELECT setval('q', 5)`, "5", `SET LOCAL tidemark.epoch = 99; `+payment, "25006")
+}

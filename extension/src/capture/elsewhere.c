@@ -144,7 +144,7 @@ has_notes(void)
 static void
 refuse_under_max_loss(void)
 {
-	if (tm_max_loss_ms != TM_ANY_LOSS || tm_max_loss_asked() != TM_ANY_LOSS)
+	if (tm_max_loss_is_set())
 		tm_refuse("a change to a role from another database under tidemark.max_loss",
 				  "It is sent to the standby only after its commit has been answered, so a failover could lose it.",
 				  psprintf("Connect to database \"%s\" and run it there, or set tidemark.max_loss to off.", replicated_database()));

@@ -3,11 +3,12 @@
  *		Keeps a refusal from a client whose statement has already had an effect.
  *
  * SQLSTATE 25006 and TM001 promise that nothing was written, so clients run the statement
- * again.  That is untrue in two cases.  A procedure may have committed before one of its later
- * transactions is refused.  And a foreign data wrapper commits on its own server just before
- * we check the fence.  The client is then cut off, which tells it that the outcome is unknown.
+ * again.  That is untrue in three cases.  A procedure may have committed before one of its later
+ * transactions is refused.  No rollback undoes setval() or dblink_exec().  And a foreign data
+ * wrapper commits on its own server just before we check the fence.  The client is then cut
+ * off, which tells it that the outcome is unknown.
  *
- * To make the second case rare, a transaction that has written a foreign table is also checked
+ * To make the last case rare, a transaction that has written a foreign table is also checked
  * before the wrapper commits.  Only a fence that closes during that commit is then too late.
  */
 #include "postgres.h"
@@ -32,18 +33,28 @@
 #include "node/node.h"
 
 static bool has_effect;			/* the client's present statement */
-static bool outlasts_statement; /* that was a procedure, whose last transaction is still open */
+static bool outlasts_statement; /* it counts until the open transaction has ended */
 static bool wrote_foreign;		/* this transaction */
 static List *foreign_uses;		/* likewise */
 
 void		(*tm_identify_foreign_use) (TmForeignUse *use);
 void		(*tm_check_foreign_uses) (List *uses);
+bool		(*tm_foreign_may_have_written) (List *uses);
 
 /* Loading the extension changes nothing; enrolling does. */
 void
 tm_effects_note(void)
 {
 	has_effect |= tm_mode() != TM_UNENROLLED;
+}
+
+/* For an effect that a refusal of the transaction's later statements would seem to deny too. */
+void
+tm_effects_note_for_transaction(void)
+{
+	tm_withhold_watch();
+	tm_effects_note();
+	outlasts_statement = has_effect;
 }
 
 bool
@@ -77,22 +88,41 @@ tm_foreign_uses(void)
 	return foreign_uses;
 }
 
+/* postgres_fdw makes this hash table, and registers its callback, when it first connects in a session. */
+bool
+tm_wrapper_has_connected(void)
+{
+	for (MemoryContext child = TopMemoryContext->firstchild; child != NULL; child = child->nextchild)
+		if (child->ident != NULL && strcmp(child->ident, "postgres_fdw connections") == 0)
+			return true;
+	return false;
+}
+
+/*
+ * A read of a foreign view, or a write to a temporary foreign table, is no write to the fence here.  The other
+ * node has its own.  But only this session has tidemark.max_loss, so under that we ask what the other has done.
+ */
 static void
 before_wrappers(XactEvent event, void *arg)
 {
-	bool		commits_foreign = wrote_foreign && event == XACT_EVENT_PRE_COMMIT;
+	bool		commits_foreign = wrote_foreign;
 	List	   *uses = foreign_uses;
 
 	wrote_foreign = false;
 	foreign_uses = NIL;
-	if (uses != NIL && event == XACT_EVENT_PRE_COMMIT)
-		tm_check_foreign_uses(uses);
-	if (!commits_foreign)
+	if (event != XACT_EVENT_PRE_COMMIT || (uses == NIL && !commits_foreign))
 		return;
-	tm_max_loss_before_write();
+	tm_check_foreign_uses(uses);
+	if (!commits_foreign)
+	{
+		tm_finding_before_result();
+		if (!tm_max_loss_is_set() || !tm_serves_application() || !tm_foreign_may_have_written(uses))
+			return;
+		tm_note_write();
+	}
 	tm_fence_check(TM_NEED_OPEN);
-	tm_check_reign();
-	tm_max_loss_check(tm_clock_peek());
+	tm_finding_before_foreign_commit();
+	tm_max_loss_before_effect();
 	tm_effects_note();
 }
 
@@ -117,6 +147,7 @@ note_foreign_table(Oid relid, Oid user, bool is_write)
 	ListCell   *cell;
 
 	precede_wrappers(is_write);
+	tm_finding_note_foreign();
 	if (row == NULL)
 		return;
 	use.server = ((Form_pg_foreign_table) GETSTRUCT(row))->ftserver;
@@ -246,7 +277,32 @@ note_family(const RangeVar *name)
 		precede_wrappers(true);
 }
 
-/* COPY and TRUNCATE write without the executor. */
+/* ANALYZE reads a foreign table as its owner, whether that was named or is a partition.  Either way it keeps its lock. */
+static void
+note_analyzed(void)
+{
+	Relation	tables = table_open(ForeignTableRelationId, AccessShareLock);
+	SysScanDesc scan = systable_beginscan(tables, InvalidOid, false, NULL, 0, NULL);
+	HeapTuple	row;
+
+	while ((row = systable_getnext(scan)) != NULL)
+	{
+		Oid			relid = ((Form_pg_foreign_table) GETSTRUCT(row))->ftrelid;
+		LOCKTAG		tag;
+		Relation	table;
+
+		SET_LOCKTAG_RELATION(tag, MyDatabaseId, relid);
+		if (!tm_lock_is_held(&tag, ShareUpdateExclusiveLock) && !tm_lock_is_held(&tag, AccessShareLock))
+			continue;
+		table = table_open(relid, NoLock);
+		note_foreign_table(relid, table->rd_rel->relowner, false);
+		table_close(table, NoLock);
+	}
+	systable_endscan(scan);
+	table_close(tables, AccessShareLock);
+}
+
+/* These statements use a foreign table without the executor. */
 void
 tm_effects_after_utility(Node *statement)
 {
@@ -257,4 +313,6 @@ tm_effects_after_utility(Node *statement)
 	else if (IsA(statement, TruncateStmt))
 		foreach(cell, ((TruncateStmt *) statement)->relations)
 			note_family(lfirst(cell));
+	else if (IsA(statement, VacuumStmt) && tm_wrapper_has_connected())
+		note_analyzed();
 }

@@ -92,6 +92,7 @@ tm_listen_note(Node *statement)
 		if (!registered)
 			RegisterXactCallback(on_transaction_event, NULL);
 		registered = will_listen = true;
+		tm_withhold_watch();	/* a notification may have to wait */
 	}
 	else if (!IsSubTransaction() &&
 			 ((IsA(statement, UnlistenStmt) && ((UnlistenStmt *) statement)->conditionname == NULL) ||

@@ -54,11 +54,12 @@ static struct
 /*
  * A finding acknowledges a commit that it has seen (finding.c), whatever value that one was
  * made with.  Those of the server's earlier lives lie below the ceiling at which it started.
+ * Of another node's commits we know only that the reply which showed them came before now.
  */
 static int64
 goal_of_finding(void)
 {
-	int64		newest = Max(tm_get(&tm_secured->newest_commit), tm_shared->boot_ceiling);
+	int64		newest = tm_finding_may_be_foreign() ? PG_INT64_MAX : Max(tm_get(&tm_secured->newest_commit), tm_shared->boot_ceiling);
 
 	return Min(newest, tm_clock_peek()) - asked_ms * INT64CONST(1000);
 }
@@ -89,6 +90,13 @@ int
 tm_max_loss_asked(void)
 {
 	return asked_ms;
+}
+
+/* Will this transaction's commit be bounded, if nothing changes? */
+bool
+tm_max_loss_is_set(void)
+{
+	return tm_max_loss_ms != TM_ANY_LOSS || asked_ms != TM_ANY_LOSS;
 }
 
 /* Would a commit at "ts" have to wait for a watermark that has stopped? */
@@ -180,6 +188,16 @@ tm_max_loss_check(int64 ts)
 {
 	if (unlikely(asked_ms != TM_ANY_LOSS) && is_refused(ts, ts - asked_ms * INT64CONST(1000)))
 		refuse(ts);
+}
+
+/* The transaction is about to do what no rollback undoes.  If its commit would be refused, it is refused now. */
+void
+tm_max_loss_before_effect(void)
+{
+	tm_max_loss_before_write();
+	tm_fence_check(TM_NEED_OPEN);
+	tm_check_reign();
+	tm_max_loss_check(tm_clock_peek());
 }
 
 /* It will commit at "ts", and is not visible yet.  With "tells_decision", see tm_withhold(). */

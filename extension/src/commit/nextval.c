@@ -66,6 +66,19 @@ tm_nextval_note(bool sets)
 }
 
 /*
+ * A sequence that may not be temporary is about to be set.  No rollback undoes that, and an application
+ * that is told "nothing was written" would keep its rows, and draw their ids again.
+ */
+void
+tm_nextval_before_setval(void)
+{
+	if (tm_internal || tm_in_gate() || !tm_node_here())
+		return;
+	tm_max_loss_before_effect();
+	tm_effects_note_for_transaction();
+}
+
+/*
  * Has the transaction drawn values under the fence, and in which reign?  On a fenced
  * server it can have drawn only from temporary sequences.
  */
@@ -92,9 +105,7 @@ tm_nextval_forget(void)
 bool
 tm_nextval_has_written(void)
 {
-	bool		bounded = tm_max_loss_ms != TM_ANY_LOSS || tm_max_loss_asked() != TM_ANY_LOSS;
-
-	return (was_set || (used && bounded && TransactionIdIsValid(GetTopTransactionIdIfAny()))) && tm_holds_lasting(RELKIND_SEQUENCE);
+	return (was_set || (used && tm_max_loss_is_set() && TransactionIdIsValid(GetTopTransactionIdIfAny()))) && tm_holds_lasting(RELKIND_SEQUENCE);
 }
 
 /* After each statement, and before the commit. */

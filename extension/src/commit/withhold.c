@@ -211,7 +211,7 @@ static const char *
 why_misleading(const char *body, size_t length)
 {
 	if (is_refusal(body, length))
-		return tm_effects_exist() ? "A transaction was refused after its statement had committed another, or had committed on a foreign server." : NULL;
+		return tm_effects_exist() ? "A transaction was refused after it had set a sequence or written to another server, or after its statement had committed another." : NULL;
 	if ((has_field(body, length, "VERROR") || (ExitOnAnyError && !proc_exit_inprogress && CritSectionCount == 0)) && !tm_finding_before_report(false))
 		return "An error may tell of a row that this server cannot vouch for.";
 	return NULL;
@@ -224,6 +224,13 @@ may_wait_here(void)
 	return InterruptHoldoffCount == 0 && CritSectionCount == 0 && !is_in_flight();
 }
 
+/* PostgreSQL holds interrupts while it passes on a parallel worker's notice, but it does that only where they could be served. */
+static bool
+may_be_workers_notice(char type)
+{
+	return type == 'N' && IsInParallelMode() && InterruptHoldoffCount == 1 && CritSectionCount == 0;
+}
+
 /* Says whether the message has gone into our buffer, or is not to be sent at all. */
 static bool
 keep(char type, const char *body, size_t length)
@@ -234,7 +241,9 @@ keep(char type, const char *body, size_t length)
 
 	if (type == 'E')
 		why = why_misleading(body, length);
-	else if (type != 'Z' && type != 'S' && may_wait_here() && IsTransactionState())
+	else if (type == 'A')
+		why = tm_finding_before_notification() ? NULL : "A notification may tell of a commit that this server cannot vouch for.";
+	else if (type != 'Z' && type != 'S' && (may_wait_here() || may_be_workers_notice(type)) && IsTransactionState())
 	{
 		if (type != 'N')
 			tm_finding_before_result();

@@ -17,6 +17,7 @@
 #include "access/htup_details.h"
 #include "access/xact.h"
 #include "catalog/objectaccess.h"
+#include "catalog/pg_class.h"
 #include "catalog/pg_language.h"
 #include "catalog/pg_proc.h"
 #include "catalog/pg_sequence.h"
@@ -29,9 +30,11 @@
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/formatting.h"
+#include "utils/lsyscache.h"
 #include "utils/snapmgr.h"
 #include "utils/syscache.h"
 
+#include "commit/commit.h"
 #include "gate/gate.h"
 #include "node/node.h"
 #include "tables/tables.h"
@@ -181,6 +184,8 @@ tm_setval(PG_FUNCTION_ARGS)
 	}
 	PG_END_TRY();
 	keep_if_set_back(PG_GETARG_OID(0), PG_GETARG_INT64(1), called);
+	if (!XactReadOnly && get_rel_relkind(PG_GETARG_OID(0)) == RELKIND_SEQUENCE && get_rel_persistence(PG_GETARG_OID(0)) != RELPERSISTENCE_TEMP)
+		tm_nextval_before_setval();
 	return DirectFunctionCall3(setval3_oid, PG_GETARG_DATUM(0), PG_GETARG_DATUM(1), BoolGetDatum(called));
 }
 
@@ -203,8 +208,12 @@ keep_all_positions(void)
 static void
 on_object_access(ObjectAccessType access, Oid class, Oid object, int sub_id, void *arg)
 {
-	if (access == OAT_FUNCTION_EXECUTE && is_setval(object) && !announcing && !XactReadOnly && !IsInParallelMode() && keeps_positions())
-		keep_all_positions();
+	if (access == OAT_FUNCTION_EXECUTE && is_setval(object) && !announcing && !XactReadOnly && !IsInParallelMode())
+	{
+		if (keeps_positions())
+			keep_all_positions();
+		tm_nextval_before_setval();
+	}
 	if (next_object_access != NULL)
 		next_object_access(access, class, object, sub_id, arg);
 }

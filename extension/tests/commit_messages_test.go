@@ -1,0 +1,81 @@
+package extension_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+// unheardServer is a primary whose partner the test plays.
+type unheardServer struct {
+	lossServer
+	peer *pgx.Conn
+	note hearingNote
+}
+
+func startUnheardServer(t *testing.T) *unheardServer {
+	s := startLossServer(t)
+	return &unheardServer{lossServer: s, peer: hearingPeer(s.Server)}
+}
+
+// commitUnheard returns once a payment is visible, and its reply waits for the partner.
+func (s *unheardServer) commitUnheard(more string) chan string {
+	const count = `SELECT count(*) FROM t`
+	before := commitAsk(s.t, s.admin, count)
+	hearingGrant(s.t, s.admin, "p", hearingSecret)
+	answer := frozenSend(s.t, s.Connect("app"), payment+more)
+	for s.note = hearingNext(s.t, s.peer, s.note); commitAsk(s.t, s.admin, count) == before; s.note = hearingNext(s.t, s.peer, s.note) {
+		hearingCall(s.t, s.peer, hearingSecret, s.note.Question, 0)
+	}
+	return answer
+}
+
+// hearUntil answers all questions until these clients have their replies.
+func (s *unheardServer) hearUntil(first, second chan string) {
+	pgtest.Eventually(s.t, "both are answered once the partner has heard", func() bool {
+		s.note = hearingCall(s.t, s.peer, hearingSecret, s.note.Question, 0)
+		return len(first) > 0 && len(second) > 0
+	})
+}
+
+// A commit wakes its listeners only after its wait. But one that an earlier notification has woken reads the whole queue.
+func TestANotificationTellsOfNoCommitWhoseReplyIsHeld(t *testing.T) {
+	s := startUnheardServer(t)
+	for _, isHeard := range []bool{true, false} {
+		s.Exec(fmt.Sprintf(commitGrant, 1, 600_000))
+		listener := s.session(`LISTEN paid`)
+		commitExpect(t, listener, `BEGIN`, "")
+		s.Exec(`NOTIFY paid, 'earlier'`)
+		paid := s.commitUnheard(`; NOTIFY paid, 'payment'`)
+		told := frozenSend(t, listener, `COMMIT`)
+		frozenAwaitWait(t, s.admin, listener, "Extension", told)
+		if !isHeard {
+			commitExpect(t, s.admin, `SELECT tidemark.void_lease(false)`, "")
+			hearingExpect(t, told, "cut off")
+			break
+		}
+		s.hearUntil(paid, told)
+		hearingExpect(t, told, "")
+		for _, want := range []string{"earlier", "payment"} {
+			if got, err := listener.WaitForNotification(t.Context()); err != nil || got.Payload != want {
+				t.Fatalf("got %+v and %v, want %q", got, err, want)
+			}
+		}
+	}
+}
+
+// PostgreSQL passes a worker's notice on while it holds interrupts. Here no other message comes before it.
+func TestAParallelWorkersNoticeTellsOfNoCommitWhoseReplyIsHeld(t *testing.T) {
+	s := startUnheardServer(t)
+	s.Exec(`CREATE FUNCTION tell() RETURNS bool LANGUAGE plpgsql PARALLEL SAFE AS $$BEGIN RAISE NOTICE '% paid', (SELECT count(*) FROM t); RETURN false; END$$`)
+	app := s.session(`SELECT '' FROM pg_settings, set_config(name, 'on', false) WHERE name IN ('force_parallel_mode', 'debug_parallel_query')`)
+	paid := s.commitUnheard("")
+	call := callOnWire(t, app, simpleQuery(`DO $$BEGIN PERFORM WHERE tell(); END$$`)...)
+	frozenAwaitWait(t, s.admin, app, "Extension", call.answer)
+	commitExpect(t, s.admin, `SELECT tidemark.void_lease(false)`, "")
+	hearingExpect(t, paid, "cut off")
+	call.expect(t, "25006 25006") // the warning that stands for the notice, and the refusal
+}
