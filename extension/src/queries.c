@@ -40,7 +40,7 @@ start_with_sequences(QueryDesc *query, int flags)
 }
 
 static void
-on_start(QueryDesc *query, int flags)
+check_plan(QueryDesc *query, int flags)
 {
 	bool		plain = is_plain();
 
@@ -57,7 +57,12 @@ on_start(QueryDesc *query, int flags)
 		tm_constants_before_query(query);
 		tm_lacking_before_query(query);
 	}
-	tm_whole_start_query(start_with_sequences, query, flags);
+}
+
+static void
+on_start(QueryDesc *query, int flags)
+{
+	tm_plain_start_query(check_plan, start_with_sequences, query, flags);
 	tm_pace_after_start(query);
 	tm_effects_after_start(query);
 }

@@ -17,6 +17,7 @@
 #include "gate/gate.h"
 #include "hooks.h"
 #include "node/node.h"
+#include "past/past.h"
 #include "tables/tables.h"
 #include "workers/workers.h"
 
@@ -32,6 +33,7 @@ before_end(XactEvent event)
 	if (is_worker)
 		tm_worker_rows_on_transaction(event);	/* it reads the WAL, which it may not do with a timestamp */
 	tm_former_positions_on_transaction(event);	/* it writes */
+	tm_overtaken_on_transaction(event); /* its invalidation must be the last */
 	tm_builds_on_transaction(event);	/* it may wait for a commit, and ours must then get a later timestamp */
 	tm_elsewhere_on_transaction(event);
 	tm_dblink_on_transaction(event);
@@ -44,6 +46,7 @@ before_end(XactEvent event)
 	{
 		tm_absent_check_database(event);
 		tm_report_at_login(event);
+		tm_unknown_at_login();
 	}
 	tm_holders_on_transaction(event);
 	if (is_worker)
@@ -72,6 +75,7 @@ after_end(XactEvent event)
 
 	tm_announce_on_transaction(event);
 	tm_dblink_on_transaction(event);
+	tm_overtaken_on_transaction(event);
 	tm_strays_on_transaction(event);
 	tm_recoded_on_transaction(event);
 	if (event == XACT_EVENT_ABORT)

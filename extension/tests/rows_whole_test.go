@@ -200,10 +200,9 @@ func TestAWaitingReadDoesNotMissAPartitionThatTheBatchAttaches(t *testing.T) {
 	s.run(`ALTER TABLE shard_1.credits ATTACH PARTITION shard_1.new_credits FOR VALUES IN (2)`)
 	s.apply(200, "shard_1.new_credits", change.Pair{New: rowsImage(2, 5)})
 	s.publish(200)
-	if got, err := result(); database.ServerError(err).Code != "40001" {
+	if got, err := result(); got != "-5/5" {
 		t.Fatalf("the read gave %q, error %v", got, err)
 	}
-	reader.expect("-5/5", wholeSums)
 }
 
 func TestAFunctionInAParallelWorkerSeesNoPartOfABatch(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 )
 
@@ -106,6 +107,29 @@ func finishHeld(ctx context.Context, conn *pgx.Conn, u fleet.Timestamp) error {
 		}
 	}
 	return nil
+}
+
+// HasSealedInStep reports whether the node has sealed or prepared a batch at u, and has one at its last marker too.
+func HasSealedInStep(ctx context.Context, q database.Querier, u fleet.Timestamp) (has bool, err error) {
+	err = q.QueryRow(ctx, `
+		SELECT EXISTS (SELECT FROM tidemark.batches WHERE u = (SELECT u FROM tidemark.markers ORDER BY number DESC LIMIT 1))
+		   AND (EXISTS (SELECT FROM tidemark.batches WHERE u = $1) OR EXISTS (SELECT FROM pg_prepared_xacts WHERE gid = $2 AND database = current_database()))`,
+		int64(u), HeldName(u)).Scan(&has)
+	return has, err
+}
+
+// CommitHeldIfPublished commits a prepared batch whose marker is the node's last. conn is the connection that took the term.
+func CommitHeldIfPublished(ctx context.Context, conn *pgx.Conn) error {
+	var u fleet.Timestamp
+	var isHeld bool
+	err := conn.QueryRow(ctx, `SELECT coalesce((SELECT u FROM tidemark.markers ORDER BY number DESC LIMIT 1), 0)`).Scan(&u)
+	if err == nil {
+		err = conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_prepared_xacts WHERE gid = $1 AND database = current_database())`, HeldName(u)).Scan(&isHeld)
+	}
+	if isHeld {
+		_, err = conn.Exec(ctx, "COMMIT PREPARED '"+HeldName(u)+"'")
+	}
+	return err
 }
 
 // Hold runs a transaction that holds the term.

@@ -127,17 +127,22 @@ tm_holders_on_transaction(XactEvent event)
 		pg_atomic_exchange_u32(&tm_shared->permits.prepared, GetTopTransactionIdIfAny());
 }
 
-static bool
-has_prepared_batch(void)
+/* It may have ended.  An id from so long ago that it could seem to lie in the future is not given. */
+TransactionId
+tm_last_prepared_batch(void)
 {
 	TransactionId xid = pg_atomic_read_u32(&tm_shared->permits.prepared);
 
-	if (!TransactionIdIsValid(xid))
-		return false;
-	if (TransactionIdIsInProgress(xid))
-		return true;
-	pg_atomic_compare_exchange_u32(&tm_shared->permits.prepared, &xid, InvalidTransactionId);
-	return false;
+	pg_read_barrier();
+	return XidFromFullTransactionId(*(volatile FullTransactionId *) &TransamVariables->nextXid) - xid < MaxTransactionId / 4 ? xid : InvalidTransactionId;
+}
+
+static bool
+has_prepared_batch(void)
+{
+	TransactionId xid = tm_last_prepared_batch();
+
+	return TransactionIdIsValid(xid) && TransactionIdIsInProgress(xid);
 }
 
 /* The standby's leader is about to report what it has flushed. */

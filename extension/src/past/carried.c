@@ -4,7 +4,7 @@
  *
  * A handoff ends no transaction that only reads.  So a primary can be read with a snapshot
  * from its time as a standby, which may show a part of a batch, or may be older than a copy
- * or a refill that has replaced every table.  whole.c must look at such a snapshot too.
+ * or a refill that has replaced every table.  plain.c must look at such a snapshot too.
  */
 #include "postgres.h"
 

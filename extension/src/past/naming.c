@@ -304,6 +304,8 @@ after_analysis(ParseState *state, Query *query, JumbleState *jumble)
 	if (next_post_parse_analyze)
 		next_post_parse_analyze(state, query, jumble);
 	tm_note_session_start();
+	if (inner != NULL)
+		tm_note_parsed();
 	check_calls((Node *) inner, &analysis);
 	foreach(cell, analysis.tables)
 		inner->rtable = lappend(inner->rtable, unscanned_entry(lfirst_oid(cell)));

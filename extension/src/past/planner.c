@@ -246,7 +246,7 @@ replace_call(Query *query, int number, FuncExpr *call, int *sites)
 		Query	   *removed = rt_fetch(2, both->rtable)->subquery;
 		ListCell   *cell;
 
-		/* This scan is right with any snapshot, so it need not wait for a whole one; see whole.c. */
+		/* This scan is right with any snapshot, so it need not wait for a whole one; see plain.c. */
 		rt_fetch(1, live->rtable)->inFromCl = false;
 		pass_arguments(live, live->jointree->quals, lsecond(call->args), key);
 		foreach(cell, live->targetList)
