@@ -235,4 +235,13 @@
 #define tm_cluster_rel(relid, options) cluster_rel(relid, InvalidOid, options)
 #endif
 
+/* idle_replication_slot_timeout */
+#if PG_VERSION_NUM >= 180000
+#define TM_SLOTS_TIME_OUT			1
+#define tm_erase_idle_time(slot)	ReplicationSlotSetInactiveSince(slot, 0, true)
+#else
+#define TM_SLOTS_TIME_OUT			0
+#define tm_erase_idle_time(slot)	((void) (slot))
+#endif
+
 #endif							/* TIDEMARK_COMPAT_H */

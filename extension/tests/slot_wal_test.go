@@ -3,6 +3,7 @@ package extension_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
@@ -59,4 +60,29 @@ func TestAReplicaKeepsOnlyTheSegmentThatIsNamed(t *testing.T) {
 	}
 	_, err = os.Stat(filepath.Join(r.Dir, "pg_wal", "archive_status", name+".done"))
 	pgtest.Must(t, err)
+}
+
+func TestTheSlotOutlastsTheTimeoutForIdleSlots(t *testing.T) {
+	s, admin, _ := commitPrimary(t)
+	leader := rowsConn{admin, t}
+	if !rowsValue[bool](leader, `SELECT current_setting('idle_replication_slot_timeout', true) IS NOT NULL`) {
+		t.Skip("the timeout came with PostgreSQL 18")
+	}
+	replica := rowsConn{commitReplica(t, s, admin).Connect("postgres"), t}
+	for _, server := range []rowsConn{replica, leader} {
+		// Physical ones, since a replica can lose a logical slot to the leader's vacuum too.
+		server.run(`SELECT pg_create_physical_replication_slot('tidemark', true)`)
+		server.run(`SELECT pg_create_physical_replication_slot('forgotten', true)`)
+		server.run(`ALTER SYSTEM SET idle_replication_slot_timeout = '10s'`)
+		server.run(`SELECT pg_reload_conf()`)
+	}
+	for _, server := range []rowsConn{replica, leader} {
+		const lost = `SELECT coalesce(string_agg(slot_name, ' '), '') FROM pg_replication_slots WHERE invalidation_reason IS NOT NULL`
+		pgtest.Eventually(t, "the younger slot has timed out", func() bool {
+			leader.run(`CHECKPOINT`)
+			replica.run(`CHECKPOINT`)
+			return strings.Contains(rowsValue[string](server, lost), "forgotten")
+		})
+		server.expect("forgotten", lost)
+	}
 }

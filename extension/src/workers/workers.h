@@ -1,8 +1,9 @@
 /*
  * workers.h
- *		The two background workers, and the watch that they keep on other sessions.
+ *		The background workers, and the watch that they keep on other sessions.
  *
  * The keeper loads the node and renews the clock's ceiling.  The marker logs resolved marks.
+ * From PostgreSQL 18 on, a third keeps the slot from timing out.
  */
 #ifndef TIDEMARK_WORKERS_H
 #define TIDEMARK_WORKERS_H
@@ -11,6 +12,9 @@
 
 /* hand_back.c */
 extern void tm_hand_back(int code, Datum arg);
+
+/* idle_slot.c */
+extern PGDLLEXPORT void tm_idle_slot_main(Datum arg);
 
 /* keeper.c */
 extern PGDLLEXPORT void tm_keeper_main(Datum arg);

@@ -185,7 +185,7 @@ func (c serverCheck) checkSettings() {
 		{"max_prepared_transactions", 1, c.number("max_connections"), "commits across nodes and schema changes are prepared first"},
 		{"max_replication_slots", c.OtherSlots + 2, c.OtherSlots + 4, "the stream needs a slot, and a deep verification another"},
 		{"max_wal_senders", c.OtherSlots + 3, c.OtherSlots + 6, "Tidemark needs three senders"},
-		{"max_worker_processes", 3, 8, "the extension runs two workers"},
+		{"max_worker_processes", 3, 8, "the extension runs two workers, or three from PostgreSQL 18 on"},
 	} {
 		if c.number(need.setting) < need.least {
 			c.fail(Settings, fmt.Sprintf("%s is below %d: %s", need.setting, need.least, need.why),
