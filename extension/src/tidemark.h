@@ -50,6 +50,7 @@
 #define TM_MESSAGE_MARK		'M'
 #define TM_MESSAGE_SCHEMA	'S'
 #define TM_MESSAGE_DELTA	'D'
+#define TM_MESSAGE_SETVAL	'Q'
 #define TM_MESSAGE_HOLD		'H'		/* these three are explained in capture/held.c */
 #define TM_MESSAGE_OMIT		'O'
 #define TM_MESSAGE_RELEASE	'R'

@@ -33,6 +33,7 @@ before_end(XactEvent event)
 	if (is_worker)
 		tm_worker_rows_on_transaction(event);	/* it reads the WAL, which it may not do with a timestamp */
 	tm_former_positions_on_transaction(event);	/* it writes */
+	tm_setval_on_transaction(event);	/* likewise */
 	tm_overtaken_on_transaction(event); /* its invalidation must be the last */
 	tm_builds_on_transaction(event);	/* it may wait for a commit, and ours must then get a later timestamp */
 	tm_elsewhere_on_transaction(event);
@@ -68,6 +69,7 @@ after_end(XactEvent event)
 	tm_gate_on_transaction(event);
 	tm_departed_on_transaction(event);
 	tm_former_positions_on_transaction(event);
+	tm_setval_on_transaction(event);
 	tm_builds_on_transaction(event);
 	tm_lock_waits_on_transaction(event);
 

@@ -42,6 +42,8 @@ func rowsTranscript(records []change.Record) string {
 			words = append(words, "B")
 		case change.KindRow:
 			words = append(words, fmt.Sprintf("(%s>%s)", show(r.Row.Old), show(r.Row.New)))
+		case change.KindSetval:
+			words = append(words, fmt.Sprintf("setval(%d,%t)", r.Value, r.Called))
 		case change.KindSchema:
 			words = append(words, "S"+string(r.Schema))
 		}
@@ -272,4 +274,29 @@ func TestRowsPluginHoldsMarksForTheReplica(t *testing.T) {
 		return err != nil
 	})
 	<-ended
+}
+
+func TestACommittedSetvalIsInTheLog(t *testing.T) {
+	t.Parallel()
+	s := rowsStartDecoding(t, "tidemark.stall_timeout = 2min")
+	s.define(`CREATE SEQUENCE numbers; CREATE SEQUENCE untouched; CREATE PROCEDURE pass(bigint) LANGUAGE sql AS 'SELECT'`)
+	s.Exec(fmt.Sprintf(commitGrant, 1, 600_000))
+	app := s.as("postgres")
+	pgtest.Eventually(t, "the server takes writes", func() bool { return app.try(`SELECT nextval('numbers')`) == nil })
+	app.run(`CREATE TEMP SEQUENCE scratch`)
+	s.records()
+	for _, c := range [][2]string{
+		{`SELECT nextval('numbers'), setval('scratch', 3)`, ""},
+		{`SELECT setval('numbers', 7), setval('numbers', 100, false), nextval('numbers')`, "setval(100,false)"},
+		{`BEGIN; INSERT INTO t VALUES (1); SAVEPOINT a; SELECT setval('numbers', 5); ROLLBACK TO a; COMMIT`, "B (>1=1) setval(5,true)"},
+		{`BEGIN; SELECT setval('numbers', 6); ROLLBACK`, ""},
+		{`CALL pass(setval('numbers', 9))`, "setval(9,true)"},
+	} {
+		app.run(c[0])
+		for _, r := range s.expectRecords(c[1]) {
+			if r.Kind == change.KindSetval && (int64(r.Table) != s.id("numbers") || r.Commit.Timestamp == 0) {
+				t.Errorf("%s has logged %+v", c[0], r)
+			}
+		}
+	}
 }

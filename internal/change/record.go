@@ -15,6 +15,8 @@ const (
 	KindRow    Kind = 'R'
 	KindSchema Kind = 'S'
 	KindMark   Kind = 'M'
+	// KindSetval is a position that a transaction has given a sequence, from format 5 on. It needs no KindBegin, and the twin is not sent it.
+	KindSetval Kind = 'Q'
 	// KindVerdict comes just before a mark, from format 4 on.
 	KindVerdict Kind = 'V'
 	// These two end a transaction that came in pieces, or a part of one. Each has a message to itself.
@@ -35,11 +37,13 @@ type Commit struct {
 type Record struct {
 	Kind   Kind
 	Commit Commit     // for all but a mark: the transaction that it belongs to
-	Table  TableID    // for a row
+	Table  TableID    // for a row or a setval
 	Row    Pair       // for a row
 	Schema []byte     // for a schema change: its JSON
 	Mark   fleet.Mark // for a mark
 	Sound  []byte     // for a verdict: fleet.Runs
+	Value  int64      // for a setval
+	Called bool       // likewise
 	Raw    []byte     // the whole record
 }
 
@@ -53,8 +57,13 @@ func EachRecord(message []byte, visit func(*Record) error) error {
 		valid := inCommit
 		switch r.Kind {
 		case KindBegin, KindCommit, KindAbort:
-			r.Commit = Commit{fleet.Timestamp(c.uint64()), fleet.LSN(c.uint64()), c.uint32(), c.home()}
+			r.Commit = c.commit()
 			inCommit, valid = r.Kind == KindBegin, true
+		case KindSetval:
+			r.Commit = c.commit()
+			r.Table, r.Value = TableID(c.uint64()), int64(c.uint64())
+			called := string(c.take(1))
+			r.Called, valid = called == "\x01", called <= "\x01"
 		case KindRow:
 			r.Table, r.Row = TableID(c.uint64()), c.pair()
 		case KindSchema:
@@ -79,14 +88,27 @@ func EachRecord(message []byte, visit func(*Record) error) error {
 	return nil
 }
 
+func (c *cursor) commit() Commit {
+	return Commit{fleet.Timestamp(c.uint64()), fleet.LSN(c.uint64()), c.uint32(), c.home()}
+}
+
+func (c Commit) appendTo(b []byte) []byte {
+	be := binary.BigEndian
+	return c.Home.appendTo(be.AppendUint32(be.AppendUint64(be.AppendUint64(b, uint64(c.Timestamp)), uint64(c.LSN)), c.XID))
+}
+
 // AppendTo encodes the record as the output plugin does.
 func (r Record) AppendTo(b []byte) []byte {
 	be := binary.BigEndian
 	b = append(b, byte(r.Kind))
 	switch r.Kind {
 	case KindBegin, KindCommit, KindAbort:
-		b = be.AppendUint32(be.AppendUint64(be.AppendUint64(b, uint64(r.Commit.Timestamp)), uint64(r.Commit.LSN)), r.Commit.XID)
-		b = r.Commit.Home.appendTo(b)
+		b = r.Commit.appendTo(b)
+	case KindSetval:
+		b = append(be.AppendUint64(be.AppendUint64(r.Commit.appendTo(b), uint64(r.Table)), uint64(r.Value)), 0)
+		if r.Called {
+			b[len(b)-1] = 1
+		}
 	case KindRow:
 		b = Delta(be.AppendUint64(b, uint64(r.Table))).Append(r.Row)
 	case KindSchema:

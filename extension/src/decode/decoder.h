@@ -12,6 +12,7 @@
 #define RECORD_BEGIN	'B'
 #define RECORD_ROW		'R'
 #define RECORD_SCHEMA	'S'
+#define RECORD_SETVAL	'Q'
 #define RECORD_MARK		'M'
 #define RECORD_VERDICT	'V'
 #define RECORD_COMMIT	'C'

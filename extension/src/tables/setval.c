@@ -170,6 +170,7 @@ tm_setval(PG_FUNCTION_ARGS)
 	Oid			original = PG_NARGS() == 3 ? F_SETVAL_REGCLASS_INT8_BOOL : F_SETVAL_REGCLASS_INT8;
 	bool		called = PG_NARGS() < 3 || PG_GETARG_BOOL(2);
 	AclResult	allowed = tm_function_aclcheck(original, GetUserId(), ACL_EXECUTE);
+	Datum		result;
 
 	if (allowed != ACLCHECK_OK)
 		aclcheck_error(allowed, OBJECT_FUNCTION, "setval");
@@ -186,7 +187,10 @@ tm_setval(PG_FUNCTION_ARGS)
 	keep_if_set_back(PG_GETARG_OID(0), PG_GETARG_INT64(1), called);
 	if (!XactReadOnly && get_rel_relkind(PG_GETARG_OID(0)) == RELKIND_SEQUENCE && get_rel_persistence(PG_GETARG_OID(0)) != RELPERSISTENCE_TEMP)
 		tm_nextval_before_setval();
-	return DirectFunctionCall3(setval3_oid, PG_GETARG_DATUM(0), PG_GETARG_DATUM(1), BoolGetDatum(called));
+	result = DirectFunctionCall3(setval3_oid, PG_GETARG_DATUM(0), PG_GETARG_DATUM(1), BoolGetDatum(called));
+	if (keeps_positions())
+		tm_note_setval(PG_GETARG_OID(0), PG_GETARG_INT64(1), called);
+	return result;
 }
 
 static void
@@ -211,7 +215,10 @@ on_object_access(ObjectAccessType access, Oid class, Oid object, int sub_id, voi
 	if (access == OAT_FUNCTION_EXECUTE && is_setval(object) && !announcing && !XactReadOnly && !IsInParallelMode())
 	{
 		if (keeps_positions())
+		{
 			keep_all_positions();
+			tm_note_unnamed_setval();
+		}
 		tm_nextval_before_setval();
 	}
 	if (next_object_access != NULL)

@@ -52,6 +52,11 @@ extern void tm_former_positions_on_transaction(XactEvent event);
 extern HeapTuple tm_historic_row(Relation tables, AttrNumber column, Oid relid);
 extern bool tm_historic_row_is_replaced(Relation tables, AttrNumber column, Oid relid);
 
+/* logged_setval.c */
+extern void tm_note_setval(Oid sequence, int64 value, bool called);
+extern void tm_note_unnamed_setval(void);
+extern void tm_setval_on_transaction(XactEvent event);
+
 /* made.c */
 extern void tm_made_init(void);
 extern void tm_list_made_tables(void);

@@ -149,7 +149,7 @@ type ending struct {
 
 func (e *ending) see(r *change.Record) error {
 	switch n := len(e.above); {
-	case r.Kind == change.KindBegin && (n == 0 || r.Commit.Timestamp > e.above[n-1].Timestamp):
+	case (r.Kind == change.KindBegin || r.Kind == change.KindSetval) && (n == 0 || r.Commit.Timestamp > e.above[n-1].Timestamp):
 		e.above = append(e.above, r.Commit) // one with a lower timestamp can never be the first above a mark
 	case r.Kind == change.KindMark:
 		e.resolved = max(e.resolved, r.Mark.Resolved)

@@ -211,3 +211,12 @@ func TestASchemaChangeCountsByItsLocks(t *testing.T) {
 		}
 	}
 }
+
+func TestASetvalHoldsTheSlotBackAndIsNotSent(t *testing.T) {
+	c := newCutter(grid, fleet.Position{}, &overlap{}, &spill{dir: t.TempDir(), after: 10})
+	set := change.Record{Kind: change.KindSetval, Commit: change.Commit{Timestamp: 15, LSN: 1}, Table: 3, Value: 7}
+	p, err := c.feed(append(set.AppendTo(nil), logged{lsn: 2, at: 12}.message()...))
+	if err != nil || len(p.records) > 0 || len(p.cuts) != 1 || p.cuts[0].Position.Value().Resume != 1 {
+		t.Errorf("it sends %q with the cuts %v: %v", p.records, p.cuts, err)
+	}
+}

@@ -1,6 +1,8 @@
 package handoff_test
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -109,5 +111,26 @@ func TestASequenceWhoseTrialComesAfterTheFenceSkipsItsGapOrAsksForConsent(t *tes
 	o.expect("west", 2, "failover --yes --to west --accept-short-gaps")
 	if next := o.ask("west", 0, "SELECT nextval('public.orders_id_seq')"); next < 1_000_000 {
 		t.Errorf("the new primary goes on with %d, which a lost transaction may have had", next)
+	}
+}
+
+func TestARejoinListsALostSetval(t *testing.T) {
+	o := start(t, rig.Options{Nodes: 1, Shards: 1})
+	ctx := t.Context()
+	o.run("east", 0, "CREATE SEQUENCE public.invoices", "SELECT setval('public.invoices', 2026001)")
+	o.awaitPoint("east")
+	pgtest.Must(t, o.Kill(ctx, "agent:west", "coordinator:west"))
+	o.run("east", 0, "SELECT setval('public.invoices', 2027001, false)")
+	pgtest.Must(t, o.Kill(ctx, "east"))
+	pgtest.Must(t, o.Start(ctx, "west"))
+	o.insist("failover --yes --to west --accept-loss --accept-unarchived")
+	pgtest.Must(t, o.Mend(ctx))
+	path := filepath.Join(t.TempDir(), "lost.jsonl")
+	if out := o.must("rejoin --yes --json --lost-writes " + path); strings.Contains(out, "recopied") || strings.Contains(out, "incomplete") {
+		t.Errorf("the rejoin was not clean: %s", out)
+	}
+	const lost = `"changes":[{"op":"setval","schema":"public","table":"invoices","after":{"is_called":"f","last_value":"2027001"}}]`
+	if report, err := os.ReadFile(path); err != nil || !strings.Contains(string(report), lost) || strings.Contains(string(report), "2026001") {
+		t.Errorf("the report should have the second setval alone: %s, %v", report, err)
 	}
 }

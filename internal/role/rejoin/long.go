@@ -88,28 +88,18 @@ func (s *saver) noteStored(ctx context.Context, table change.TableID, commit cha
 	return s.store(ctx)
 }
 
-// noteLong encodes the change twice, since the server must be told its length first.
+// noteLong stores the change piece by piece, as it is encoded.
 func (s *saver) noteLong(ctx context.Context, table change.TableID, commit change.Commit, before, after *extent) error {
-	write := func(w io.Writer) error { return writeLongChange(w, table, s.definitions[table], before, after) }
-	var size byteCount
-	if err := write(&size); err != nil {
+	pieces := &pieceWriter{add: func(row []byte) error {
+		if s.addRow(commit, row); s.size < storeAt {
+			return nil
+		}
+		return s.store(ctx)
+	}}
+	if err := writeLongChange(pieces, table, s.definitions[table], before, after); err != nil {
 		return err
 	}
-	s.position++
-	insert := fmt.Sprintf(`
-		INSERT INTO tidemark.lost_writes (reign, position, commit_ts, lsn, xid, change) VALUES (%d, %d, %d, %d, %d, convert_from($1, 'UTF8')::json)`,
-		int64(s.reign), s.position, int64(commit.Timestamp), int64(commit.LSN), int64(commit.XID))
-	if err := database.ExecLong(ctx, s.tx.Conn(), insert, int64(size), write); err != nil {
-		return fmt.Errorf("could not store the lost writes: %w", err)
-	}
-	return nil
-}
-
-type byteCount int64
-
-func (c *byteCount) Write(b []byte) (int, error) {
-	*c += byteCount(len(b))
-	return len(b), nil
+	return pieces.Close()
 }
 
 // writeLongChange writes the same JSON as json.Marshal makes of describe's Change.

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"strconv"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -18,7 +19,7 @@ import (
 
 // Change is one thing that a lost transaction did.
 type Change struct {
-	Operation string `json:"op"` // insert, update, delete or schema
+	Operation string `json:"op"` // insert, update, delete, setval or schema
 	Schema    string `json:"schema,omitempty"`
 	Table     string `json:"table,omitempty"`
 	// Before and After give each column's text by its name, or null.
@@ -37,13 +38,24 @@ func (t Text) MarshalJSON() ([]byte, error) { return change.AppendJSON(nil, stri
 
 // describe loses nothing if the definition is unknown or out of date: ids stand in for the names.
 func describe(id change.TableID, d change.Definition, p change.Pair) Change {
-	c := Change{Operation: p.Operation(), Schema: d.Schema, Table: d.Name}
-	if d.ID == 0 {
-		c.Table = fmt.Sprintf("#%d", id)
-	}
+	c := changeTo(id, d, p.Operation())
 	c.Before, _ = columns(d, p.Old)
 	c.After, c.Unchanged = columns(d, p.New)
 	return c
+}
+
+// describeSetval gives the sequence's position as its own columns would.
+func describeSetval(r *change.Record, d change.Definition) Change {
+	c := changeTo(r.Table, d, "setval")
+	c.After = map[string]*Text{"last_value": new(Text(strconv.FormatInt(r.Value, 10))), "is_called": new(Text(strconv.FormatBool(r.Called)[:1]))}
+	return c
+}
+
+func changeTo(id change.TableID, d change.Definition, operation string) Change {
+	if d.ID == 0 {
+		d.Name = fmt.Sprintf("#%d", id)
+	}
+	return Change{Operation: operation, Schema: d.Schema, Table: d.Name}
 }
 
 func columns(d change.Definition, image change.Image) (row map[string]*Text, omitted []string) {
@@ -155,12 +167,19 @@ func (s *source) writeTransaction(out *bufio.Writer) (more bool, err error) {
 		return false, err
 	}
 	out.Write(text[:len(text)-1])
-	for separator := `,"changes":[`; ; separator = "," {
-		out.WriteString(separator)
-		out.Write(s.change)
+	out.WriteString(`,"changes":[`)
+	for {
+		text, goesOn, err := readPiece(s.change)
+		if err != nil {
+			return false, err
+		}
+		out.Write(text)
 		if more, err = s.advance(); !more || s.next != this {
 			out.WriteString("]}\n")
 			return more, err
+		}
+		if !goesOn {
+			out.WriteString(",")
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"path/filepath"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -110,8 +111,16 @@ func (f *follower) save(ctx context.Context, base base, known progress) error {
 	})
 	if err == errUnread {
 		return f.giveUp(ctx, unread)
+	} else if unstorable(err) {
+		return f.giveUp(ctx, "the server cannot store one of them, with SQLSTATE "+database.ServerError(err).Code) // its message may quote a value
 	}
 	return err
+}
+
+// unstorable reports whether the server has refused a value, or met one of its own limits. Another attempt would end in the same way.
+func unstorable(err error) bool {
+	code := database.ServerError(err).Code
+	return strings.HasPrefix(code, "22") || strings.HasPrefix(code, "54")
 }
 
 // logReachesFork reports whether the node's own log, which was read for the commits above a timestamp, has all that a fork gave up.
@@ -222,6 +231,9 @@ func (s *saver) add(ctx context.Context, r *change.Record) error {
 	}
 	s.commit = r.Commit
 	s.size += len(r.Raw)
+	if r.Kind == change.KindSetval { // a standby's own sequences are never used, so there is nothing to undo
+		return s.note(r.Commit, describeSetval(r, s.definitions[r.Table]))
+	}
 	if r.Kind == change.KindSchema {
 		lost, err := describeSchemaChange(r.Schema, s.definitions)
 		if err != nil || len(lost) == 0 { // it was never meant for the twin, and this server may keep it
@@ -246,18 +258,32 @@ func (s *saver) addLongRow(ctx context.Context, r *change.Record, delta io.Reade
 	return s.addLong(ctx, s.u, s.step, r.Table, r.Commit, delta)
 }
 
-// note adds a row to the report.
+// note adds changes to the report.
 func (s *saver) note(commit change.Commit, changes ...Change) error {
 	for _, lost := range changes {
 		text, err := json.Marshal(lost)
 		if err != nil {
 			return err
 		}
-		s.position++
-		s.report = append(s.report, []any{int64(s.reign), s.position, int64(commit.Timestamp), int64(commit.LSN), int64(commit.XID), text})
-		s.size += len(text) + changeOverhead
+		if len(text) <= longestHeld {
+			s.addRow(commit, text)
+			continue
+		}
+		pieces := &pieceWriter{add: func(row []byte) error { s.addRow(commit, row); return nil }}
+		if _, err := pieces.Write(text); err != nil {
+			return err
+		}
+		if err := pieces.Close(); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+func (s *saver) addRow(commit change.Commit, text []byte) {
+	s.position++
+	s.report = append(s.report, []any{int64(s.reign), s.position, int64(commit.Timestamp), int64(commit.LSN), int64(commit.XID), text})
+	s.size += len(text) + changeOverhead
 }
 
 // addRoleChanges lists the changes to roles that were made from another database, and had not reached the log. They have no

@@ -260,7 +260,7 @@ func (f *follower) readLog(ctx context.Context, above fleet.Timestamp, visit fun
 		if first == 0 {
 			first = max(r.Commit.Timestamp, r.Mark.Resolved)
 		}
-		if r.Kind != change.KindRow && r.Kind != change.KindSchema || r.Commit.Timestamp <= above || r.Commit.LSN < led.pin {
+		if r.Kind != change.KindRow && r.Kind != change.KindSchema && r.Kind != change.KindSetval || r.Commit.Timestamp <= above || r.Commit.LSN < led.pin {
 			return nil
 		}
 		return visit(r, long)
