@@ -18,6 +18,6 @@ With them went the gossip (965 lines with its tests), the dumps after changes by
 - 0.4.0's library ends a standby's lease for readers each time that the agent waits for a question. The new agent gave that lease once, before it waited. In step 1 of the runbook, a standby without replicas would then have refused all reads.
   The agent now gives it in each round.
 - A joining node's record needs the new column. So `init` adds no node until the upgrade has ended, which is simpler than a second way to join.
-- A switchover now waits for the twin's word on publications, which 0.4.0's agent never gives. The runbook restarts the standby's agents first, so this needs no question. In the other order the switchover aborts, and loses nothing.
+- A switchover now waits for the twin's word on publications, which 0.4.0's agent never gives. I first left that without a question, since the runbook restarts the standby's agents first. But a failover amid that step turns the order round, and the next switchover stopped writes for a minute ([T4652](bugs/T4652-a-switchover-to-the-former-release.md)).
 
 **What is left.** The extension still has the server's half of the gossip (`node/compared.c`, `hold_replies`, `lease_steer`, `lease_alone`), which tests of one server use. The partner still reads notes without a serial.

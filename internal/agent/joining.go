@@ -63,13 +63,16 @@ func (a *Agent) prepareToJoin(ctx context.Context, role fleet.Role) error {
 	return group.Wait()
 }
 
-// awaitEnrolment returns once the server is joining in the role record's reign.
+// awaitEnrolment returns once the server is joining in the role record's reign. A primary is so from the start of its enrolment, whose
+// last step notes where its slot stands.
 func (a *Agent) awaitEnrolment(ctx context.Context, conn *pgx.Conn, role fleet.Role) error {
 	for {
 		err := database.CheckIdentity(ctx, conn, a.config.Deployment, a.server)
 		if err == nil {
 			var ready bool
-			err = conn.QueryRow(ctx, `SELECT joining AND (side, reign) = ($1, $2) FROM tidemark.node`, role.SideOf(a.server.Cluster), int64(role.Reign)).Scan(&ready)
+			err = conn.QueryRow(ctx, `
+				SELECT joining AND (side, reign) = ($1, $2) AND (side = 'standby' OR enrolled_at IS NOT NULL) FROM tidemark.node, tidemark.slot_gap`,
+				role.SideOf(a.server.Cluster), int64(role.Reign)).Scan(&ready)
 			if ready {
 				return err
 			}

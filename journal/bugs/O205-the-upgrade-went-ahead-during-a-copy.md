@@ -8,7 +8,7 @@ State: mended. Harm: wrong answer. Mechanism: setup, upgrades and removal.
 
 **The cause.** It knew a copy only by the role record, which lists nodes that were added. A member's copy or refill is not in etcd.
 
-**The fix.** It now demands ten new sync points, within 30 s. Asking each standby for `tidemark.copy` and `tidemark.restore` was the other option, but that is a list of cases, and a sync point needs every member whatever the case.
+**The fix.** It now demands ten new sync points, each within 30 s. Asking each standby for `tidemark.copy` and `tidemark.restore` was the other option, but that is a list of cases, and a sync point needs every member whatever the case.
 
 **What it cost.** The command takes up to two seconds longer on an idle fleet. A copy that is asked for in the seconds after the check still passes.
 

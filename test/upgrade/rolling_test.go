@@ -218,3 +218,15 @@ func TestTheWayBackIsOpenUntilTheFormatRises(t *testing.T) {
 	s.must(s.tidemark(s.former, "archive", "check"))
 	s.must(s.tidemark(s.former, "restore", "--point", fmt.Sprint(between), "--into", strings.TrimSpace(s.must(s.labTool(s.former, "spare", "between")))))
 }
+
+// A handoff amid step 1 leaves a primary with this release's agents, whose twins have the former's (T4652).
+func TestASwitchoverGoesToTheFormerReleasesAgents(t *testing.T) {
+	t.Parallel()
+	s := startFormer(t, "--nodes", "1")
+	s.upgradeUntil("restarting agent:east-n0-a")
+	for _, cluster := range []string{"west", "east"} {
+		pgtest.Eventually(t, "a switchover is taken", func() bool { return s.tidemark(s.present, "switchover", "--to", cluster, "--dry-run").Run() == nil })
+		s.must(s.tidemark(s.present, "switchover", "--to", cluster, "--yes"))
+		s.awaitWrites(cluster)
+	}
+}

@@ -25,7 +25,22 @@ const (
 
 // Server enrols the leader that conn is connected to, on the side that the role gives its cluster.
 func Server(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server config.Server, role fleet.Role) error {
-	return enrolServer(ctx, conn, cfg, server, role, 0)
+	return enrolServer(ctx, conn, cfg, server, role, arrival{})
+}
+
+// arrival is what a server records in the very transaction that enrols it.
+type arrival struct {
+	emptiedIn fleet.Epoch
+	joining   bool
+}
+
+// newcomer is Server for a node that comes to a running deployment. The rest of an enrolment can take long, and may be interrupted.
+// So the primary's server is joining, and takes no writes, from the moment at which it has a name.
+func newcomer(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server config.Server, role fleet.Role) error {
+	if err := enrolServer(ctx, conn, cfg, server, role, arrival{joining: role.SideOf(server.Cluster) == fleet.Primary}); err != nil {
+		return err
+	}
+	return database.BeginJoining(ctx, conn)
 }
 
 // Emptied is Server for a member that has lost its disk. The server remembers that it has.
@@ -34,16 +49,16 @@ func Emptied(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server con
 	if role.CatchingUp {
 		emptiedIn++ // etcd may have been restored from amid this failover, and the lost disk have seen the epoch that follows
 	}
-	return enrolServer(ctx, conn, cfg, server, role, emptiedIn)
+	return enrolServer(ctx, conn, cfg, server, role, arrival{emptiedIn: emptiedIn})
 }
 
-func enrolServer(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server config.Server, role fleet.Role, emptiedIn fleet.Epoch) error {
+func enrolServer(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server config.Server, role fleet.Role, as arrival) error {
 	if err := database.RequireFormatOf(ctx, conn, server, role); err != nil {
 		return err
 	}
 	err := database.CheckIdentity(ctx, conn, cfg.Deployment, server)
 	if problem.Has(err, database.NotEnrolled) {
-		err = introduce(ctx, conn, cfg, server, role, emptiedIn)
+		err = introduce(ctx, conn, cfg, server, role, as)
 	}
 	if err == nil {
 		err = database.PreloadInSessions(ctx, conn, true)
@@ -72,7 +87,7 @@ func enrolServer(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server
 	return err
 }
 
-func introduce(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server config.Server, role fleet.Role, emptiedIn fleet.Epoch) error {
+func introduce(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server config.Server, role fleet.Role, as arrival) error {
 	side := role.SideOf(server.Cluster)
 	check := checkReplicable
 	if side == fleet.Standby {
@@ -85,11 +100,18 @@ func introduce(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server c
 		return problem.New(problem.BadConfig, "cannot create the extension on %q: %w", server.Name, err).
 			WithHint(`Run "tidemark doctor", which checks what the server needs.`)
 	}
-	if _, err := conn.Exec(ctx, `UPDATE tidemark.pins SET emptied_in = $1 WHERE emptied_in < $1`, int64(emptiedIn)); err != nil {
-		return fmt.Errorf("could not enrol %q: %w", server.Name, err)
-	}
-	if _, err := conn.Exec(ctx, `SELECT tidemark.enrol($1, $2, $3, $4, $5, $6, $7), tidemark.note_local_roles($4)`,
-		cfg.Deployment, server.Cluster, server.Node, side, int64(role.Reign), cfg.Shards, append([]string{}, cfg.ExcludeSchemas...)); err != nil {
+	err := pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+		if _, err := tx.Exec(ctx, `UPDATE tidemark.pins SET emptied_in = $1 WHERE emptied_in < $1`, int64(as.emptiedIn)); err != nil {
+			return err
+		}
+		_, err := tx.Exec(ctx, `SELECT tidemark.enrol($1, $2, $3, $4, $5, $6, $7), tidemark.note_local_roles($4)`,
+			cfg.Deployment, server.Cluster, server.Node, side, int64(role.Reign), cfg.Shards, append([]string{}, cfg.ExcludeSchemas...))
+		if err != nil || !as.joining {
+			return err
+		}
+		return database.BeginJoining(ctx, tx)
+	})
+	if err != nil {
 		return fmt.Errorf("could not enrol %q: %w", server.Name, err)
 	}
 	return nil

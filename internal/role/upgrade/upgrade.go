@@ -8,7 +8,6 @@
 package upgrade
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,7 +57,7 @@ func (u *Upgrade) requireRest(ctx context.Context, now store.Standing) error {
 		WithHint(`See that through with "tidemark %s" of the release that is running, and then run this again.`, next)
 }
 
-// The markers that are on their way when a node stops number fewer than pointsToSee. An idle fleet publishes as many within two seconds.
+// The markers that are on their way when a node stops number fewer than pointsToSee. pointsPatience is for each one, and longer than any interval.
 const (
 	pointsToSee    = 10
 	pointsPatience = 30 * time.Second
@@ -71,17 +70,23 @@ func (u *Upgrade) requireSyncPoints(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	waiting, cancel := context.WithTimeout(ctx, pointsPatience)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for tips := u.Store.WatchTip(waiting); ; {
+	return awaitPoint(ctx, u.Store.WatchTip(ctx), first.Number+pointsToSee)
+}
+
+func awaitPoint(ctx context.Context, tips <-chan store.Tip, number uint64) error {
+	for {
 		select {
 		case tip := <-tips:
-			if tip.Number >= first.Number+pointsToSee {
+			if tip.Number >= number {
 				return nil
 			}
-		case <-waiting.Done():
-			return cmp.Or[error](ctx.Err(), problem.New(problem.Refused, "cannot upgrade yet: sync points have stopped, as they do while a node is copied").
-				WithDetail("Nothing was changed.").WithHint(`"tidemark status" says what holds them back. Run this again once they flow.`))
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(pointsPatience):
+			return problem.New(problem.Refused, "cannot upgrade yet: sync points have stopped, as they do while a node is copied").
+				WithDetail("Nothing was changed.").WithHint(`"tidemark status" says what holds them back. Run this again once they flow.`)
 		}
 	}
 }
