@@ -79,3 +79,19 @@ func TestAParallelWorkersNoticeTellsOfNoCommitWhoseReplyIsHeld(t *testing.T) {
 	hearingExpect(t, paid, "cut off")
 	call.expect(t, "25006 25006") // the warning that stands for the notice, and the refusal
 }
+
+// Its workers can take no new snapshot, so its rows tell of no later commit (T4803).
+func TestAParallelQueryWithoutFunctionsDoesNotWaitForLaterCommits(t *testing.T) {
+	s := startUnheardServer(t)
+	s.Exec(`CREATE FUNCTION set_tenant() RETURNS text LANGUAGE plpgsql AS $$BEGIN RETURN ''; END$$`)
+	app := s.session(`SELECT '' FROM pg_settings, set_config(name, 'on', false) WHERE name IN ('force_parallel_mode', 'debug_parallel_query')`)
+	commitExpect(t, app, `BEGIN; SELECT set_tenant()`, "")
+	answer := frozenSend(t, app, `SELECT count(*) >= 0 FROM pg_sleep(2) LEFT JOIN t ON true`)
+	pgtest.Eventually(t, "the query has its snapshot", func() bool {
+		return len(answer) > 0 || commitAsk(t, s.admin, `SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'PgSleep'`) == "t"
+	})
+	paid := s.commitUnheard("")
+	hearingExpect(t, answer, "t")
+	commitExpect(t, s.admin, `SELECT tidemark.void_lease(false)`, "")
+	hearingExpect(t, paid, "cut off")
+}

@@ -48,6 +48,7 @@ func TestAReplicaAnswersByTheCatalogOfEveryCommitFromBeforeTheRead(t *testing.T)
 		CREATE SCHEMA first; CREATE TYPE shop.state AS ENUM ('open');
 		CREATE FUNCTION shop.dollars(int) RETURNS int LANGUAGE sql IMMUTABLE RETURN $1;
 		CREATE FUNCTION shop.total() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT price FROM shop.prices); END';
+		CREATE FUNCTION first.zero() RETURNS int STABLE LANGUAGE sql SET search_path = '' AS 'SELECT 0';
 		CREATE PROCEDURE shop.quote(OUT p int) LANGUAGE plpgsql AS 'BEGIN SELECT price INTO p FROM shop.prices; END'`
 	const swap, price = `ALTER SCHEMA shop RENAME TO former; ALTER SCHEMA staged RENAME TO shop`, `SELECT price FROM shop.prices`
 	const cents = `UPDATE shop.prices SET price = price * 100; CREATE OR REPLACE FUNCTION shop.dollars(int) RETURNS int LANGUAGE sql IMMUTABLE RETURN $1 / 100;
@@ -59,6 +60,7 @@ func TestAReplicaAnswersByTheCatalogOfEveryCommitFromBeforeTheRead(t *testing.T)
 		{``, swap, price, "7"},
 		{`BEGIN`, swap, price, "7"},
 		{`BEGIN ISOLATION LEVEL REPEATABLE READ`, swap, price, "7"},
+		{`BEGIN ISOLATION LEVEL REPEATABLE READ`, swap, price + ` WHERE price > first.zero()`, "7"}, // the planner calls it (T4801)
 		{``, swap, `SELECT 1; ` + price, "7"},
 		{`PREPARE p AS ` + price + `; EXECUTE p`, swap, `EXECUTE p`, "7"},
 		{`BEGIN`, swap, `DECLARE c CURSOR FOR ` + price + `; FETCH c`, "7"},
@@ -76,6 +78,7 @@ func TestAReplicaAnswersByTheCatalogOfEveryCommitFromBeforeTheRead(t *testing.T)
 		{`BEGIN`, `CREATE TABLE shop.sales ()`, `LOCK shop.sales IN ACCESS SHARE MODE`, "40001"},
 		{``, `ALTER TABLE shop.prices ADD note text`, `SELECT note FROM shop.prices`, "40001"},
 		{``, `ALTER TYPE shop.state ADD VALUE 'paid'`, `SELECT 'paid'::shop.state FROM shop.prices`, "40001"},
+		{``, `ALTER TABLE shop.prices ALTER price TYPE bigint`, price + ` WHERE price = '3000000000'`, "40001"},
 
 		// An error that is true stands.
 		{``, `INSERT INTO shop.prices VALUES (6)`, `TABLE shop.sales`, "42P01"},
@@ -181,4 +184,13 @@ func TestANodeThatIsBeingCopiedDoesNotDenyATable(t *testing.T) {
 	reader.refuses("42P01", `TABLE shard_1.debits`)
 	s.run(`INSERT INTO tidemark.copy (stage) VALUES ('clear')`)
 	reader.refuses("55000", `TABLE shard_1.debits`)
+}
+
+// No later catalog would make a number of this text, so the error waits for nobody (T4800).
+func TestAnErrorInAValueDoesNotWaitOnAServerThatIsBehind(t *testing.T) {
+	s, leader, _ := commitPrimary(t)
+	s.Exec(`CREATE FUNCTION to_int(text) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN $1::int; EXCEPTION WHEN invalid_text_representation THEN RETURN 0; END'`)
+	s.Exec(`SET tidemark.internal = on; UPDATE tidemark.pins SET follows_ledger = true`)
+	withoutAgent := commitReplica(t, s, leader).Connect("app")
+	commitExpect(t, withoutAgent, `SELECT sum(to_int(amount)) FROM (VALUES ('5'), ('five')) v (amount)`, "5")
 }

@@ -48,6 +48,12 @@ typedef struct Wait
 	uint64		moves;
 } Wait;
 
+/*
+ * The planner may call a function, whose query then takes the wait for the transaction's one snapshot.  If that query needs no
+ * new plan, the client's own still may.  This is the start of the last statement in which that happened.
+ */
+static TimestampTz overtaken_in;
+
 static ProcessUtility_hook_type next_process_utility;
 static object_access_hook_type next_object_access;
 
@@ -64,8 +70,9 @@ tm_is_reader(void)
 static Wait
 begin_wait(Snapshot snapshot)
 {
-	Wait		wait = {tm_is_follower() && !tm_has_waited() && !tm_was_current(snapshot), tm_snapshot_moves};
+	Wait		wait = {.moves = tm_snapshot_moves};
 
+	wait.is_first = tm_is_follower() && !tm_has_waited() && (!tm_was_current(snapshot) || overtaken_in == GetCurrentStatementStartTimestamp());
 	if (!wait.is_first)
 		tm_forget_schema_changes();
 	return wait;
@@ -76,7 +83,10 @@ static bool
 end_wait(Wait wait, bool is_current)
 {
 	if (((wait.is_first && is_current) || wait.moves != tm_snapshot_moves) && tm_is_overtaken())
+	{
+		overtaken_in = GetCurrentStatementStartTimestamp();
 		return true;
+	}
 	if (wait.is_first && is_current)
 		tm_note_waited();
 	return false;

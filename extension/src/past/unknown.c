@@ -28,11 +28,26 @@ static MemoryContextCallback reinstall = {.func = install};
 static bool will_reinstall;
 static bool is_waiting;
 
-/* A later catalog might not give this error: an unknown name, a lack of rights, types that do not fit, or an enum's unknown label. */
+/* The client's query, once it has been planned and runs.  NULL before that, and for a utility statement. */
+static PlannedStmt *
+running_query(void)
+{
+	PlannedStmt *plan = ActivePortal != NULL ? PortalGetPrimaryStmt(ActivePortal) : NULL;
+
+	return plan != NULL && plan->commandType != CMD_UTILITY ? plan : NULL;
+}
+
+/*
+ * A later catalog might not give this error: an unknown name, a lack of rights, or types that do not fit.  So it is with a
+ * constant that does not suit its type, such as an enum's unknown label.  But once a query runs, such an error is about a
+ * row's value, and a function may catch one for each row.
+ */
 static bool
 may_depend_on_catalog(int code)
 {
-	return code == ERRCODE_UNDEFINED_SCHEMA || code == ERRCODE_INVALID_TEXT_REPRESENTATION ||
+	if (code == ERRCODE_INVALID_TEXT_REPRESENTATION || code == ERRCODE_NUMERIC_VALUE_OUT_OF_RANGE)
+		return running_query() == NULL;
+	return code == ERRCODE_UNDEFINED_SCHEMA ||
 		(ERRCODE_TO_CATEGORY(code) == ERRCODE_SYNTAX_ERROR_OR_ACCESS_RULE_VIOLATION && code != ERRCODE_SYNTAX_ERROR);
 }
 
@@ -48,9 +63,9 @@ may_wait_here(void)
 static bool
 runs_without_waiting(void)
 {
-	PlannedStmt *plan = ActivePortal != NULL ? PortalGetPrimaryStmt(ActivePortal) : NULL;
+	PlannedStmt *plan = running_query();
 
-	return plan != NULL && plan->commandType != CMD_UTILITY && !tm_uses_applications_schema(plan);
+	return plan != NULL && !tm_uses_applications_schema(plan);
 }
 
 static void
