@@ -60,7 +60,7 @@ func TestAReplicaAnswersByTheCatalogOfEveryCommitFromBeforeTheRead(t *testing.T)
 		{``, swap, price, "7"},
 		{`BEGIN`, swap, price, "7"},
 		{`BEGIN ISOLATION LEVEL REPEATABLE READ`, swap, price, "7"},
-		{`BEGIN ISOLATION LEVEL REPEATABLE READ`, swap, price + ` WHERE price > first.zero()`, "7"}, // the planner calls it (T4801)
+		{`BEGIN ISOLATION LEVEL REPEATABLE READ`, swap, price + ` WHERE price > first.zero()`, "7"}, // the planner calls it (T4806)
 		{``, swap, `SELECT 1; ` + price, "7"},
 		{`PREPARE p AS ` + price + `; EXECUTE p`, swap, `EXECUTE p`, "7"},
 		{`BEGIN`, swap, `DECLARE c CURSOR FOR ` + price + `; FETCH c`, "7"},

@@ -1,4 +1,4 @@
-# T4801: a `REPEATABLE READ` query kept the plan from before its wait
+# T4806: a `REPEATABLE READ` query kept the plan from before its wait
 
 State: mended. Harm: wrong answer. Mechanism: plain reads.
 
