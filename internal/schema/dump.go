@@ -59,7 +59,7 @@ func amendedSteps(ctx context.Context, server config.Server, q database.Querier,
 		return nil, err
 	}
 	err = dump.amend(ctx, q, keepColumnOrder, keepDepartures, reconcileParents, keepIdentityTypes, keepConstructors, keepForeignKeys,
-		keepCatalog, keepListSettings, keepOrphanedChecks, keepMeanings, keepFieldNames, keepIndexOrder, keepMarks)
+		spellForFormat4, keepCatalog, keepListSettings, keepOrphanedChecks, keepMeanings, keepFieldNames, keepIndexOrder, keepMarks)
 	return dump.steps, err
 }
 

@@ -1,8 +1,11 @@
 package schema
 
 import (
+	"context"
 	"slices"
 	"strings"
+
+	"github.com/tidemark-db/tidemark/internal/database"
 )
 
 // ATTACH PARTITION and INHERIT compare the checks, the indexes and the formulas of two tables by their form. So a loaded expression must be
@@ -29,6 +32,16 @@ func verbatim(sql string) string {
 		}
 		return out
 	})
+}
+
+// spellForFormat4 puts that spelling into the dump itself until the upgrade has ended. Release 0.4.0 may yet have to load it, and
+// runs each statement as it stands. A second spelling by this release's loader stores the same.
+func spellForFormat4(ctx context.Context, q database.Querier, dump *script) error {
+	updated, err := database.Updated(ctx, q)
+	for i := 0; err == nil && !updated && i < len(dump.steps); i++ {
+		dump.steps[i].Sql = verbatim(dump.steps[i].Sql)
+	}
+	return err
 }
 
 // endsSignedNumber reports whether the term at i is the last of "- 5" or "- 5.00". A negative constant is printed in quotes, and a

@@ -82,3 +82,33 @@ func TestTheFormatDoesNotRiseWhileAMemberIsCopied(t *testing.T) {
 	pgtest.Eventually(t, "the upgrade is taken", func() bool { return s.tidemark(s.present, "upgrade", "--yes").Run() == nil })
 	s.expectExtension("5.0")
 }
+
+// Until the format rises, either release may have to load what this one has dumped. ATTACH PARTITION compares the form of checks (T4651).
+func TestBothReleasesLoadADumpFromBeforeTheFormatRises(t *testing.T) {
+	t.Parallel()
+	s := startFormer(t, "--nodes", "1")
+	const columns = `(id int, month int, state varchar(9),
+		CONSTRAINT known CHECK (state IN ('open', 'paid')), CONSTRAINT dated CHECK (month BETWEEN 1 AND 12 AND id > -1::integer))`
+	pgtest.Must(t, s.as("east", `CREATE TABLE shard_0000.entries `+columns+` PARTITION BY LIST (month)`, `CREATE TABLE shard_0000.notes (note text)`))
+	into := strings.TrimSpace(s.must(s.labTool(s.former, "spare", "former"))) // with that release's library
+	s.upgradeUntil("installing the extension")
+
+	// The copy, and the base snapshot that follows from it, have this release's dump.
+	const copied = `SELECT coalesce(max(ready_at), 0) FROM tidemark.copy WHERE stage = 'done'`
+	west := s.lab.Leaders("west")[0].AdminConninfo
+	before, err := trial.Ask[int64](t.Context(), west, copied)
+	pgtest.Must(t, err)
+	pgtest.Eventually(t, "a copy is asked for", func() bool { return s.tidemark(s.present, "recopy", "--node", "n0", "--yes").Run() == nil })
+	pgtest.Eventually(t, "the node has been copied", func() bool {
+		after, _ := trial.Ask[int64](t.Context(), west, copied)
+		return after > before
+	})
+	pgtest.Must(t, s.as("east", `CREATE TABLE shard_0000.entries_2 `+columns, `ALTER TABLE shard_0000.entries ATTACH PARTITION shard_0000.entries_2 FOR VALUES IN (2)`,
+		`INSERT INTO shard_0000.notes VALUES ('attached')`))
+	s.awaitNote("west", "attached")
+	point := s.head(s.present).Number + 2
+	pgtest.Eventually(t, "the sync point is archived", func() bool {
+		return s.tidemark(s.present, "hold", "attached", "--point", fmt.Sprint(point)).Run() == nil
+	})
+	s.must(s.tidemark(s.former, "restore", "--point", fmt.Sprint(point), "--into", into))
+}
