@@ -1,0 +1,3 @@
+# The first mends of 0.5.0
+
+## What waits
