@@ -27,3 +27,5 @@ If etcd and one of the node's servers are both away, its stream stops at the end
 have some. To matter, the region, the witness and the record must be lost before the twin has received as far, which is within one lease. That was not shown.
 
 **The test** is `TestALeaderWithoutALeaseShipsNothingOnceItMayHaveASuccessor`. Without the mend the twin had a mark from after the promotion at once.
+
+**A later find.** That cost holds only for a stream that has caught up. Without a lease the agent also holds back a backlog that was logged under one, which is open as T4830.

@@ -196,6 +196,9 @@ func TestANodeThatIsAddedTakesNoWritesBeforeItsFirstLease(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "fenced") {
 		t.Fatalf("a write gave %v", err)
 	}
+	if o.ask("east", 1, "SELECT armed::int FROM tidemark.node") != 1 { // a node that is still being copied is fenced too
+		t.Fatal("init has not armed the node's fence")
+	}
 	pgtest.Must(t, o.Start(t.Context(), "agent:east-n1", "coordinator:all"))
 	o.awaitWrite("east", 1, "CREATE TABLE IF NOT EXISTS public.late ()")
 }

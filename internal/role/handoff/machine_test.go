@@ -86,7 +86,7 @@ func TestTranscripts(t *testing.T) {
 				case "rebuilt":
 					etcd.Role.LostWatermark = fleet.Timestamp(number)
 				case "holding":
-					report := store.Report{Reach: fleet.Timestamp(number), Sound: fleet.Runs{{Through: fleet.Timestamp(number)}}}
+					report := store.Report{Reach: fleet.Timestamp(number), Sound: fleet.Runs{{Through: math.MaxInt64 / 2}}}
 					if event.HasArg("differs") {
 						report.Differs = "s.t"
 						report.DiffersAt = report.Reach
