@@ -108,6 +108,8 @@ type SchemaChange struct {
 	Schemas []string
 	// Renames says that a name in those may now mean another object.
 	Renames bool
+	// KeepsRoles says that it is known to have altered or dropped no role, membership or user mapping.
+	KeepsRoles bool
 	// ByHand says that it ran with tidemark.internal on, and IsDump that it carries the primary's whole schema. Only a restore uses either.
 	ByHand, IsDump bool
 	// Remedies are schema changes that an operator had run by hand on the standby, before it replayed this one.
@@ -164,6 +166,8 @@ func ParseSchemaChange(text []byte) (SchemaChange, error) {
 		Schemas   []string     `json:"schemas"`
 		Renames   bool         `json:"renames,string"`
 
+		KeepsRoles bool `json:"keeps_roles,string"`
+
 		UnloggedDrops []UnloggedDrop `json:"unlogged_drops"`
 
 		ByHand   bool              `json:"by_hand,string"`
@@ -177,6 +181,7 @@ func ParseSchemaChange(text []byte) (SchemaChange, error) {
 	}
 	s := SchemaChange{SQL: raw.SQL, Dropped: raw.Dropped, Emptied: raw.Emptied, Discarded: raw.Discarded, Truncates: raw.Truncates}
 	s.Schemas, s.Renames = raw.Schemas, raw.Renames
+	s.KeepsRoles = raw.KeepsRoles || raw.Truncates || len(raw.Schemas) > 0 // before format 5 only the other two show it
 	for word := range strings.FieldsSeq(raw.Builds) {
 		number, err := strconv.ParseInt(word, 10, 64)
 		if err != nil {

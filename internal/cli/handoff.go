@@ -77,7 +77,7 @@ It is refused while a node of the standby lacks its synchronous replica, unless 
 It also checks that every node of the standby can reach the point, from its tables or from the archive. If one cannot, it offers
 the newest point that all can, and --accept-loss takes that. --point and --at choose an earlier point, as after a bad DELETE or
 DROP. The ledger then gets a record that names it. The sync points in between stay listed, and can be restored. If a role has
-been altered or dropped since that point, its old password comes back, so you must also pass --accept-old-passwords.
+changed since that point, its old password and memberships come back, so you must also pass --accept-old-passwords.
 
 If a node cannot open after all, there are two ways out. --to with the old primary returns there, with all that it had committed.
 --to with the new primary, and --point, starts again from an earlier point. If the new primary is lost before the old one has

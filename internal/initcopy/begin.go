@@ -46,6 +46,7 @@ func (c *copier) begin(ctx context.Context, plan *wire.CopyPlan) error {
 	queueStart(statements, stageSchema)
 	statements.Queue(`DELETE FROM tidemark.restore`) // one that was given up must not be resumed on top of the copy
 	queueSecretsOfCopy(statements, plan.Schema.Roles)
+	schema.QueueNoteRolesThatLose(statements, plan.Schema.Roles)
 	if err := c.Conn.SendBatch(ctx, statements).Close(); err != nil {
 		return err
 	}

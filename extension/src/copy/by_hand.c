@@ -50,13 +50,14 @@ keeps_notes(void)
 	return tm_mode() != TM_UNENROLLED && OidIsValid(tm_own_table("hand_changes"));
 }
 
-/* No later statement can rest on a password, and each side may have its own. */
+/* Each side has its own passwords for the roles that run the server, and no restore changes those. */
 static bool
-sets_only_password(Node *tree)
+sets_only_own_password(Node *tree)
 {
 	List	   *options = IsA(tree, AlterRoleStmt) ? ((AlterRoleStmt *) tree)->options : NIL;
 
-	return list_length(options) == 1 && strcmp(linitial_node(DefElem, options)->defname, "password") == 0;
+	return list_length(options) == 1 && strcmp(linitial_node(DefElem, options)->defname, "password") == 0 &&
+		tm_query_oids("SELECT ARRAY(SELECT role FROM tidemark.own_roles() role WHERE role = $1)", linitial_oid(tm_roles_that_may_lose(tree))) != NIL;
 }
 
 /*
@@ -73,21 +74,37 @@ is_own_session(void)
 	return (own != NULL && strcmp(own, "on") == 0) || (strncmp(application_name, "tidemark ", 9) == 0 && !tm_catalog_updated());
 }
 
-/* Is it an operator's change to something that a dump has?  Tidemark's own sessions and queries make only what history or a copy has too. */
+/* Tidemark's own sessions and queries make only what history or a copy has too. */
+static bool
+is_operators(ProcessUtilityContext context)
+{
+	return tm_internal && !tm_in_helper && !creating_extension && context != PROCESS_UTILITY_SUBCOMMAND;
+}
+
+/* Is it an operator's change to something that a dump has? */
 static bool
 is_by_hand(Node *tree, ProcessUtilityContext context)
 {
 	char	   *name;
 
-	if (!tm_internal || tm_in_helper || creating_extension || context == PROCESS_UTILITY_SUBCOMMAND)
-		return false;
-	if (tm_treatment_of(tree) == TM_PASS || IsA(tree, TruncateStmt) || sets_only_password(tree) || is_own_session() || !keeps_notes())
+	if (!is_operators(context) || tm_treatment_of(tree) == TM_PASS || IsA(tree, TruncateStmt) || is_own_session() || !keeps_notes() ||
+		sets_only_own_password(tree))
 		return false;
 	if (tm_scripted_extension(tree) != NULL && strcmp(tm_scripted_extension(tree), "tidemark") == 0)
 		return false;
 	if (IsA(tree, CreateFunctionStmt))
 		return tm_object_scope(NamespaceRelationId, QualifiedNameGetCreationNamespace(((CreateFunctionStmt *) tree)->funcname, &name)) != TM_LOCAL;
 	return tm_statement_scope(tree) != TM_LOCAL;
+}
+
+/* The roles that an operator's statement may take something from.  They belong to the whole server, so it may be in another database. */
+static List *
+losing_roles(Node *tree, ProcessUtilityContext context, bool by_hand)
+{
+	bool		counts = by_hand ||
+		(is_operators(context) && tm_mode() != TM_UNENROLLED && tm_changes_shared_objects(tree) && !keeps_notes() && !is_own_session());
+
+	return counts ? tm_roles_that_may_lose(tree) : NIL;
 }
 
 /* Gives NULL for text that no record could carry.  An operator may be getting past just that refusal. */
@@ -114,6 +131,7 @@ process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, Proc
 				ParamListInfo params, QueryEnvironment *environment, DestReceiver *dest, QueryCompletion *completion)
 {
 	bool		by_hand = is_by_hand(plan->utilityStmt, context);
+	List	   *losing = losing_roles(plan->utilityStmt, context, by_hand);
 	TmStatement *statement = NULL;
 	bool		logs;
 
@@ -128,6 +146,8 @@ process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, Proc
 	(next_process_utility ? next_process_utility : standard_ProcessUtility)
 		(plan, source, read_only_tree, context, params, environment, dest, completion);
 
+	if (losing != NIL)
+		tm_note_roles_changed_by_hand(losing, by_hand);
 	if (!by_hand || !keeps_notes())
 		return;
 	CommandCounterIncrement();

@@ -90,6 +90,7 @@ typedef struct TmChange
 	Datum		invalid_indexes;	/* their names beforehand, or 0 */
 	SubTransactionId newest_subxact;	/* that the above depend on */
 	bool		drops_named_object; /* one that a regclass or its kin could name */
+	bool		drops_mapping;	/* a user mapping; see revoking.c */
 	bool		broken;			/* part of it was rolled back */
 	bool		warned;			/* that it logs the rows of a large table */
 	bool		logged;
