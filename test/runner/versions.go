@@ -22,11 +22,12 @@ type version struct {
 
 var versions = []version{
 	{"newer", "18", map[string]*regexp.Regexp{
-		"extension/tests":   regexp.MustCompile(`^Test`),
-		"lab/check":         regexp.MustCompile(`^TestTheClientUnderFaults(/switchover|/failover)?$`),
-		"internal/initcopy": regexp.MustCompile(`Of18|NamesWhat`),
-		"internal/schema":   regexp.MustCompile(`Fingerprint|Digest`),
-		"internal/database": regexp.MustCompile(`Timeout`),
+		"extension/tests":          regexp.MustCompile(`^Test`),
+		"lab/check":                regexp.MustCompile(`^TestTheClientUnderFaults(/switchover|/failover)?$`),
+		"internal/initcopy":        regexp.MustCompile(`Of18|NamesWhat`),
+		"internal/schema":          regexp.MustCompile(`Fingerprint|Digest`),
+		"internal/database":        regexp.MustCompile(`Timeout`),
+		"internal/archive/restore": regexp.MustCompile(`^TestAFrozenRetirement`),
 	}, `give "make test" its pg_config as NEWER_PG_CONFIG, or install micromamba`},
 	{"older", "15.18", map[string]*regexp.Regexp{
 		"extension/tests": regexp.MustCompile(`RowsPlugin(Streams|SendsNoPieces|Loses)|RolledBack|Subtransactions`),

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -178,12 +179,13 @@ func (r Retirement) seal(ctx context.Context, role fleet.Role) (fleet.Timestamp,
 		return 0, err
 	}
 	defer database.Close(conn)
-	// A seal lasts for the epoch, so no shard may arrive between the look and the seal. Both are sent at once, as one transaction, so that
-	// a command which is frozen or cut off cannot be left holding the lock.
-	statements := &pgx.Batch{}
-	statements.Queue(`SELECT tidemark.hold_schema()`)
-	statements.Queue(`SELECT tidemark.drain($1) WHERE NOT EXISTS (SELECT FROM tidemark.shards)`, int64(role.Epoch))
-	if err := conn.SendBatch(ctx, statements).Close(); err != nil {
+	// A seal lasts for the epoch, so no shard may arrive between the look and the seal. Both are one statement, so that a command which is
+	// frozen or cut off cannot be left holding the lock. A pipeline would not do: from PostgreSQL 18 on it is a transaction block, which drain refuses.
+	if _, err := conn.Exec(ctx, fmt.Sprintf(`
+		DO $$BEGIN
+			PERFORM tidemark.hold_schema();
+			PERFORM tidemark.drain(%d) WHERE NOT EXISTS (SELECT FROM tidemark.shards);
+		END$$`, int64(role.Epoch))); err != nil {
 		return 0, err
 	}
 	if err := r.checkNoShards(ctx, conn); err != nil {

@@ -169,6 +169,7 @@ func (f *follower) silence(ctx context.Context, o lease.Observation) (progress, 
 			return false, err
 		}
 		statements := &pgx.Batch{}
+		// drain comes first. From PostgreSQL 18 on the rest of a pipeline is a transaction block, which it refuses.
 		statements.Queue(`SELECT tidemark.drain($1) IS NOT NULL`, int64(ended)).QueryRow(func(row pgx.Row) error { return row.Scan(&quiet) })
 		// If the agent stops here, the next attempt must not take this drain for the switchover's.
 		statements.Queue(`UPDATE tidemark.node SET drained_epoch = 0 WHERE $1`, !f.role.Diverged)
