@@ -90,6 +90,7 @@ func (t *attempt) try(ctx context.Context, deadline time.Time, work func(*attemp
 		var doubt error
 		for _, l := range t.legs {
 			doubt = firstOf(doubt, l.notPrimary)
+			t.receipt.Unprotected = t.receipt.Unprotected || l.wasWarned()
 		}
 		if failed && doubt != nil && !errors.Is(err, ctx.Err()) {
 			// The caller must not take it for an answer, such as that there is no such account. So it is not wrapped.
@@ -216,9 +217,6 @@ func (t *attempt) commitLeg(ctx context.Context, l *leg, steps []step) (Outcome,
 		return Unknown, 0, x.err
 	case receipt.timestamp == 0 && receipt.epoch == fenced:
 		return Refused, 0, errFenced
-	}
-	if l == t.home {
-		t.receipt.Unprotected = receipt.unprotected
 	}
 	return Committed, receipt.timestamp, x.readErr
 }

@@ -29,6 +29,8 @@ type leg struct {
 	// keptAt is the count of schema changes at which the connection's statements were prepared, if it has any from earlier transactions.
 	// restsOn is the same, once the leg has been given a statement with arguments.
 	keptAt, restsOn schemaCount
+	// types serves in place of a count, if there is none to state.
+	types currentTypes
 	// outdated says that the server's count was found to differ from restsOn.
 	outdated bool
 	// notPrimary is or wraps errFenced if the server was asked on this leg whether it takes writes, and did not say yes.
@@ -40,8 +42,15 @@ func (l *leg) connect(ctx context.Context, deadline time.Time) (err error) {
 		return err
 	}
 	l.unwatch = l.node.watch()
-	l.conn, err = l.route.pool.Acquire(ctx)
+	if l.conn, err = l.route.pool.Acquire(ctx); err == nil {
+		delete(l.conn.Conn().PgConn().CustomData(), unprotectedCode)
+	}
 	return err
+}
+
+// wasWarned says whether any answer on this leg came with the warning that tidemark.max_loss is suspended.
+func (l *leg) wasWarned() bool {
+	return l.conn != nil && l.conn.Conn().PgConn().CustomData()[unprotectedCode] != nil
 }
 
 // reviewStatements decides, before the leg's transaction begins, whether that may run statements that were prepared earlier.
@@ -51,6 +60,11 @@ func (l *leg) reviewStatements(ctx context.Context, prepareAnew bool) (err error
 	if p.statements == nil {
 		return nil
 	}
+	defer func() {
+		if l.keptAt == noCount {
+			l.types = currentTypes{}
+		}
+	}()
 	good := !prepareAnew && p.count != noCount && p.count == schemaCount(l.node.schemaCount.Load())
 	if !good {
 		if good, err = p.recount(ctx, l.conn.Conn()); err != nil {
@@ -89,8 +103,9 @@ func (l *leg) ask(ctx context.Context) (clock Timestamp, open bool, err error) {
 		}
 		defer conn.Close(ctx)
 	} else if conn.TxStatus() != 'I' {
-		sql = `ROLLBACK; ` + sql
+		sql = rollBackGuarded + `; ` + sql
 	}
+	delete(conn.CustomData(), receiptKey)
 	results, err := conn.Exec(ctx, sql).ReadAll()
 	if err != nil {
 		return 0, false, err
@@ -102,7 +117,8 @@ func (l *leg) ask(ctx context.Context) (clock Timestamp, open bool, err error) {
 	}
 	l.outdated = l.restsOn != noCount && count != l.restsOn
 	reading, err := strconv.ParseInt(string(row[0]), 10, 64)
-	return Timestamp(reading), row[1] != nil, err
+	receipt, _ := keptReceipt(conn) // the rollback gives one only if the server has opened since the transaction began
+	return Timestamp(reading), row[1] != nil && receipt.epoch != fenced, err
 }
 
 // release gives the connection back, and reports whether err came from losing the server.
@@ -119,6 +135,9 @@ func (l *leg) release(ctx context.Context, err error) (lost bool) {
 		conn := l.conn.Conn()
 		lost = conn.IsClosed()
 		p := preparedOn(conn)
+		if err != nil {
+			p.forgetUntold()
+		}
 		if len(p.untold) > 0 {
 			l.node.repertoire.learn(p.untold)
 			p.untold = nil

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
@@ -74,5 +75,40 @@ func TestOutcomesUnderMaxLossAcrossNodes(t *testing.T) {
 	}
 	if _, err := c.WithMaxLoss(-1).Commit(t.Context(), insert("shard_a", 4)); !errors.Is(err, client.ErrRefused) {
 		t.Errorf("with a negative bound: %v", err)
+	}
+}
+
+func TestTheWarningOfASuspensionComesWithAnErrorAndFromAnyNode(t *testing.T) {
+	t.Parallel()
+	config := client.Config{Connections: 1}
+	var nodes []*pgx.Conn
+	for _, name := range []string{"a", "b"} {
+		s := startPrimary(t, name, "CREATE SCHEMA shard_"+name+"; CREATE TABLE shard_"+name+".t (a int PRIMARY KEY)")
+		config.Servers = append(config.Servers, client.Server{Node: name, Conninfo: s.Conninfo("postgres")})
+		nodes = append(nodes, s.Connect("postgres"))
+		ask[bool](t, nodes[len(nodes)-1], `SELECT tidemark.note_secured(1, 1, false, 600000)`)
+	}
+	c, err := client.New(config)
+	pgtest.Must(t, err)
+	defer c.Close()
+	p := c.WithMaxLoss(0)
+	_, err = p.Commit(t.Context(), insert("shard_b", 1))
+	pgtest.Must(t, err)
+
+	expectWarning := func(how string) func(client.Receipt, error) {
+		return func(receipt client.Receipt, err error) {
+			if !receipt.Unprotected || database.ServerError(err).Code != "23505" {
+				t.Errorf("a retry %s gave %+v: %v", how, receipt, err)
+			}
+		}
+	}
+	expectWarning("on one node")(p.Commit(t.Context(), insert("shard_b", 1)))
+	expectWarning("on a part")(p.Commit(t.Context(), part("shard_a", "SELECT"), insert("shard_b", 1)))
+	expectWarning("in Transact")(p.Transact(t.Context(), []string{"shard_a", "shard_b"}, pgx.TxOptions{}, func(tx client.Tx) error {
+		_, err := tx.On("shard_b").Exec(t.Context(), "INSERT INTO shard_b.t VALUES (1)")
+		return err
+	}))
+	if receipt, err := c.Commit(t.Context(), insert("shard_b", 2)); err != nil || receipt.Unprotected {
+		t.Errorf("the connection's next transaction, which has no bound, gave %+v: %v", receipt, err)
 	}
 }

@@ -44,7 +44,8 @@ type Receipt struct {
 	// Timestamp is set if the transaction was committed and tried to write, even if it changed no row. It is in every sync
 	// point whose U is at or above it.
 	Timestamp Timestamp
-	// Unprotected says that it was committed only because an operator has suspended tidemark.max_loss. A failover can lose it.
+	// Unprotected says that some node answered only because an operator has suspended tidemark.max_loss. A failover can lose what
+	// the transaction has committed or found. That goes for an error too, such as a unique violation that shows an earlier attempt's row.
 	Unprotected bool
 	// Node, Server and Cluster say where the commit was sent, or would have been.
 	Node, Server, Cluster string

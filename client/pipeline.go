@@ -24,19 +24,22 @@ type step struct {
 	read func(pgx.BatchResults) error
 	// once says that the text will never be seen again.
 	once bool
+	// anew says that an earlier step may have changed its parameters' types since it was prepared.
+	anew bool
 }
 
-func stepsOf(ctx context.Context, conn *pgx.Conn, part Part, steps []step) ([]step, error) {
+func (l *leg) stepsOf(ctx context.Context, part Part, steps []step) ([]step, error) {
 	for _, query := range part.Batch.QueuedQueries {
 		s := step{sql: query.SQL, shard: part.Shard, args: query.Arguments, read: query.Fn}
 		if len(s.args) > 0 {
 			if rewriter, ok := s.args[0].(pgx.QueryRewriter); ok {
 				var err error
-				if s.sql, s.args, err = rewriter.RewriteQuery(ctx, conn, s.sql, s.args[1:]); err != nil {
+				if s.sql, s.args, err = rewriter.RewriteQuery(ctx, l.conn.Conn(), s.sql, s.args[1:]); err != nil {
 					return nil, err
 				}
 			}
 		}
+		s.anew = l.types != nil && l.types.isOutdated(s)
 		steps = append(steps, s)
 	}
 	return steps, nil
@@ -63,13 +66,14 @@ type exchange struct {
 // send runs steps that begin a transaction, or are inside one. That takes one round trip, and one more for each statement that the
 // connection has yet to prepare. The server skips all that follows a statement that fails.
 //
-// A statement is prepared in its turn, inside the transaction. Its locks then keep its parameters' types as they are, and the wait
+// A statement is prepared in its turn, inside the transaction. Its locks then keep others from changing its parameters' types, and the wait
 // for those is bounded by a lock_timeout that an earlier step has set.
 func send(ctx context.Context, conn *pgx.Conn, steps []step) (x exchange) {
 	for x.err == nil && x.done < len(steps) {
 		ready, next := steps[x.done:], (*step)(nil)
 		if i := slices.IndexFunc(ready, preparedOn(conn).lacks); i >= 0 {
 			ready, next = ready[:i], &ready[i]
+			next.anew = false
 		}
 		x.roundTrip(ctx, conn, ready, next)
 	}

@@ -18,6 +18,10 @@ const (
 	receiptFormat = "1"
 	receiptCode   = "TM000"
 	receiptKey    = "tidemark.receipt"
+
+	// The server refuses a plain COMMIT or ROLLBACK in a transaction that begins with these words, so the caller's statements cannot end it.
+	beginGuarded    = `BEGIN /* guarded */`
+	rollBackGuarded = `ROLLBACK /* guarded */`
 )
 
 var (
@@ -28,7 +32,7 @@ var (
 	errNoTicket  = errors.New("the server gave no ticket: its Tidemark is older than this package")
 )
 
-// fenced, as an epoch, says that the server takes no writes.
+// fenced, as an epoch, says that the server takes no writes, or took none for a part of the transaction.
 const fenced = -1
 
 // nodeReceipt is a node's answer to a COMMIT or a PREPARE TRANSACTION.
@@ -37,8 +41,6 @@ type nodeReceipt struct {
 	clock     Timestamp // at or above all that it read and wrote
 	epoch     int64
 	ticket    string // of a PREPARE
-	// unprotected comes from a notice of its own.
-	unprotected bool
 }
 
 func commitAfter(after Timestamp) step {
@@ -76,21 +78,25 @@ func keepReceipt(conn *pgconn.PgConn, notice *pgconn.Notice) {
 
 // sendToEnd runs steps of which the last ends the transaction. There is a receipt unless the exchange has an err.
 func sendToEnd(ctx context.Context, conn *pgx.Conn, steps []step) (exchange, nodeReceipt) {
-	kept := conn.PgConn().CustomData()
-	delete(kept, receiptKey)
-	delete(kept, unprotectedCode)
+	delete(conn.PgConn().CustomData(), receiptKey)
 	x := send(ctx, conn, steps)
 	if x.err != nil {
 		return x, nodeReceipt{}
 	}
-	if notice, ok := kept[receiptKey].(*pgconn.Notice); ok {
-		if receipt, ok := parseReceipt(notice.Message); ok {
-			receipt.ticket, receipt.unprotected = notice.Detail, kept[unprotectedCode] != nil
-			return x, receipt
+	receipt, ok := keptReceipt(conn.PgConn())
+	if !ok {
+		x.err = errNoReceipt
+	}
+	return x, receipt
+}
+
+func keptReceipt(conn *pgconn.PgConn) (r nodeReceipt, ok bool) {
+	if notice, kept := conn.CustomData()[receiptKey].(*pgconn.Notice); kept {
+		if r, ok = parseReceipt(notice.Message); ok {
+			r.ticket = notice.Detail
 		}
 	}
-	x.err = errNoReceipt
-	return x, nodeReceipt{}
+	return r, ok
 }
 
 func parseReceipt(text string) (r nodeReceipt, ok bool) {

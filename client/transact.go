@@ -22,8 +22,8 @@ type Part struct {
 // the transaction may be rolled back and run again, so that no argument is sent in a type that its column no longer has.
 //
 // Functions queued with a statement get its result, once for each attempt. The commit is already on its way by then,
-// so their errors cannot be relied on to stop it: make the statement itself fail, or use Transact. The batches must not
-// begin or end a transaction, but a node's first may start with SET TRANSACTION.
+// so their errors cannot be relied on to stop it: make the statement itself fail, or use Transact. A statement that would
+// end the transaction fails with SQLSTATE 2D000. A node's first batch may start with SET TRANSACTION.
 func (c *Client) Commit(ctx context.Context, parts ...Part) (Receipt, error) {
 	return Protected{client: c}.Commit(ctx, parts...)
 }
@@ -42,12 +42,12 @@ func (p Protected) Commit(ctx context.Context, parts ...Part) (Receipt, error) {
 				if err := l.reviewStatements(ctx, t.prepareAnew); err != nil {
 					return err
 				}
-				l.begun, steps = true, append(steps, step{sql: `BEGIN`})
+				l.begun, steps = true, append(steps, step{sql: beginGuarded})
 				if p.setting != "" {
 					steps = append(steps, step{sql: p.setting})
 				}
 			}
-			if steps, err = stepsOf(ctx, l.conn.Conn(), part, steps); err != nil {
+			if steps, err = l.stepsOf(ctx, part, steps); err != nil {
 				return err
 			}
 			if slices.ContainsFunc(steps, func(s step) bool { return len(s.args) > 0 }) {
@@ -85,24 +85,30 @@ func (tx Tx) On(shard string) Querier {
 	if i < 0 {
 		panic(fmt.Sprintf("shard %q is not part of this transaction", shard))
 	}
-	return tx.attempt.legOf[i].conn.Conn()
+	l := tx.attempt.legOf[i]
+	if l.route.config.ConnConfig.DefaultQueryExecMode == pgx.QueryExecModeDescribeExec {
+		return describingConn{l.conn.Conn()}
+	}
+	return l.conn.Conn()
 }
 
 // Transact runs work in one transaction on the nodes of the shards, and commits it unless work fails. It calls work again
 // after a handoff, a move or an agent has refused the transaction, so work must pass on the errors that it gets.
 // It does so too if work fails on a server that turns out to be fenced, since work may have read old rows there.
+// A statement that would end the transaction, such as a script's COMMIT, fails with SQLSTATE 2D000. Savepoints work.
 //
 // Of the options, IsoLevel, AccessMode and DeferrableMode are used, and hold on each node separately. With pgx.ReadOnly,
 // several nodes need no two-phase commit.
 //
 // A query, a statement with arguments or a batch takes two round trips, since its parameters' types are asked for each time.
+// A batch takes two more wherever arguments follow another statement that is no INSERT, UPDATE, DELETE or MERGE, since that may change them.
 func (c *Client) Transact(ctx context.Context, shards []string, options pgx.TxOptions, work func(Tx) error) (Receipt, error) {
 	return Protected{client: c}.Transact(ctx, shards, options, work)
 }
 
 // Transact is [Client.Transact] with the bound.
 func (p Protected) Transact(ctx context.Context, shards []string, options pgx.TxOptions, work func(Tx) error) (Receipt, error) {
-	begin := "BEGIN"
+	begin := beginGuarded
 	if options.IsoLevel != "" {
 		begin += " ISOLATION LEVEL " + string(options.IsoLevel)
 	}
@@ -118,16 +124,8 @@ func (p Protected) Transact(ctx context.Context, shards []string, options pgx.Tx
 		}); err != nil {
 			return err
 		}
-		if err := work(Tx{t}); err != nil {
+		if err := t.judgeWork(work(Tx{t})); err != nil {
 			return err
-		}
-		for _, l := range t.legs {
-			if conn := l.conn.Conn().PgConn(); conn.TxStatus() == 'I' {
-				t.receipt.Outcome = Unknown
-				return errors.New("the transaction was ended by its own statements")
-			} else if conn.IsBusy() {
-				return errors.New("a result was left open")
-			}
 		}
 		if options.AccessMode == pgx.ReadOnly {
 			return t.commitReads(ctx)
@@ -138,6 +136,19 @@ func (p Protected) Transact(ctx context.Context, shards []string, options pgx.Tx
 		}
 		return t.commit(ctx, nil)
 	})
+}
+
+// judgeWork gives the reason not to commit, if there is one. A server of release 0.4.0 does not guard the transaction.
+func (t *attempt) judgeWork(err error) error {
+	for _, l := range t.legs {
+		if conn := l.conn.Conn().PgConn(); conn.TxStatus() == 'I' {
+			t.receipt.Outcome = Unknown
+			return errors.Join(errors.New("the transaction was ended by its own statements"), err)
+		} else if err == nil && conn.IsBusy() {
+			err = errors.New("a result was left open")
+		}
+	}
+	return err
 }
 
 // commitReads ends a transaction that wrote nothing, so any failure may be retried.

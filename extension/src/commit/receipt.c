@@ -93,7 +93,7 @@ tm_receipt_ask(TransactionStmtKind kind, ParamListInfo arguments)
 	tm_node_require();
 	take_arguments(kind, arguments);
 	receipt.clock = tm_clock_visible();
-	receipt.epoch = tm_open_epoch();
+	receipt.epoch = tm_block_may_be_stale() ? -1 : tm_open_epoch();
 	receipt.wanted = true;
 }
 
@@ -127,6 +127,16 @@ tm_receipt_give(bool succeeded, int64 ts, int64 floor)
 	if (floor != 0)
 		length += snprintf(notice + length, sizeof(notice) - length, "D%s%c", tm_ticket_last(), 0);
 	pq_putmessage_noblock('N', notice, length + 1);
+}
+
+/* For a ROLLBACK, whose client may act on what it has read. */
+void
+tm_receipt_give_stale(void)
+{
+	receipt.clock = 0;
+	receipt.epoch = -1;
+	receipt.wanted = true;
+	tm_receipt_give(true, 0, 0);
 }
 
 /*
