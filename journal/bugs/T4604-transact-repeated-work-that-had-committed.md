@@ -1,4 +1,4 @@
-# T4731: Transact repeated work that had committed
+# T4604: Transact repeated work that had committed
 
 State: mended. Harm: wrong answer. Mechanism: clients and poolers.
 

@@ -1,4 +1,4 @@
-# T4732: the Go package dropped the warning that comes with a retry's error
+# T4605: the Go package dropped the warning that comes with a retry's error
 
 State: mended. Harm: wrong answer. Mechanism: clients and poolers.
 
