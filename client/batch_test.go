@@ -39,20 +39,6 @@ func TestABatchThatWidensAColumnGivesItTheWholeValue(t *testing.T) {
 			}
 		}
 	}
-
-	t.Log("a type that only a failed transaction has seen")
-	const other = pay + " -- another statement"
-	narrowing := &pgx.Batch{}
-	narrowing.Queue("ALTER TABLE shard_x.payments ALTER amount TYPE int")
-	narrowing.Queue(other, 1.0)
-	narrowing.Queue("SELECT 1 / 0")
-	if err := commit(narrowing); !errors.Is(err, client.ErrRefused) {
-		t.Fatalf("the batch should fail, and gave %v", err)
-	}
-	pgtest.Must(t, commit(part("shard_x", other, 100.25).Batch))
-	if got := ask[string](t, admin, "SELECT max(amount)::text FROM shard_x.payments"); got != "100.25" {
-		t.Errorf("100.25 was stored as %s", got)
-	}
 }
 
 func TestABatchThatIsSentInRunsGivesEachResultAndStopsAtAFailure(t *testing.T) {

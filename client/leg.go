@@ -135,9 +135,6 @@ func (l *leg) release(ctx context.Context, err error) (lost bool) {
 		conn := l.conn.Conn()
 		lost = conn.IsClosed()
 		p := preparedOn(conn)
-		if err != nil {
-			p.forgetUntold()
-		}
 		if len(p.untold) > 0 {
 			l.node.repertoire.learn(p.untold)
 			p.untold = nil

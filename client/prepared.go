@@ -80,21 +80,10 @@ func (p *prepared) recount(ctx context.Context, conn *pgx.Conn) (good bool, err 
 
 // forget has each statement prepared anew whose parameters' types the server has chosen.
 func (p *prepared) forget() {
-	for key := range p.statements {
-		p.forgetTypes(key)
-	}
-}
-
-// forgetUntold is for a transaction that has failed. What it prepared may rest on a schema change of its own, which was never counted.
-func (p *prepared) forgetUntold() {
-	for _, s := range p.untold {
-		p.forgetTypes(s.key())
-	}
-}
-
-func (p *prepared) forgetTypes(key statementKey) {
-	if description := p.statements[key]; key.shard != "" && description != nil && len(description.ParamOIDs) > 0 {
-		p.statements[key] = nil
+	for key, description := range p.statements {
+		if key.shard != "" && description != nil && len(description.ParamOIDs) > 0 {
+			p.statements[key] = nil
+		}
 	}
 }
 

@@ -9,7 +9,7 @@ State: mended. Harm: wrong answer. Mechanism: clients and poolers.
 **Cause.** In `Transact`, pgx describes a whole batch before it runs any of it. In `Commit`, an attempt that states no count of schema changes kept a statement's types from its first use. Its locks keep out others' changes, but not its own.
 
 **Fix.** Such a description serves only until the next statement that is no `INSERT`, `UPDATE`, `DELETE` or `MERGE`. `Transact` sends the batch in runs, and `Commit` prepares the statement again.
-Reading the code showed one more way: a statement that was prepared after a change which was then rolled back kept that type. Those of a failed transaction are now forgotten.
+A wrong guess: that a statement keeps a type from a change which is then rolled back. The server counts such a change too.
 
 | Option | Verdict |
 |---|---|
