@@ -112,5 +112,5 @@ func TestRoleChangesFromAnotherDatabaseAcrossHandoffs(t *testing.T) {
 	f.catchUp()
 	f.expectAnswer(west, limit, before)
 	f.expectAnswer(west, "SELECT count(*) FROM tidemark.lost_writes WHERE change::text ~ 'CONNECTION LIMIT -1'", "1")
-	f.expectAnswer(west, "SELECT count(*) FROM pg_shseclabel", "0")
+	f.expectAnswer(west, "SELECT count(*) FROM tidemark.role_change_notes", "0")
 }
