@@ -211,7 +211,7 @@ func TestTheFleetCanBeRestoredWhereEveryMemberCan(t *testing.T) {
 	s.addSegment("n2", 1, 15)
 	view, err := a.View(t.Context())
 	must(t, err)
-	if got, want := view.restorableByNames([]fleet.NodeName{"n0", "n1"}), []Run{{point(1), point(20)}, {point(30), point(45)}}; !slices.Equal(got, want) {
+	if got, want := view.restorableByNames([]fleet.NodeName{"n0", "n1"}, true), []Run{{point(1), point(20)}, {point(30), point(45)}}; !slices.Equal(got, want) {
 		t.Errorf("it gives %v", got)
 	}
 }

@@ -200,7 +200,9 @@ const MaxSegmentMarkers = 2000
 // restorableByNames gives the ranges of sync points that every node of the time can be restored to, by the objects' names.
 // A node counts from its first object to its last. Beyond the last of the node that is furthest behind, nothing does,
 // unless that node is no longer among the members.
-func (v *View) restorableByNames(members []fleet.NodeName) []Run {
+//
+// A node whose objects have expired may have joined at any time before those that are left. It counts from the start if isLastWord is set.
+func (v *View) restorableByNames(members []fleet.NodeName, isLastWord bool) []Run {
 	var edges []Point
 	own := make([][]Run, len(v.Catalogs))
 	for i, c := range v.Catalogs {
@@ -212,7 +214,7 @@ func (v *View) restorableByNames(members []fleet.NodeName) []Run {
 	slices.SortFunc(edges, func(a, b Point) int { return cmp.Compare(a.Number, b.Number) })
 	spans := make([]Run, len(v.Catalogs))
 	for i, c := range v.Catalogs {
-		if spans[i] = c.Span(); c.Horizon > 0 {
+		if spans[i] = c.Span(); c.Horizon > 0 && isLastWord {
 			spans[i].From.Number = 0 // it had more
 		}
 		if slices.Contains(members, c.Node) {

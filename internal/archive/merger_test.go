@@ -530,3 +530,19 @@ func TestMergingDoesNotListWhatItHasMergedAgainAndAgain(t *testing.T) {
 		t.Errorf("the levels have %v objects", levels)
 	}
 }
+
+// A hold has kept the first sync points of the only node of that time.
+func TestALaterNodeWhoseObjectsHaveExpiredHidesNoEarlierSyncPoint(t *testing.T) {
+	t.Parallel()
+	s, a := unmergedShelf(t, 11)
+	storeBlocks(t, a, Base{Node: "later", At: point(30)}.Key(), func(w *Writer) error {
+		return w.Block(&wire.BaseManifest{Marker: wire.NewMarker(testLedger[30]), Batch: emptyBatch(30), Schema: &wire.CopySchema{}})
+	})
+	s.add(nodeKey("later", "horizon", fmt.Sprintf(horizonName, int64(point(30).U))))
+	view, err := a.View(t.Context())
+	must(t, err)
+	runs, err := view.Restorable(t.Context(), nil)
+	if must(t, err); view.Horizon() == 0 || len(runs) == 0 || runs[0] != (Run{point(1), point(11)}) {
+		t.Errorf("it lists %v", runs)
+	}
+}

@@ -26,7 +26,7 @@ func (v *View) Restorable(ctx context.Context, configured []fleet.NodeName) ([]R
 	}
 	slices.Sort(cuts)
 	whole := []Run{}
-	for _, run := range v.restorableByNames(nil) {
+	for _, run := range v.restorableByNames(nil, false) {
 		from := run.From.Number
 		joined := false
 		for _, cut := range append(slices.Clone(cuts), run.To.Number+1) {
@@ -46,7 +46,7 @@ func (v *View) Restorable(ctx context.Context, configured []fleet.NodeName) ([]R
 		}
 	}
 	if c.failure != nil {
-		return v.restorableByNames(configured), c.failure
+		return v.restorableByNames(configured, true), c.failure
 	}
 	return whole, nil
 }
