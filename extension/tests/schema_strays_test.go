@@ -27,6 +27,27 @@ func TestSchemaTableThatNoCapturedStatementMadeCannotCommit(t *testing.T) {
 	w.replicates()
 }
 
+func TestSchemaSequenceWithoutAnIdentityGivesNoValues(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates("CREATE TABLE receipts (id serial, number bigint); CREATE SEQUENCE scratch.own")
+	w.exec(w.admin, `BEGIN; SET LOCAL tidemark.internal = on; SET LOCAL ROLE app; CREATE SEQUENCE s.stray; CREATE UNLOGGED SEQUENCE s.unlogged; COMMIT`)
+	w.expect(w.admin, "SELECT "+database.StraysSQL, "{s.stray,s.unlogged}")
+	w.exec(w.admin, "SELECT pg_create_logical_replication_slot('tidemark', 'tidemark')")
+	w.expect(w.admin, "SELECT tidemark.grant_lease(tidemark.begin_lease(), 1, 600000, 20000)", "true")
+	// PostgreSQL keeps a session's first locks in one place, and the others in another.
+	const manyLocks = `SELECT count(query_to_xml('SELECT FROM ' || oid::regclass || ' LIMIT 0', false, false, '')) FROM pg_class
+		WHERE relkind = 'v' AND relnamespace = 'information_schema'::regnamespace AND has_table_privilege(oid, 'SELECT'); `
+	for _, use := range []string{"INSERT INTO receipts (number) VALUES (nextval('stray'))", "SELECT nextval('unlogged')", "SELECT setval('stray', 5)",
+		"DO 'BEGIN PERFORM nextval(''stray''); RAISE division_by_zero; EXCEPTION WHEN division_by_zero THEN END'", manyLocks + "SELECT nextval('stray')"} {
+		w.refuses(w.app, use)
+	}
+	w.exec(w.app, "CREATE TEMP SEQUENCE passing", "INSERT INTO receipts (number) VALUES (nextval('scratch.own') + nextval('passing'))",
+		"CREATE SEQUENCE new; SELECT nextval('new')")
+
+	w.exec(w.admin, "SELECT tidemark.track(r) FROM tidemark.untracked() r")
+	w.exec(w.app, "SELECT nextval('stray'), nextval('unlogged')")
+}
+
 func TestSchemaTableWithoutAnIdentityTakesNoRows(t *testing.T) {
 	w := startSchemaTwins(t)
 	w.replicates("CREATE TABLE whole (i int) PARTITION BY LIST (i); CREATE TABLE known PARTITION OF whole FOR VALUES IN (1)")

@@ -175,7 +175,7 @@ func findObstacles(ctx context.Context, conn *pgx.Conn, excluded []string, obsta
 const StraysSQL = `ARRAY(
     WITH unknown AS MATERIALIZED (
         SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, tidemark.node
-        WHERE c.relkind IN ('r', 'S') AND c.relpersistence = 'p' AND n.nspname !~ '^pg_'
+        WHERE (c.relkind = 'S' OR c.relkind = 'r' AND c.relpersistence = 'p') AND n.nspname !~ '^pg_'
           AND n.nspname <> ALL (excluded_schemas || '{information_schema,tidemark}')
           AND NOT EXISTS (SELECT FROM tidemark.tables t WHERE t.relid = c.oid))
     SELECT oid::regclass::text FROM unknown WHERE oid = ANY (ARRAY(SELECT tidemark.untracked())) ORDER BY 1 LIMIT 3)`

@@ -143,6 +143,7 @@ extern bool tm_is_small_table(Oid relid);
 extern bool tm_nothing_is_small(void);
 
 /* touched.c */
+extern List *tm_locked_for_writing(void);
 extern int64 tm_begin_round(void);
 extern bool tm_is_touched_since(Oid relid, int64 round);
 extern void tm_touched_on_transaction(XactEvent event);

@@ -31,10 +31,10 @@ stamp_of(Oid relid)
  * they are read in that order.  A slot keeps its OID until it is used again.
  */
 static void
-stamp_locks(PGPROC *proc, int64 round)
+each_locked(PGPROC *proc, void (*visit) (Oid relid, void *arg), void *arg)
 {
 	for (int slot = 0; slot < tm_fast_path_slots(); slot++)
-		tm_raise(stamp_of(proc->fpRelId[slot]), round);
+		visit(proc->fpRelId[slot], arg);
 	pg_read_barrier();
 	for (int partition = 0; partition < NUM_LOCK_PARTITIONS; partition++)
 	{
@@ -50,10 +50,36 @@ stamp_locks(PGPROC *proc, int64 round)
 			LOCKTAG    *tag = &held->tag.myLock->tag;
 
 			if (held->holdMask >= LOCKBIT_ON(RowExclusiveLock) && tag->locktag_type == LOCKTAG_RELATION)
-				tm_raise(stamp_of(tag->locktag_field2), round);
+				visit(tag->locktag_field2, arg);
 		}
 		LWLockRelease(LockHashPartitionLockByIndex(partition));
 	}
+}
+
+static void
+stamp(Oid relid, void *round)
+{
+	tm_raise(stamp_of(relid), *(int64 *) round);
+}
+
+static void
+collect(Oid relid, void *list)
+{
+	LOCKTAG		tag;
+
+	SET_LOCKTAG_RELATION(tag, MyDatabaseId, relid);
+	if (OidIsValid(relid) && tm_lock_is_held(&tag, RowExclusiveLock))
+		*(List **) list = lappend_oid(*(List **) list, relid);
+}
+
+/* The tables and sequences that this transaction has locked in order to write to them or draw on them.  It looks at no other session. */
+List *
+tm_locked_for_writing(void)
+{
+	List	   *relids = NIL;
+
+	each_locked(MyProc, collect, &relids);
+	return relids;
 }
 
 /* Gives the new round's number.  It overlooks prepared transactions, which can draw no more values. */
@@ -64,7 +90,7 @@ tm_begin_round(void)
 
 	for (int i = 0; i < ProcGlobal->allProcCount; i++)
 		if (ProcGlobal->allProcs[i].databaseId == MyDatabaseId)
-			stamp_locks(&ProcGlobal->allProcs[i], round);
+			each_locked(&ProcGlobal->allProcs[i], stamp, &round);
 	pg_memory_barrier();
 	return round;
 }
@@ -83,5 +109,5 @@ tm_touched_on_transaction(XactEvent event)
 	if (event != XACT_EVENT_COMMIT && event != XACT_EVENT_ABORT && event != XACT_EVENT_PRE_PREPARE)
 		return;
 	if ((round = tm_get(&tm_shared->touch_round)) != 0)
-		stamp_locks(MyProc, round);
+		each_locked(MyProc, stamp, &round);
 }

@@ -226,7 +226,7 @@ func (a *audit) reportOvertaken(id change.TableID, c comparison, why error) {
 // reportStored turns a comparison of tables into findings.
 func (a *audit) reportStored(ctx context.Context, tables []int64, c comparison) error {
 	for _, table := range c.primary.Untracked {
-		a.report(Mismatch{Shard: table.Schema, Table: table.Name, In: InSchema, Detail: "The primary has this table, and does not replicate it."})
+		a.report(Mismatch{Shard: table.Schema, Table: table.Name, In: InSchema, Detail: "The primary has this table or sequence, and does not replicate it."})
 	}
 	a.reportMisplaced(c)
 	if err := a.forgetMisplaced(ctx, c.standby); err != nil {

@@ -148,7 +148,7 @@ func untracked(ctx context.Context, q database.Querier) ([]*wire.TableName, erro
 	// The join leaves out a table that is newer than the snapshot, and the test one that is being given its identity.
 	rows, _ := q.Query(ctx, `
 		SELECT nspname, relname FROM tidemark.untracked() u JOIN pg_class c ON c.oid = u JOIN pg_namespace n ON n.oid = relnamespace
-		WHERE relkind = 'r' AND relpersistence = 'p' AND u NOT IN (SELECT relid FROM tidemark.tables) LIMIT 100`)
+		WHERE u NOT IN (SELECT relid FROM tidemark.tables) LIMIT 100`)
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (*wire.TableName, error) {
 		var table wire.TableName
 		return &table, row.Scan(&table.Schema, &table.Name)
