@@ -93,6 +93,7 @@ func runDrill(cmd *cobra.Command, options restore.Options, deployment string) (p
 		OK: err == nil, Deployment: deployment, Point: r.Point, Epoch: r.Epoch, U: r.U, Checksum: r.Checksum, Published: published,
 		StartedAt: started.UTC(), ElapsedMS: r.ElapsedMS,
 		Nodes: r.Nodes, Tables: r.Tables, Rows: r.Rows, Bytes: r.Bytes, ArchiveBytes: r.ArchiveBytes, WithoutSecrets: r.WithoutSecrets,
+		SchemaDifferences: r.SchemaDifferences, SchemaNotCompared: r.SchemaNotCompared, Concessions: r.Concessions,
 	}, err
 }
 
@@ -130,5 +131,6 @@ func printDrill(w io.Writer, d proof.Drill) {
 	if !d.Published {
 		fmt.Fprintln(w, "etcd did not answer, so later sync points may have been published.")
 	}
+	printDepartures(w, d.SchemaDifferences, d.SchemaNotCompared, d.Concessions)
 	fmt.Fprintf(w, "Signed with the key %s\n", d.Key)
 }

@@ -91,19 +91,20 @@ func readRecord(ctx context.Context, q database.Querier) (r record, err error) {
 type node struct {
 	*archive.Itinerary
 	record
-	advance *Advance // nil for a sync point; else the itinerary has been extended by it
-	archive *archive.Archive
-	server  config.Server
-	log     *slog.Logger
-	conn    *pgx.Conn // took the term
-	workers []*pgx.Conn
-	term    history.Term
-	jobs    int
-	ahead   int    // loads that may wait for a connection
-	scratch string // the folder for long rows, if they must not be held whole
-	wanted  map[change.TableID]bool
-	result  Result
-	keys    sealing.Ring
+	advance   *Advance // nil for a sync point; else the itinerary has been extended by it
+	archive   *archive.Archive
+	server    config.Server
+	log       *slog.Logger
+	conn      *pgx.Conn // took the term
+	workers   []*pgx.Conn
+	term      history.Term
+	jobs      int
+	ahead     int    // loads that may wait for a connection
+	scratch   string // the folder for long rows, if they must not be held whole
+	wanted    map[change.TableID]bool
+	result    Result
+	conceding sync.Mutex // guards result.Concessions
+	keys      sealing.Ring
 	// remedies have come with the schema changes so far, and have not been run. See replay.
 	remedies [][]byte
 	// leavesSecretsOut is set if a key is lacking. Otherwise the itinerary has its secrets.
@@ -252,7 +253,7 @@ func (n *node) seedEnv() initcopy.Env {
 func (n *node) leaveOut(kind, name string, cause error) bool {
 	switch {
 	case n.acceptsConflict(cause):
-		n.log.Warn("left out an object that the rows do not fit", "node", n.Base.Node, "object", kind+" "+name, "error", cause)
+		n.concede("left out an object that the rows do not fit", kind+" "+name, "error", cause)
 		return true
 	case !n.Manifest.GetSchema().GetLogged() || !schema.IsLacking(cause):
 		return false
@@ -260,7 +261,7 @@ func (n *node) leaveOut(kind, name string, cause error) bool {
 		return false // a node that is to take writes cannot do without its keys
 	}
 	// An operator may have made an object by hand on the primary just because no other server can have it. That must not cost the rows.
-	n.log.Warn("left out an object of the primary that this server cannot have", "node", n.Base.Node, "object", kind+" "+name, "error", cause)
+	n.concede("left out an object of the primary that this server cannot have", kind+" "+name, "error", cause)
 	return true
 }
 

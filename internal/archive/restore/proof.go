@@ -41,8 +41,22 @@ func (n *node) judgeSchema(ctx context.Context, proof schema.Proof) error {
 				"Create them again on the primary too, so that later base snapshots restore.")
 	}
 	for _, object := range objects {
+		n.log.Warn("accepted an object that is not as it was", "node", n.Base.Node, "object", object) // a run that goes on after this one does not compare again
 		n.result.SchemaDifferences = append(n.result.SchemaDifferences, fmt.Sprintf("%s on node %s", object, n.Base.Node))
 	}
 	n.result.SchemaNotCompared = proof.NotCompared
 	return nil
+}
+
+// concede warns of a departure from the primary's schema that no fingerprint may show, and keeps it for the result. It is called by
+// several goroutines. The result has the name of the object, if there is one, but not the details, which may quote rows.
+func (n *node) concede(what, object string, details ...any) {
+	if object != "" {
+		details = append([]any{"object", object}, details...)
+		object += " "
+	}
+	n.log.Warn(what, append([]any{"node", n.Base.Node}, details...)...)
+	n.conceding.Lock()
+	defer n.conceding.Unlock()
+	n.result.Concessions = append(n.result.Concessions, fmt.Sprintf("%son node %s: %s", object, n.Base.Node, what))
 }

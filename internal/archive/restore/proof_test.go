@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/archive/restore"
+	"github.com/tidemark-db/tidemark/internal/audit/proof"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
 )
@@ -32,6 +33,12 @@ func TestAViewThatNoDumpRebuildsStopsHandoffsAndARestoreButNoSyncPoint(t *testin
 	s.run(&r, "restore --accept-schema-differences --point", m.Number, into)
 	if r.Checksum != m.Checksum || !slices.Equal(r.SchemaDifferences, []string{named}) {
 		t.Errorf("the restore that accepts the difference gave %+v", r)
+	}
+
+	var record proof.Drill
+	s.run(&record, "drill --accept-schema-differences", s.into())
+	if !slices.Equal(record.SchemaDifferences, []string{named}) {
+		t.Errorf("the drill that accepts the difference signed %+v", record)
 	}
 
 	// The stream brings the statement as it was written.

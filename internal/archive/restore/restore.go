@@ -83,6 +83,8 @@ type Result struct {
 	// SchemaDifferences are the objects that this run has accepted. SchemaNotCompared is a sentence on what it could not compare.
 	SchemaDifferences []string `json:"schema_differences,omitempty"`
 	SchemaNotCompared string   `json:"schema_not_compared,omitempty"`
+	// Concessions say where else this run has departed from the primary's schema, so as to restore the rows.
+	Concessions []string `json:"concessions,omitempty"`
 }
 
 // Run restores a sync point or an instant, or goes on with a restore of it.
@@ -127,6 +129,7 @@ func Run(ctx context.Context, o Options) (Result, error) {
 		r.Fenced = append(r.Fenced, n.result.Fenced...)
 		r.SchemaDifferences = append(r.SchemaDifferences, n.result.SchemaDifferences...)
 		r.SchemaNotCompared = cmp.Or(r.SchemaNotCompared, n.result.SchemaNotCompared)
+		r.Concessions = append(r.Concessions, n.result.Concessions...)
 		if !n.hasSecrets() {
 			r.WithoutSecrets = append(r.WithoutSecrets, n.Base.Node)
 		}
@@ -136,6 +139,8 @@ func Run(ctx context.Context, o Options) (Result, error) {
 	slices.Sort(r.WithoutSecrets)
 	slices.Sort(r.Fenced)
 	slices.Sort(r.SchemaDifferences)
+	slices.Sort(r.Concessions)
+	r.Concessions = slices.Compact(r.Concessions)
 	r.ElapsedMS = time.Since(started).Milliseconds()
 	return r, nil
 }

@@ -172,13 +172,13 @@ func (n *node) reindex(ctx context.Context, conn *pgx.Conn, i index) error {
 	}
 	err := build(true)
 	if schema.IsConflict(err) && (i.CallsFunctions || n.acceptsConflict(err)) {
-		n.log.Warn("rows conflict in an index, and are all restored; REINDEX will fail until they are mended",
-			"node", n.Base.Node, "index", i.Name, "first", database.ServerError(err).Detail)
+		n.concede("rows conflict in an index, and are all restored; REINDEX will fail until they are mended",
+			"index "+i.Name, "first", database.ServerError(err).Detail)
 		err = build(false)
 	}
 	if i.CallsFunctions && schema.MayComeFromCode(err) && n.mayLackSetting() {
-		n.log.Warn("an index is left invalid, since its function may need a custom setting that was left out; set that, and run REINDEX",
-			"node", n.Base.Node, "index", i.Name, "error", err)
+		n.concede("an index is left invalid, since its function may need a custom setting that was left out; set that, and run REINDEX",
+			"index "+i.Name, "error", err)
 		return nil
 	}
 	if err != nil {

@@ -29,7 +29,7 @@ func (n *node) replay(ctx context.Context, conn *pgx.Conn, i int) error {
 		if err != nil || failure == nil {
 			return err
 		} else if s.ByHand {
-			n.log.Warn("left out a statement that was run by hand on the primary", "node", n.Base.Node, "statement", s.SQL, "error", failure)
+			n.concede("left out a statement that was run by hand on the primary", "", "statement", s.SQL, "error", failure)
 			return nil
 		}
 		if err := n.runRemedies(ctx, conn, i); err != nil {
@@ -72,7 +72,7 @@ func (n *node) runRemedies(ctx context.Context, conn *pgx.Conn, done int) error 
 		if failure, err := n.try(ctx, conn, text, true, done); err != nil {
 			return err
 		} else if s, _ := change.ParseSchemaChange(text); failure == nil {
-			n.log.Warn("ran a statement that was run by hand on the standby, since one of the primary's failed without it", "node", n.Base.Node, "statement", s.SQL)
+			n.concede("ran a statement that was run by hand on the standby, since one of the primary's failed without it", "", "statement", s.SQL)
 		}
 	}
 	n.remedies = nil

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"encoding/json"
+	"net/url"
+	"regexp"
+	"strings"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -36,6 +39,10 @@ type Drill struct {
 	Bytes          int64            `json:"bytes"`
 	ArchiveBytes   int64            `json:"archive_bytes"`
 	WithoutSecrets []fleet.NodeName `json:"without_secrets,omitempty"`
+	// These say how the restored schema may differ from the primary's, as in a restore's result.
+	SchemaDifferences []string `json:"schema_differences,omitempty"`
+	SchemaNotCompared string   `json:"schema_not_compared,omitempty"`
+	Concessions       []string `json:"concessions,omitempty"`
 
 	Key       string `json:"key"`
 	Signature []byte `json:"signature,omitempty"`
@@ -44,10 +51,22 @@ type Drill struct {
 // Signed gives the record with its format, its key and its signature.
 func (d Drill) Signed(key ed25519.PrivateKey) (Drill, error) {
 	d.Format, d.Key, d.Signature = drillFormat, Fingerprint(key.Public().(ed25519.PublicKey)), nil
+	d.SchemaDifferences, d.Concessions = spelledAlike(d.SchemaDifferences), spelledAlike(d.Concessions)
 	text, err := json.Marshal(d)
 	d.Signature = ed25519.Sign(key, text)
 	return d, err
 }
+
+// spelledAlike writes as %XX the characters that Go escapes in JSON and jq does not, or the reverse. An auditor checks the signature
+// over what jq prints, and an object's name may have any character.
+func spelledAlike(texts []string) (plain []string) {
+	for _, text := range texts {
+		plain = append(plain, escapedByOne.ReplaceAllStringFunc(strings.ToValidUTF8(text, "?"), url.QueryEscape))
+	}
+	return plain
+}
+
+var escapedByOne = regexp.MustCompile(`[<>&\x00-\x1f\x7f\x{2028}\x{2029}]`)
 
 // OpenDrill checks a record's signature. Like Open it allows only one form of the JSON, here but for white space.
 func OpenDrill(record []byte, key ed25519.PublicKey) (d Drill, err error) {

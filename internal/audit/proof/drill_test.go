@@ -10,6 +10,14 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
+func TestADrillSignsNamesThatEveryEncoderOfJSONSpellsAlike(t *testing.T) {
+	t.Parallel()
+	signed, err := Drill{SchemaDifferences: []string{"operator public.<&>\u2028é"}}.Signed(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	if record, _ := json.Marshal(signed); err != nil || !strings.Contains(string(record), `["operator public.%3C%26%3E%E2%80%A8é"]`) {
+		t.Errorf("the record is %s (%v)", record, err)
+	}
+}
+
 // Whatever is accepted must be the one record that was signed.
 func FuzzDrill(f *testing.F) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
