@@ -9,6 +9,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark-db/tidemark/internal/schema"
+	"github.com/tidemark-db/tidemark/internal/wire"
 	"github.com/tidemark-db/tidemark/lab/pgserver"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
@@ -20,7 +22,7 @@ var forms = map[string][]string{
 		"- <number>", "- <number>::numeric", "- <number>::integer", "+ <number>", "(<number>)::bigint", "(<number>)::numeric(9, 2)", "(<number>)::cents", "(<number> - <number>)",
 		"(<number> * <number>)", "abs(<number>)", "length(<text>)", "coalesce(<number>, <number>)", "nullif(<number>, <number>)", "greatest(<number>, <number>)",
 		"CASE WHEN <truth> THEN <number> END", "CASE <text> WHEN <text> THEN <number> ELSE <number> END", "(<numbers>)[1]", "cardinality(<numbers>)",
-		"extract(year FROM day)", "twice(<number>)", "position(<text> IN <text>)", "(ROW(<number>, <text>)::pair).a"},
+		"extract(year FROM day)", "extract('DOW' FROM day)", "twice(<number>)", "position(<text> IN <text>)", "(ROW(<number>, <text>)::pair).a"},
 	"text": {"t", "v", "ch", "'a'", "'it''s - 1'", "'b'::varchar", "'c'::char(2)", "'d'::varchar(3)", "NULL", "'e'::name",
 		"(<text>)::text", "(<text>)::varchar", "(<text>)::varchar(5)", "(<text>)::code", "(<number>)::text", "(<text> || <text>)", "lower(<text>)", `(<text> COLLATE "C")`,
 		"trim(<text>)", "substring(<text> FROM 2)", "coalesce(<text>, <text>)", "(j ->> <text>)", "(<texts>)[2]", "CASE WHEN <truth> THEN <text> ELSE <text> END"},
@@ -63,7 +65,7 @@ func TestRandomExpressionsAreCopiedAsTheyAreAndFitLaterPartitions(t *testing.T) 
 	const columns = `(key int, i int, big bigint, n numeric(9, 2), f float8, c cents, t text, v varchar(9), ch char(2), b bool, m mood, day date, j jsonb, ints int[], tags varchar[])`
 	const tables, partsEach = 12, 40
 	random, w := pgtest.Random(t), newTwins(t)
-	w.primary.Exec(`CREATE TYPE mood AS ENUM ('good', 'bad'); CREATE TYPE pair AS (a numeric, b text); CREATE DOMAIN cents AS bigint; CREATE DOMAIN code AS varchar(5);
+	w.primary.Exec(`CREATE TYPE mood AS ENUM ('good', 'bad'); CREATE TYPE pair AS (a numeric, b text); CREATE DOMAIN cents AS bigint; CREATE DOMAIN code AS varchar;
 		CREATE DOMAIN list AS numeric[]; CREATE FUNCTION twice(numeric) RETURNS numeric IMMUTABLE RETURN $1 * 2`)
 	maker := w.primary.Connect(pgserver.Superuser)
 	var later []string
@@ -97,6 +99,28 @@ func TestRandomExpressionsAreCopiedAsTheyAreAndFitLaterPartitions(t *testing.T) 
 	}
 	w.enrol()
 	w.finish()
+
+	// Earlier releases let the parser change some forms, as psql does. Their copies give the same answers, and must not be blamed.
+	fingerprint := func() *wire.Fingerprint {
+		print, err := schema.Fingerprint(t.Context(), w.admin, nil, nil)
+		pgtest.Must(t, err)
+		return print
+	}
+	exact := fingerprint()
+	plain, err := w.primary.Install.Command("pg_dump", "--schema-only", "--schema=public", "-d", w.primary.Conninfo(pgserver.Superuser)).Output()
+	pgtest.Must(t, err)
+	w.onStandby(`BEGIN; DROP SCHEMA public CASCADE; SET LOCAL check_function_bodies = off`)
+	steps, err := schema.SplitScript(string(plain))
+	pgtest.Must(t, err)
+	for _, step := range steps {
+		w.onStandby(step.Sql)
+	}
+	for _, blamed := range schema.Differences(exact, fingerprint()) {
+		if blamed.Kind != "SCHEMA" { // which has lost its default privileges
+			t.Errorf("after a plain load the fingerprint blames the %v", blamed)
+		}
+	}
+	w.onStandby(`ROLLBACK`)
 
 	// Neither side logs the later statements, so each runs them on its own tables.
 	var printed [2]map[string]string

@@ -3,9 +3,13 @@ package schema
 // This file says, for every column of every one of PostgreSQL's catalogs, how it counts in a fingerprint or why it does not.
 // A test fails if a server has a catalog or a column that is not named here.
 
-// fingerprintRules must be raised with any change that gives an existing object another digest. Archives keep fingerprints for
-// years, and one that was taken by other rules is not compared.
-const fingerprintRules = 1
+// Any change that gives an existing object another digest needs a new number of the rules. Archives keep fingerprints for years, so a
+// server can take one by each of these, and is compared by those of the original.
+const (
+	firstRules = 1
+	// constantRules add the constants and the order of an expression, and the switched triggers of deferrable constraints. They came with format 5.
+	constantRules = 2
+)
 
 // catalog describes one catalog. Lists of columns are separated by spaces, and SQL calls the row c.
 type catalog struct {
@@ -21,6 +25,9 @@ type catalog struct {
 
 	// where, if set, is a condition on the rows that count. versionedRows is one on those that only some major versions have.
 	where, versionedRows string
+
+	// since is the first rules that read these rows.
+	since int32
 
 	// portable columns are compared between any two servers, and versioned ones only within a major version. A server may lack the latter.
 	portable, versioned string
@@ -141,6 +148,7 @@ var catalogs = []catalog{
 		values: map[string]string{
 			"tgparentid": isSet("tgparentid"), "tgconstraint": isSet("tgconstraint"), "tgargs": `encode(tgargs, 'hex')`},
 		ignored: map[string]string{isDerived: "tgisinternal tgconstrindid"}},
+	{name: "pg_trigger", partOf: "tgrelid", where: "tgisinternal AND tgconstrrelid = 0 AND tgenabled <> 'O'", since: constantRules, versionedRows: "true", portable: "tgfoid tgenabled tgconstrindid"},
 	{name: "pg_policy", partOf: "polrelid", table: "polrelid", portable: "polname polcmd polpermissive polroles polqual polwithcheck",
 		values: map[string]string{"polroles": `ARRAY(SELECT oid FROM pg_authid WHERE oid = ANY (polroles) ORDER BY rolname)`}},
 	{name: "pg_statistic_ext", kind: `'STATISTICS'`, label: "stxname", namespace: "stxnamespace", table: "stxrelid",

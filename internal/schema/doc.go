@@ -5,5 +5,5 @@
 // table, and the rest once the rows are in.
 //
 // A Fingerprint proves the result by the rows of the catalog, and names each object that the dump could not rebuild. Such an object
-// is to be created again on the primary: the dump gets no further amendments.
+// is to be created again on the primary.
 package schema

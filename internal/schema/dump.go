@@ -41,7 +41,7 @@ func Dump(ctx context.Context, server config.Server, q database.Querier, export,
 	if err := q.QueryRow(ctx, `SELECT ARRAY(SELECT pg_get_userbyid(tidemark.own_roles()))`).Scan(&ownRoles); err != nil {
 		return nil, nil, err
 	}
-	before, err := takeCensus(ctx, q, ownRoles)
+	before, err := takeCensus(ctx, q, ownRoles, nil)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -58,8 +58,8 @@ func amendedSteps(ctx context.Context, server config.Server, q database.Querier,
 	if err != nil {
 		return nil, err
 	}
-	err = dump.amend(ctx, q, keepColumnOrder, keepDepartures, reconcileParents, keepIdentityTypes, keepConstructors, keepForeignKeys,
-		keepCatalog, keepListSettings, keepOrphanedChecks, keepMeanings, keepFieldNames, keepIndexOrder, keepMarks)
+	err = dump.amend(ctx, q, keepFormulas, keepTriggerNames, keepColumnOrder, keepDepartures, reconcileParents, keepIdentityTypes, keepConstructors, keepForeignKeys,
+		keepCatalog, keepListSettings, keepOrphanedChecks, keepMeanings, keepFieldNames, noteInheritedColumns, keepSwitchedTriggers, keepIndexOrder, keepMarks)
 	return dump.steps, err
 }
 

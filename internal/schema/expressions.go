@@ -6,17 +6,18 @@ import (
 	"strings"
 )
 
-// PostgreSQL does not read back exactly the expressions that it prints. They keep their meaning, but these five change
+// PostgreSQL does not read back exactly the expressions that it prints. They keep their meaning, but these six change
 // their form:
 //
 //	written                   printed                                   printed after being read back
 //	varchar_column IN ('a')   ANY ((ARRAY['a'::varchar])::text[])       ANY (ARRAY[('a'::varchar)::text])
 //	n BETWEEN 1 AND 2 AND b   (((n >= 1) AND (n <= 2)) AND b)           ((n >= 1) AND (n <= 2) AND b)
 //	-1::integer               (- 1)                                     '-1'::integer
+//	EXTRACT('DAY' FROM d)     EXTRACT(DAY FROM d)                       EXTRACT(day FROM d)
 //	EXISTS (SELECT 'x')       SELECT 'x'::text                          SELECT 'x'::text AS text
 //	ROW(1)::t, before t grew  ROW(1, NULL)::t                           ROW(1, NULL::integer)::t
 //
-// A load prevents the first three (see verbatim.go), and Canonical hides them all from a comparison.
+// A load prevents the first four (see verbatim.go). Canonical hides all but the third from a comparison.
 
 // term is a token of SQL, or a pair of brackets with the terms between them.
 type term struct {
@@ -104,6 +105,9 @@ func Canonical(sql string) string {
 		for len(terms) > 0 {
 			if startsWith(terms, "ROW", "(") {
 				terms[1].inner = withBareLastNulls(terms[1].inner)
+			}
+			if startsWith(terms, "EXTRACT", "(") && len(terms[1].inner) > 0 {
+				terms[1].inner[0].text = strings.ToLower(terms[1].inner[0].text)
 			}
 			if cast, rest, found := castOfArray(terms); found {
 				out, terms = append(out, cast...), rest

@@ -3,7 +3,6 @@ package schema
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -76,11 +75,11 @@ func keepFieldNames(ctx context.Context, q database.Querier, dump *script) error
 		if s.Lists = fieldLists(tree{items: trees}, g.whole); len(s.Lists) == 0 {
 			continue // the row has no fields
 		}
-		note, err := json.Marshal(meaning{Fields: []storedFields{s.storedFields}})
+		note, err := meaning{Fields: []storedFields{s.storedFields}}.note()
 		if err != nil {
 			return err
 		}
-		step.Sql += "\n" + noteStart + string(note)
+		step.Sql += "\n" + note
 	}
 	return nil
 }

@@ -37,9 +37,23 @@ func objectOf(p *wire.ObjectPrint) Object { return Object{p.Kind, p.Schema, p.Na
 
 // Fingerprint gives a digest of each replicated object, without the privileges of ownRoles. q must be a transaction with a single
 // snapshot, and have pg_catalog first on its path. It locks none of the application's tables.
-func Fingerprint(ctx context.Context, q database.Querier, ownRoles []string) (*wire.Fingerprint, error) {
-	c, err := takeCensus(ctx, q, ownRoles)
+//
+// original is the fingerprint that the result will be compared with, or nil. Its rules are followed if they are known.
+func Fingerprint(ctx context.Context, q database.Querier, ownRoles []string, original *wire.Fingerprint) (*wire.Fingerprint, error) {
+	c, err := takeCensus(ctx, q, ownRoles, original)
 	return c.print, err
+}
+
+// rulesFor gives a server the newest rules only once it has format 5, since a program of 0.4.0 would not compare by them.
+func rulesFor(ctx context.Context, q database.Querier, original *wire.Fingerprint) (int32, error) {
+	if rules := original.GetRules(); rules >= firstRules && rules <= constantRules {
+		return rules, nil
+	}
+	updated, err := database.Updated(ctx, q)
+	if updated {
+		return constantRules, err
+	}
+	return firstRules, err
 }
 
 // census is a fingerprint, with the names that its objects' OIDs have on this server.
@@ -48,8 +62,12 @@ type census struct {
 	*names
 }
 
-func takeCensus(ctx context.Context, q database.Querier, ownRoles []string) (census, error) {
-	print := &wire.Fingerprint{Rules: fingerprintRules, OwnRoles: append([]string{}, ownRoles...)}
+func takeCensus(ctx context.Context, q database.Querier, ownRoles []string, original *wire.Fingerprint) (census, error) {
+	rules, err := rulesFor(ctx, q, original)
+	if err != nil {
+		return census{}, err
+	}
+	print := &wire.Fingerprint{Rules: rules, OwnRoles: append([]string{}, ownRoles...)}
 	slices.Sort(print.OwnRoles)
 	if err := q.QueryRow(ctx, `SELECT `+database.MajorSQL).Scan(&print.Major); err != nil {
 		return census{}, err
@@ -59,7 +77,7 @@ func takeCensus(ctx context.Context, q database.Querier, ownRoles []string) (cen
 		return census{}, fmt.Errorf("could not take the schema's fingerprint: %w", err)
 	}
 	prints := map[Object]*wire.ObjectPrint{}
-	if err := names.eachFact(ctx, q, print.OwnRoles, func(o Object, portable bool, text string) {
+	if err := names.eachFact(ctx, q, print, func(o Object, portable bool, text string) {
 		if prints[o] == nil {
 			prints[o] = &wire.ObjectPrint{Kind: o.Kind, Schema: o.Schema, Name: o.Name}
 		}
@@ -82,6 +100,7 @@ type factReader struct {
 	*names
 	q        database.Querier
 	ownRoles []string
+	rules    int32
 	emit     func(o Object, portable bool, text string)
 	// withRows are the trees whose fields' names take further queries, and so must wait until a catalog has been read.
 	withRows []storedTree
@@ -93,8 +112,8 @@ type storedTree struct {
 	tree tree
 }
 
-func (n *names) eachFact(ctx context.Context, q database.Querier, ownRoles []string, emit func(o Object, portable bool, text string)) error {
-	r := &factReader{names: n, q: q, ownRoles: ownRoles, emit: emit}
+func (n *names) eachFact(ctx context.Context, q database.Querier, of *wire.Fingerprint, emit func(o Object, portable bool, text string)) error {
+	r := &factReader{names: n, q: q, ownRoles: of.OwnRoles, rules: of.Rules, emit: emit}
 	for i := range catalogs {
 		if err := r.read(ctx, &catalogs[i]); err != nil {
 			return fmt.Errorf("could not read %s: %w", catalogs[i].name, err)
@@ -116,7 +135,7 @@ func (n *names) eachFact(ctx context.Context, q database.Querier, ownRoles []str
 func (r *factReader) read(ctx context.Context, c *catalog) error {
 	portable := strings.Fields(c.portable)
 	compared := slices.DeleteFunc(slices.Concat(portable, strings.Fields(c.versioned)), func(name string) bool { return r.layout[c.name+"."+name].typ == "" })
-	if len(compared) == 0 {
+	if len(compared) == 0 || c.since > r.rules {
 		return nil
 	}
 	wholes := strings.Fields(cmp.Or(c.partOf, "oid"))
@@ -164,7 +183,7 @@ func (r *factReader) read(ctx context.Context, c *catalog) error {
 			}
 			var t tree
 			t.items, _ = parseTrees(string(row[i]))
-			fact = fmt.Appendf(fact, " %s binds %q", name, r.bindings(t, table))
+			fact = fmt.Appendf(fact, " %s binds %q", name, r.bindings(t, table, r.rules))
 			if hasFieldNames(t) {
 				r.withRows = append(r.withRows, storedTree{object, identity + " " + name, t})
 			}

@@ -25,13 +25,17 @@ func connectForFingerprints(t *testing.T) *pgx.Conn {
 
 // fingerprintOf runs statements, and takes them back.
 func fingerprintOf(t *testing.T, conn *pgx.Conn, sql string) *wire.Fingerprint {
+	return fingerprintLike(t, conn, sql, nil)
+}
+
+func fingerprintLike(t *testing.T, conn *pgx.Conn, sql string, original *wire.Fingerprint) *wire.Fingerprint {
 	t.Helper()
 	tx, err := conn.Begin(t.Context())
 	pgtest.Must(t, err)
 	defer tx.Rollback(t.Context())
 	_, err = tx.Exec(t.Context(), `SET LOCAL search_path = public; `+sql+`; SET LOCAL search_path = pg_catalog, pg_temp`)
 	pgtest.Must(t, err)
-	print, err := Fingerprint(t.Context(), tx, []string{"monitor"})
+	print, err := Fingerprint(t.Context(), tx, []string{"monitor"}, original)
 	pgtest.Must(t, err)
 	return print
 }
@@ -117,13 +121,64 @@ func TestAFingerprintDependsOnNoSecret(t *testing.T) {
 // Archives keep fingerprints, and a later release must not refuse to restore them.
 func TestADigestChangesOnlyWithTheRules(t *testing.T) {
 	t.Parallel()
-	print := fingerprintOf(t, connectForFingerprints(t), everydaySchema)
-	var portable, versioned uint64
-	for _, o := range print.Objects {
-		portable, versioned = portable+o.Portable, versioned+o.Versioned
+	conn := connectForFingerprints(t)
+	for rules, byVersion := range map[int32]map[int32]uint64{
+		firstRules:    {15: 0x5373ffabdbfac7d9, 18: 0xdb0a128bc5895f7a},
+		constantRules: {15: 0x61f7f87a753f57bf, 18: 0x4f61b36f219be767},
+	} {
+		print := fingerprintLike(t, conn, everydaySchema, &wire.Fingerprint{Rules: rules})
+		var portable, versioned uint64
+		for _, o := range print.Objects {
+			portable, versioned = portable+o.Portable, versioned+o.Versioned
+		}
+		if want, isKnown := byVersion[print.Major]; print.Rules != rules || portable != 0xd1bc6a7cf01ca7bb || isKnown && versioned != want {
+			t.Errorf("rules %d give %#x and %#x; if that is meant, it takes new rules", print.Rules, portable, versioned)
+		}
 	}
-	want, isKnown := map[int32]uint64{15: 0x5373ffabdbfac7d9, 18: 0xdb0a128bc5895f7a}[print.Major]
-	if print.Rules != 1 || portable != 0xd1bc6a7cf01ca7bb || isKnown && versioned != want {
-		t.Errorf("rules %d give %#x and %#x; if that is meant, raise fingerprintRules", print.Rules, portable, versioned)
+}
+
+func TestAFingerprintComparesConstantsAfterFoldingThem(t *testing.T) {
+	t.Parallel()
+	conn := connectForFingerprints(t)
+	differ := func(a, b string) bool {
+		const table = everydaySchema + `; CREATE TABLE checked (a int, b int, n numeric, m mood, s text, d date, j jsonb, CHECK (%s))`
+		return len(Differences(fingerprintOf(t, conn, fmt.Sprintf(table, a)), fingerprintOf(t, conn, fmt.Sprintf(table, b)))) > 0
+	}
+	for a, b := range map[string]string{
+		`a * 107 / 100 > 0`:       `a * 120 / 100 > 0`,
+		`a * 100 / 120 > 0`:       `a * 120 / 100 > 0`,
+		`a * b + 1 > 0`:           `a + b * 1 > 0`,
+		`a > b`:                   `b > a`,
+		`a > 0 AND b > 0`:         `a > 0 OR b > 0`,
+		`a IS NULL`:               `a IS NOT NULL`,
+		`n > -5.0::numeric`:       `n > 5.0`,
+		`n::numeric(9, 2) > 0`:    `n::numeric(9, 3) > 0`,
+		`m = 'low'`:               `m = 'high'`,
+		`m = ANY ('{low,NULL}')`:  `m = ANY ('{high,NULL}')`,
+		`s = ANY ('{a}')`:         `s = ANY ('{A}')`,
+		`d > '2030-01-01'`:        `d > '2030-01-02'`,
+		`j @> '{"a": 1}'`:         `j @> '{"a": 2}'`,
+		`a <> 't'::regclass::int`: `a <> 'v'::regclass::int`,
+		`extract(day FROM d) > 0`: `extract(dow FROM d) > 0`,
+	} {
+		if !differ(a, b) {
+			t.Errorf("%s passes for %s", a, b)
+		} else if differ(a, a) { // which has new OIDs
+			t.Errorf("%s differs from itself", a)
+		}
+	}
+	for a, b := range map[string]string{
+		`a > -1::integer`:                `a > -1`,
+		`n > -500.00::numeric`:           `n > -500.00`,
+		`n > -0.0::numeric`:              `n > 0.0`,
+		`n = ANY (ARRAY[10, NULL::int])`: `n = ANY (ARRAY[10, NULL::int]::numeric[])`,
+		`n = ANY (ARRAY[NULL::int])`:     `n = ANY (ARRAY[NULL::int]::numeric[])`,
+		`a BETWEEN 1 AND 2 AND b > 0`:    `a >= 1 AND a <= 2 AND b > 0`,
+		`extract('DAY' FROM d) > 0`:      `extract(day FROM d) > 0`,
+		`s::tsvector @@ 'a & (b & c)'`:   `s::tsvector @@ 'a & b & c'`,
+	} {
+		if differ(a, b) {
+			t.Errorf("%s is blamed beside %s, which is how a dump of it is read back", a, b)
+		}
 	}
 }

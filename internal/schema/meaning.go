@@ -43,6 +43,16 @@ type meaning struct {
 	Valid []check `json:"valid,omitempty"`
 	// Fields are written into the queries that the statements have stored.
 	Fields []storedFields `json:"fields,omitempty"`
+	// Inherited are the columns that the statements define, though the table has only inherited them.
+	Inherited []column `json:"inherited,omitempty"`
+	// Switched are the deferrable constraints whose triggers do not fire as usual.
+	Switched []switchedTrigger `json:"switched,omitempty"`
+}
+
+// note gives the text that follows the statements.
+func (m meaning) note() (string, error) {
+	text, err := json.Marshal(m)
+	return noteStart + string(text), err
 }
 
 // earlierRow is a relation, as SQL spells it, with only its first columns.
@@ -131,6 +141,12 @@ const (
 func (p passage) queue(statements *pgx.Batch, w way, run func(sql string)) {
 	for _, c := range p.Valid {
 		defer statements.Queue(markValid, c.Name, c.Of)
+	}
+	for _, c := range p.Inherited {
+		defer statements.Queue(markInherited, c.Table, c.Name)
+	}
+	for _, t := range p.Switched {
+		defer statements.Queue(switchTrigger, t.Of, t.Name, t.Enabled)
 	}
 	for _, f := range p.Fields {
 		defer f.queue(statements)

@@ -3,7 +3,6 @@ package schema
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"slices"
 	"strings"
 
@@ -265,6 +264,6 @@ func (r meaningReader) withNote(ctx context.Context, p piece) (_ string, err err
 	if len(m.Operators)+len(m.Rivals)+len(m.Casts)+len(m.Implicit)+len(m.Rows)+len(m.Valid) == 0 {
 		return sql, nil
 	}
-	note, err := json.Marshal(m)
-	return sql + noteStart + string(note), err
+	note, err := m.note()
+	return sql + note, err
 }

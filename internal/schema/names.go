@@ -34,6 +34,8 @@ type columnID struct {
 	number   int
 }
 
+type enumValue struct{ typ, oid uint32 }
+
 // named is what is known of an object before its rows are read.
 type named struct {
 	of        *catalog
@@ -47,9 +49,11 @@ type named struct {
 
 // names is those of one server under one snapshot.
 type names struct {
-	layout  map[string]catalogColumn // by "catalog.column"
-	objects map[objectID]*named
-	columns map[columnID]string
+	layout   map[string]catalogColumn // by "catalog.column"
+	objects  map[objectID]*named
+	columns  map[columnID]string
+	rowTypes map[uint32]uint32 // the relation that has the fields of each
+	labels   map[enumValue]string
 }
 
 const readLayout = `
@@ -83,7 +87,7 @@ func parseOID(text []byte) uint32 {
 }
 
 func readNames(ctx context.Context, q database.Querier, ownRoles []string) (*names, error) {
-	n := &names{layout: map[string]catalogColumn{}, objects: map[objectID]*named{}, columns: map[columnID]string{}}
+	n := &names{layout: map[string]catalogColumn{}, objects: map[objectID]*named{}, columns: map[columnID]string{}, rowTypes: map[uint32]uint32{}, labels: map[enumValue]string{}}
 	var name string
 	var column catalogColumn
 	rows, _ := q.Query(ctx, readLayout)
@@ -107,6 +111,22 @@ func readNames(ctx context.Context, q database.Querier, ownRoles []string) (*nam
 		if o := n.objects[id]; o != nil {
 			o.counts = false
 		}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	var typ, relation uint32
+	rows, _ = q.Query(ctx, `SELECT reltype, oid FROM pg_class WHERE reltype <> 0`)
+	if _, err := pgx.ForEachRow(rows, []any{&typ, &relation}, func() error {
+		n.rowTypes[typ] = relation
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	var value enumValue
+	rows, _ = q.Query(ctx, `SELECT enumtypid, oid, enumlabel FROM pg_enum`)
+	if _, err := pgx.ForEachRow(rows, []any{&value.typ, &value.oid, &name}, func() error {
+		n.labels[value] = name
 		return nil
 	}); err != nil {
 		return nil, err

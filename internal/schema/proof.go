@@ -73,7 +73,7 @@ func (l *Loader) prove(ctx context.Context, s step) error {
 	}
 	var built *wire.Fingerprint
 	if err := pgx.BeginTxFunc(ctx, l.Workers[0], pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(tx pgx.Tx) (err error) {
-		built, err = Fingerprint(ctx, tx, original.OwnRoles)
+		built, err = Fingerprint(ctx, tx, original.OwnRoles, original)
 		return err
 	}); err != nil {
 		return err

@@ -17,6 +17,8 @@ type script struct {
 	of map[address]*wire.CopyStep
 	// droppedDefaults are set again by keepMeanings, each with a note of its own.
 	droppedDefaults []droppedDefault
+	// inherited has the columns that keepFormulas has written into each step. Their note must wait until the step's text is final.
+	inherited map[*wire.CopyStep][]column
 }
 
 // droppedDefault is a parent's default that the step of a child drops, with the statement that puts it back.
@@ -36,6 +38,7 @@ const (
 	pgClass      = 1259
 	pgAttrdef    = 2604
 	pgConstraint = 2606
+	pgTrigger    = 2620
 )
 
 // splitScript cuts pg_dump's verbose output into its entries, at the comment that heads each one. It drops the settings

@@ -28,7 +28,7 @@ func (before census) requireUnchanged(ctx context.Context, server config.Server,
 	defer database.Close(conn)
 	var after census
 	if err := pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(tx pgx.Tx) (err error) {
-		after, err = takeCensus(ctx, tx, before.print.OwnRoles)
+		after, err = takeCensus(ctx, tx, before.print.OwnRoles, before.print)
 		return err
 	}); err != nil {
 		return err

@@ -22,6 +22,9 @@ func verbatim(sql string) string {
 			if isVarcharList(terms[:i+1]) {
 				t.inner = t.inner[:1]
 			}
+			if i > 0 && terms[i-1].text == "EXTRACT" {
+				t.inner = withQuotedField(t.inner)
+			}
 			out = append(out, t)
 			if i == 0 && nestsLikeItself(terms) || endsSignedNumber(terms, i) {
 				out = append(out, term{text: "::pg_catalog.anyelement"})
@@ -46,6 +49,14 @@ func endsSignedNumber(terms []term, i int) bool {
 }
 
 func isDigits(t term) bool { return strings.Trim(t.text, "0123456789") == "" }
+
+// withQuotedField takes the arguments of EXTRACT. A field that was written as 'YEAR' is printed as a word, which is read in lower case.
+func withQuotedField(arguments []term) []term {
+	if len(arguments) > 2 && arguments[1].text == "FROM" && inWord(arguments[0].text[0]) {
+		arguments[0].text = "'" + arguments[0].text + "'"
+	}
+	return arguments
+}
 
 // isVarcharList reports whether the terms end as "varchar_column IN ('a')" is printed. That commonest cast of an array is left out, for a server
 // that still has the library of 0.4.0. The operator needs it, so the parser puts it back where it was.

@@ -16,5 +16,9 @@ State: mended. Harm: no restore. Mechanism: the schema as a dump.
 | Cast the operand to `anyelement`, which leaves no node | Chosen for signs and for `AND`. For arrays it failed in the random test's first run: with elements such as `varchar(9)`, the parser adds a node to drop the modifier. |
 | Put an empty list of subscripts around the array, in the raw tree | Chosen for arrays. It needs the library of 0.5.0. |
 
+A fourth form turned up later: the field of `EXTRACT('DOW' FROM ...)` is printed without its quotes. The loader puts them back.
+
+**What is left.** A standby that 0.4.0 has copied keeps the other form until it is copied again, and so do the base snapshots that are dumped from it.
+
 **The test** is `TestRandomExpressionsAreCopiedAsTheyAreAndFitLaterPartitions`. It draws 480 checks, indexes, formulas, defaults, policies, views and statistics from about 130 forms, and copies the valid ones. Then both twins attach a partition with the same parts,
 and must print alike. 44 seeds passed on 15, and 20 on 18.

@@ -101,18 +101,18 @@ func (s *Service) record(ctx context.Context, a *audit, point uint64) error {
 	if a.uncompared != "" {
 		s.Log.Warn("verification could not compare the schemas and roles", "reason", a.uncompared)
 	}
-	found := []Mismatch{}
-	for _, m := range s.Scans().Mismatches {
-		if a.uncompared != "" && m.isOfObjects() { // nothing has shown that it is gone
-			found = append(found, m)
-		}
-	}
+	var fresh []Mismatch
 	for _, m := range a.found {
 		s.Log.Error("verification found damage", "in", m.In, "shard", m.Shard, "table", m.Table, "object", m.Object, "detail", m.Detail, "hint", m.Hint())
 		m.Rows = nil // those who may see the status may not see rows
-		found = append(found, m)
+		fresh = append(fresh, m)
 	}
 	err := a.recording(ctx, func(conn *pgx.Conn) error {
+		if err := s.load(ctx, conn, a.role.Reign); err != nil {
+			return err
+		}
+		standing := slices.DeleteFunc(append([]Mismatch{}, s.Scans().Mismatches...), func(m Mismatch) bool { return a.comparedSchemas || !m.isOfObjects() })
+		found := append(standing, fresh...)
 		if _, err := conn.Exec(ctx, `
 			INSERT INTO tidemark.scans AS s (reign, finished, mismatches, good_point, good_at)
 			SELECT reign, now(), $1, CASE WHEN $2 THEN $3::bigint ELSE 0 END, CASE WHEN $2 THEN now() END

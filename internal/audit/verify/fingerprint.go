@@ -28,7 +28,10 @@ func sendFingerprint(stream grpc.ServerStreamingServer[wire.InventoryReply], fou
 //
 // A fingerprint counts a table's triggers, keys and privileges as the table, where a dump has an entry for each, with the table's name in
 // its own. An object that such an entry already tells of is not reported twice. If it also differs otherwise, that shows once the entry is mended.
-func addCatalogDifferences(differences map[object]string, primary, standby *wire.Fingerprint) {
+//
+// Only a finding from the fingerprint stops a failover, and this comparison's findings replace the recorded ones. So while the node is
+// known to have a misbuilt object, all that the fingerprint finds is reported as such, however the dumps print it.
+func addCatalogDifferences(differences map[object]string, primary, standby *wire.Fingerprint, misbuilt bool) {
 	told := map[string][]string{} // by schema
 	for o := range differences {
 		if o.mismatch("").In == InSchema {
@@ -37,7 +40,7 @@ func addCatalogDifferences(differences map[object]string, primary, standby *wire
 	}
 	for _, d := range schema.Differences(primary, standby) {
 		name, _, _ := strings.Cut(strings.ReplaceAll(d.Name, `"`, ""), "(")
-		if !slices.ContainsFunc(told[d.Schema], func(entry string) bool { return hasWord(entry, name) }) {
+		if misbuilt && !d.Extra || !slices.ContainsFunc(told[d.Schema], func(entry string) bool { return hasWord(entry, name) }) {
 			differences[object{d.Kind, d.Schema, d.Name}] = d.Detail()
 		}
 	}

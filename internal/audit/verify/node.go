@@ -38,6 +38,8 @@ type audit struct {
 	found    []Mismatch
 	// uncompared says why the schemas could not be compared, if they were to be.
 	uncompared string
+	// comparedSchemas says that a comparison of the schemas and roles has ended. Nothing else takes back a finding about those.
+	comparedSchemas bool
 	// definitions are those of the last comparison with the primary.
 	definitions map[change.TableID]change.Definition
 	// hasLastWord says that no other scan will confirm what this one finds.

@@ -150,8 +150,8 @@ const (
 )
 
 // takeInventory dumps a server's schema, and gives way to any statement that waits for the dump's locks. It leaves out the
-// server's own roles, and the others that are named.
-func takeInventory(ctx context.Context, server config.Server, ownRoles []string) (inventory, error) {
+// server's own roles, and the others that are named. twins is the fingerprint of the twin, if that has been taken.
+func takeInventory(ctx context.Context, server config.Server, ownRoles []string, twins *wire.Fingerprint) (inventory, error) {
 	stopWatch, err := database.EndSilentSessions(ctx, server, database.SilenceLimit)
 	if err != nil {
 		return inventory{}, err
@@ -168,7 +168,7 @@ func takeInventory(ctx context.Context, server config.Server, ownRoles []string)
 		defer close(yielded)
 		stop(yieldDump(ctx, server))
 	}()
-	found, err := readInventory(ctx, server, conn, ownRoles)
+	found, err := readInventory(ctx, server, conn, ownRoles, twins)
 	if cause := context.Cause(ctx); err != nil && cause != nil {
 		err = cause
 	}
@@ -196,7 +196,7 @@ func yieldDump(ctx context.Context, server config.Server) error {
 	})
 }
 
-func readInventory(ctx context.Context, server config.Server, conn *pgx.Conn, ownRoles []string) (inventory, error) {
+func readInventory(ctx context.Context, server config.Server, conn *pgx.Conn, ownRoles []string, twins *wire.Fingerprint) (inventory, error) {
 	found := inventory{digests: map[object]fleet.Digest{}}
 	if err := conn.QueryRow(ctx, `SELECT coalesce(resolved, 0) FROM tidemark.state()`).Scan(&found.from); err != nil {
 		return found, err
@@ -231,7 +231,7 @@ func readInventory(ctx context.Context, server config.Server, conn *pgx.Conn, ow
 		for name, version := range versions {
 			texts[object{kind: kindKeyCollation, name: name}] = []string{version}
 		}
-		if found.fingerprint, err = schema.Fingerprint(ctx, tx, found.ownRoles); err != nil {
+		if found.fingerprint, err = schema.Fingerprint(ctx, tx, found.ownRoles, twins); err != nil {
 			return err
 		}
 		steps, err := schema.PlainDump(ctx, server, tx, export, dumpPurpose)

@@ -1,9 +1,12 @@
 package verify
 
 import (
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/schema"
 	"github.com/tidemark-db/tidemark/lab/pgserver"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
@@ -15,7 +18,7 @@ func TestTheOrderInWhichTablesWereMadeIsNoDifference(t *testing.T) {
 	inventoryOf := func(tables string) inventory {
 		server.Exec(`SET tidemark.internal = on; DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s; SET search_path = s;` + tables + `;
 			ALTER TABLE middle ATTACH PARTITION leaf DEFAULT; ALTER TABLE root ATTACH PARTITION middle DEFAULT`)
-		found, err := takeInventory(t.Context(), config.Server{Name: "s", Conninfo: server.Conninfo(pgserver.Superuser)}, nil)
+		found, err := takeInventory(t.Context(), config.Server{Name: "s", Conninfo: server.Conninfo(pgserver.Superuser)}, nil, nil)
 		pgtest.Must(t, err)
 		return found
 	}
@@ -23,11 +26,39 @@ func TestTheOrderInWhichTablesWereMadeIsNoDifference(t *testing.T) {
 	const middle = `CREATE TABLE middle (a int NOT NULL, b text COLLATE "C", c int) PARTITION BY LIST (a);`
 	const leaf = `CREATE TABLE leaf (a int NOT NULL, b text COLLATE "C", c int);`
 	primary := inventoryOf(root + middle + leaf)
-	if differences := primary.differences(inventoryOf(leaf + middle + root)); len(differences) > 0 {
+	if differences := primary.differences(inventoryOf(leaf+middle+root), false); len(differences) > 0 {
 		t.Errorf("equal schemas differ in %v", differences)
 	}
-	if differences := primary.differences(inventoryOf(root + middle + leaf + `ALTER TABLE leaf ALTER c SET DEFAULT 3`)); len(differences) != 1 {
+	if differences := primary.differences(inventoryOf(root+middle+leaf+`ALTER TABLE leaf ALTER c SET DEFAULT 3`), false); len(differences) != 1 {
 		t.Errorf("a default of one partition makes the schemas differ in %v", differences)
+	}
+}
+
+func TestAMisbuiltObjectStaysMisbuiltUntilTheTwinsAgreeOnIt(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	server.Exec(`SELECT tidemark.enrol('d', 'c', 'n', 'standby', 1, 'shard_*', '{}')`)
+	inventoryAfter := func(sql string) inventory {
+		server.Exec(`SET tidemark.internal = on; ` + sql)
+		found, err := takeInventory(t.Context(), config.Server{Name: "s", Conninfo: server.Conninfo(pgserver.Superuser)}, nil, nil)
+		pgtest.Must(t, err)
+		return found
+	}
+	const sound = `CREATE DOMAIN ceiling AS numeric; CREATE TABLE cards (id int CHECK (id > 0)); CREATE UNIQUE INDEX once ON cards (id)`
+	primary := inventoryAfter(sound)
+	for change, isMisbuilt := range map[string]bool{
+		`ALTER DOMAIN ceiling SET DEFAULT 0`: true,
+		`DROP INDEX once`:                    true,
+		`ALTER TABLE cards DROP CONSTRAINT cards_id_check, ADD CHECK (id > 1) NOT VALID`: true,
+		`COMMENT ON TABLE cards IS 'only here'; CREATE INDEX ON cards (id)`:              false,
+	} {
+		standby := inventoryAfter(`DROP TABLE cards; DROP DOMAIN ceiling; ` + sound + `; ` + change)
+		for _, wasMisbuilt := range []bool{false, true} {
+			found := primary.differences(standby, wasMisbuilt)
+			if len(found) == 0 || slices.ContainsFunc(slices.Collect(maps.Values(found)), schema.BlamesDump) != (wasMisbuilt && isMisbuilt) {
+				t.Errorf("after %s, on a node that was misbuilt (%v), it finds %v", change, wasMisbuilt, found)
+			}
+		}
 	}
 }
 
@@ -37,7 +68,7 @@ func TestImplicitCastsToTextDoNotStopAComparison(t *testing.T) {
 	server.Exec(`CREATE EXTENSION citext; CREATE EXTENSION btree_gin`)
 	server.Exec(`SELECT tidemark.enrol('d', 'c', 'n', 'standby', 1, 'shard_*', '{}')`)
 	take := func() inventory {
-		found, err := takeInventory(t.Context(), config.Server{Name: "s", Conninfo: server.Conninfo(pgserver.Superuser)}, nil)
+		found, err := takeInventory(t.Context(), config.Server{Name: "s", Conninfo: server.Conninfo(pgserver.Superuser)}, nil, nil)
 		pgtest.Must(t, err)
 		return found
 	}
@@ -91,7 +122,7 @@ func TestAChangeToAnyObjectOfAnExtensionIsADifference(t *testing.T) {
 	server.Exec(`SELECT tidemark.enrol('d', 'c', 'n', 'standby', 1, 'shard_*', '{}')`)
 	inventoryAfter := func(sql string) inventory {
 		server.Exec(`SET tidemark.internal = on;` + sql)
-		found, err := takeInventory(t.Context(), config.Server{Name: "s", Conninfo: server.Conninfo(pgserver.Superuser)}, nil)
+		found, err := takeInventory(t.Context(), config.Server{Name: "s", Conninfo: server.Conninfo(pgserver.Superuser)}, nil, nil)
 		pgtest.Must(t, err)
 		return found
 	}
@@ -107,7 +138,7 @@ func TestAChangeToAnyObjectOfAnExtensionIsADifference(t *testing.T) {
 		`ALTER SEQUENCE rates_id_seq INCREMENT 2`,
 	} {
 		after := inventoryAfter(sql)
-		if len(before.differences(after)) == 0 {
+		if len(before.differences(after, false)) == 0 {
 			t.Errorf("%s made no difference", sql)
 		}
 		before = after

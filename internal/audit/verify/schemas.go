@@ -52,7 +52,7 @@ func (s *Service) Inventory(request *wire.InventoryRequest, stream grpc.ServerSt
 	case <-stream.Context().Done():
 		return stream.Context().Err()
 	}
-	found, err := takeInventory(stream.Context(), s.Server, request.OwnRoles)
+	found, err := takeInventory(stream.Context(), s.Server, request.OwnRoles, nil)
 	if err != nil {
 		return err
 	}
@@ -74,7 +74,14 @@ func (s *Service) Inventory(request *wire.InventoryRequest, stream grpc.ServerSt
 
 // checkSchemas compares the twins' schemas and roles. If it cannot tell whether they agree, a.uncompared says why.
 func (a *audit) checkSchemas(ctx context.Context) error {
-	suspects, obstacle := a.lastingDifferences(ctx)
+	var misbuilt string
+	if err := a.connected(ctx, func(conn *pgx.Conn) (err error) {
+		misbuilt, err = Misbuilt(ctx, conn)
+		return err
+	}); err != nil {
+		return err
+	}
+	suspects, obstacle := a.lastingDifferences(ctx, misbuilt != "")
 	names := slices.SortedFunc(maps.Keys(suspects), func(x, y object) int {
 		return cmp.Or(cmp.Compare(rank(x, suspects[x]), rank(y, suspects[y])), cmp.Compare(x.schema, y.schema), cmp.Compare(x.name, y.name), cmp.Compare(x.kind, y.kind))
 	})
@@ -91,6 +98,7 @@ func (a *audit) checkSchemas(ctx context.Context) error {
 	if len(names) > shownObjects {
 		a.report(Mismatch{In: InSchema, Detail: fmt.Sprintf("%d more objects differ.", len(names)-shownObjects)})
 	}
+	a.comparedSchemas = true
 	return nil
 }
 
@@ -98,8 +106,8 @@ func (a *audit) checkSchemas(ctx context.Context) error {
 //
 // A dump shows the present and not a sync point, so a migration can make the two dumps differ although nothing is wrong. An
 // object is cleared as soon as the twins agree on it in any round. It is reported only if they disagree in every round, and if
-// in two rounds no schema change fell between the two dumps.
-func (a *audit) lastingDifferences(ctx context.Context) (map[object]string, error) {
+// in two rounds no schema change fell between the two dumps. misbuilt is for addCatalogDifferences.
+func (a *audit) lastingDifferences(ctx context.Context, misbuilt bool) (map[object]string, error) {
 	var suspects map[object]string // nil until a round has succeeded
 	var obstacle error
 	quietRounds := 0
@@ -107,13 +115,16 @@ func (a *audit) lastingDifferences(ctx context.Context) (map[object]string, erro
 		if quietRounds > 0 && supervise.Pause(ctx, confirmAfter) != nil {
 			return suspects, context.Cause(ctx)
 		}
-		differences, unsettled, err := a.compareSchemas(ctx)
+		differences, unsettled, err := a.compareSchemas(ctx, misbuilt)
 		obstacle = cmp.Or(err, unsettled, obstacle)
 		if err != nil {
 			continue
 		}
 		if suspects != nil {
-			maps.DeleteFunc(differences, func(o object, _ string) bool { return suspects[o] == "" })
+			// A misbuilt object may have been renamed between two rounds.
+			maps.DeleteFunc(differences, func(o object, detail string) bool {
+				return suspects[o] == "" && !(misbuilt && schema.BlamesDump(detail))
+			})
 		}
 		suspects = differences
 		if len(suspects) == 0 {
@@ -156,7 +167,7 @@ func (o object) mismatch(detail string) Mismatch {
 }
 
 // compareSchemas is one round. unsettled says why the differences may mean nothing, if there are any and they may.
-func (a *audit) compareSchemas(ctx context.Context) (differences map[object]string, unsettled, err error) {
+func (a *audit) compareSchemas(ctx context.Context, misbuilt bool) (differences map[object]string, unsettled, err error) {
 	conn, err := database.Connect(ctx, a.Server, "verify")
 	if err != nil {
 		return nil, nil, err
@@ -174,11 +185,11 @@ func (a *audit) compareSchemas(ctx context.Context) (differences map[object]stri
 	if err != nil {
 		return nil, nil, err
 	}
-	standby, err := takeInventory(ctx, a.Server, primary.ownRoles)
+	standby, err := takeInventory(ctx, a.Server, primary.ownRoles, primary.fingerprint)
 	if err != nil {
 		return nil, nil, err
 	}
-	if differences = primary.differences(standby); len(differences) == 0 {
+	if differences = primary.differences(standby, misbuilt); len(differences) == 0 {
 		return differences, nil, nil
 	}
 	// Both dumps have every schema change up to the earlier of "applied" and "from". Once the standby has applied all that
@@ -244,7 +255,7 @@ func (a *audit) primaryInventory(ctx context.Context, request *wire.InventoryReq
 }
 
 // differences says of each object that the two do not agree on what is wrong with it.
-func (primary inventory) differences(standby inventory) map[object]string {
+func (primary inventory) differences(standby inventory, misbuilt bool) map[object]string {
 	ours, theirs := primary.withGroupsThat(standby), standby.withGroupsThat(primary)
 	differences := map[object]string{}
 	for o, digest := range ours {
@@ -259,7 +270,7 @@ func (primary inventory) differences(standby inventory) map[object]string {
 			differences[o] = schema.OnStandbyOnly
 		}
 	}
-	addCatalogDifferences(differences, primary.fingerprint, standby.fingerprint)
+	addCatalogDifferences(differences, primary.fingerprint, standby.fingerprint, misbuilt)
 	return differences
 }
 

@@ -121,7 +121,7 @@ func (s *Service) Check(request *wire.CheckRequest, stream grpc.ServerStreamingS
 		var err error
 		if digest, tables, err = a.check(ctx, request); err == nil && request.Deep && request.Shard == "" {
 			err = s.record(ctx, a, request.Point.GetNumber())
-		} else if err == nil && request.Schemas && a.uncompared == "" {
+		} else if err == nil && a.comparedSchemas {
 			err = s.recordSome(ctx, a, Mismatch.isOfObjects)
 		}
 		if err == nil && request.Deep && request.Shard != "" {
