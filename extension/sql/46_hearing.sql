@@ -46,6 +46,26 @@ LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT tidemark.note_is_signed($1, $2, $3, $4);
 $$;
 
+CREATE FUNCTION tidemark.log_checksum(through bigint) RETURNS integer
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_checksum_of_log';
+CREATE FUNCTION tidemark.noted_checksum(reign bigint, life bigint, through bigint, signature bigint) RETURNS integer
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_noted_checksum';
+REVOKE ALL ON FUNCTION tidemark.log_checksum, tidemark.noted_checksum FROM PUBLIC;
+
+-- A checksum of this disk's log just before a position. It is 0 if that log is gone, and -1 if its file has no such page. See src/node/log_checksum.c.
+CREATE FUNCTION tidemark.lease_log_checksum(through bigint) RETURNS integer
+LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT tidemark.require_login('tidemark_lease');
+    SELECT tidemark.log_checksum($1);
+$$;
+
+-- The checksum that the log had when a note was signed, or 0 if the note has none.
+CREATE FUNCTION tidemark.lease_noted_checksum(reign bigint, life bigint, through bigint, signature bigint) RETURNS integer
+LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT tidemark.require_login('tidemark_lease');
+    SELECT tidemark.noted_checksum($1, $2, $3, $4);
+$$;
+
 -- Where this disk's log ended with a life, and whether the machine itself knew that to be all. There is no row if that life
 -- never wrote to this disk. ended_at is NULL if it is not known, or the life has not ended.
 CREATE FUNCTION tidemark.lease_life_end(incarnation text) RETURNS TABLE (ended_at bigint, whole boolean)

@@ -54,7 +54,7 @@ func TestOtherMachinesDoTheirPartAndNoMore(t *testing.T) {
 			`lease_await_commit(0, 0)`, `lease_await_drain(1, 0)`, `lease_begin()`, `lease_end(1)`, `lease_facts()`, `lease_grant(1, 1, 1, 1, 1)`, `lease_life('')`, `lease_note('')`, `lease_monotonic()`, `lease_set_time(1, 2)`, `lease_sees_agent('')`,
 			`lease_alone()`, `lease_disk_in_doubt()`, `lease_steer(0, 0, 0, 0, 0, false, false, false)`,
 			`lease_admit('')`, `lease_life_end('')`, `lease_listen(1, '', 1, 1, 1)`, `lease_replayed()`, `lease_signed(1, 1, 1, 1)`, `peer_hear(1, 0, 0)`,
-			`lease_may_lack(1, 1, '')`, `lease_number()`, `lease_timekeeper(1, '')`, `peer_recognise('')`,
+			`lease_log_checksum(1)`, `lease_noted_checksum(1, 1, 1, 1)`, `lease_may_lack(1, 1, '')`, `lease_number()`, `lease_timekeeper(1, '')`, `peer_recognise('')`,
 			`peer_resolve('tidemark:n0:b')`, `peer_settle('tidemark:n0:b')`, `peer_decision('')`, `peer_inquire('tidemark:n0:b')`, `peer_markers(1, 1)`, `peer_digests('{1}')`,
 		} {
 			commitExpect(t, conn, `SELECT tidemark.`+call, "42501")

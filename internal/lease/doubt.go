@@ -1,22 +1,18 @@
 package lease
 
 import (
-	"context"
-	"errors"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/jackc/pgx/v5"
-
-	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/partner"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
 
-// That no partner knows of a commit which a disk lacks proves nothing, unless the one who heard last has answered, and remembers.
-// These functions say why that is in doubt.
+// That nobody knows of a commit which a disk lacks proves nothing, unless the one who heard last has answered, and remembers.
+// These functions say why that is in doubt. Like the rest of the verdict, they do no I/O.
 
 // doubt is zero if there is none.
 type doubt struct {
@@ -31,55 +27,75 @@ func silence(name, remark string) doubt {
 	return doubt{why: fmt.Sprintf("%q does not answer%s", name, remark), passing: true}
 }
 
-// doubtOfPartners looks at those whom etcd names.
+func (e evidence) doubt() doubt {
+	heard := e.incumbent.Heard
+	ofPartners := doubtOfPartners(e.said, heard)
+	// A machine that runs both servers took the disk for whole at the promotion, which says nothing of later commits.
+	if ofPartners.passing && rivalMayGoOn(e.disk, e.incumbent) {
+		return ofPartners
+	}
+	if d := e.doubtOfOverlap(); d.why != "" || e.lastLeased().whole {
+		return d
+	}
+	if heard.Life == "" {
+		return e.doubtWithoutRecord()
+	}
+	return cmp.Or(ofPartners, e.doubtOfReplicas())
+}
+
+// doubtOfOverlap is for a disk that ends within log which was still on its way to the replicas when the partner heard of it. Only an operator
+// can settle that. model/overlap.pml checks this rule.
+func (e evidence) doubtOfOverlap() doubt {
+	for _, note := range e.currentNotes() {
+		note.through = note.ahead
+		if short := e.fallsShort(note); short != "" && (!e.lives[note.life].whole || rivalMayGoOn(e.disk, e.incumbent)) {
+			return doubt{why: short + ", which it may have confirmed before it last restarted"}
+		}
+	}
+	return doubt{}
+}
+
+// doubtOfPartners looks at those whom etcd names. One that was not asked counts as silent.
 func doubtOfPartners(said []partner.Recollection, heard store.Heard) (d doubt) {
-	for _, r := range said {
-		switch {
-		case !slices.Contains(heard.Partners, r.By):
-		case r.Silent:
-			return silence(r.By, "")
-		case !r.Remembers(partner.Edition(heard.Editions[r.By])):
-			d.why = fmt.Sprintf("its partner %q has lost its notes", r.By)
+	for _, name := range heard.Partners {
+		switch i := slices.IndexFunc(said, func(r partner.Recollection) bool { return r.By == name }); {
+		case i < 0 || said[i].Silent:
+			return silence(name, "")
+		case !said[i].Remembers(partner.Edition(heard.Editions[name])):
+			d.why = fmt.Sprintf("its partner %q has lost its notes", name)
 		}
 	}
 	return d
 }
 
-// doubtWithoutRecord is for an etcd that knows of no renewal. If the node has had a lease all the same, etcd has been rebuilt, and any
-// candidate may have been the partner.
-func doubtWithoutRecord(ctx context.Context, env Env, q database.Querier, role fleet.Role, o Observation, said []partner.Recollection) (doubt, error) {
-	if o.Side != fleet.Primary || o.Leased {
-		return doubt{}, nil
+// doubtOfReplicas says why a replica may be ahead of the disk. Only one that has followed this very server can be.
+func (e evidence) doubtOfReplicas() doubt {
+	if e.incumbent.Leased.Server != e.disk.Leader.Server {
+		return doubt{}
 	}
-	if o.Epoch == 0 {
-		return doubtBeforeFirstLease(ctx, env, q)
+	for _, r := range e.replicas {
+		switch end := e.lives[r.life].end; {
+		case !r.answers:
+			return silence(string(r.name), "")
+		case r.timeline == e.disk.Leader.Timeline && end != nil && r.received > *end:
+			// Until the replica has replayed the rest, nobody can say which life has logged that.
+			return doubt{why: fmt.Sprintf("its replica %q has more log, and has not replayed it yet", r.name), passing: true}
+		}
 	}
-	if hadPartner := len(said) > 0 && o.Epoch >= role.Reign; !hadPartner {
-		return doubt{}, nil
-	}
-	var last string
-	var edition int64
-	if err := q.QueryRow(ctx, `SELECT partner, edition FROM tidemark.lease_disk_in_doubt()`).Scan(&last, &edition); errors.Is(err, pgx.ErrNoRows) {
-		return doubt{}, nil
-	} else if err != nil {
-		return doubt{}, err
-	}
-	return doubtOfCandidates(said, store.Heard{Partners: []string{last}, Editions: map[string]int64{last: edition}}, o.Vouched), nil
+	return doubt{}
 }
 
-// doubtBeforeFirstLease is for a server that has been enrolled while it ran. Its waiver lets it go on committing, although it has no
-// partner until its first lease. If it has no replica either, only its own machine's memory knows of those commits.
-func doubtBeforeFirstLease(ctx context.Context, env Env, q database.Querier) (doubt, error) {
-	if len(env.Config.Cluster(env.Server.Cluster).Node(env.Server.Node).Servers) > 1 {
-		return doubt{}, nil
+// doubtWithoutRecord is for an etcd that knows of no renewal. If the node has had a lease all the same, etcd has been rebuilt, and any
+// candidate may have been the partner.
+func (e evidence) doubtWithoutRecord() doubt {
+	switch o := e.disk; {
+	case o.Side != fleet.Primary || o.Leased || e.unadmitted == nil:
+	case o.Epoch == 0 && e.wroteAlone:
+		return doubt{why: "it took writes before it had a partner"}
+	case o.Epoch >= e.reign && len(e.said)+len(e.unadmitted.Partners) > 0:
+		return doubtOfCandidates(e.said, *e.unadmitted, o.Vouched)
 	}
-	var forgotten bool
-	if waived, err := database.Waived(ctx, q); err != nil || !waived {
-		return doubt{}, err
-	} else if err := q.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tidemark.lease_disk_in_doubt())`).Scan(&forgotten); err != nil || !forgotten {
-		return doubt{}, err
-	}
-	return doubt{why: "it took writes before it had a partner"}, nil
+	return doubt{}
 }
 
 // vouchedLead is more than a disk's ceiling lies beyond the moment at which it was written.

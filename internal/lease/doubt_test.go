@@ -24,7 +24,11 @@ func TestAFormerPartnersNotesDoNotVouchForALaterOneThatHasForgotten(t *testing.T
 		"another has a new disk":           {partner.Recollection{By: "other", KeptSince: after}, true},
 	} {
 		onDisk := store.Heard{Partners: []string{"last"}, Editions: map[string]int64{"last": 100}}
-		if doubt := doubtOfCandidates([]partner.Recollection{former, c.said}, onDisk, fleet.TimestampAt(crash)); (doubt.why != "") != c.doubt {
+		said := []partner.Recollection{former, c.said}
+		if c.said.By != "last" {
+			said = append(said, partner.Recollection{By: "last", Editions: []partner.Edition{100}, KeptSince: before})
+		}
+		if doubt := doubtOfCandidates(said, onDisk, fleet.TimestampAt(crash)); (doubt.why != "") != c.doubt {
 			t.Errorf("%s: the doubt is %q", name, doubt.why)
 		}
 	}

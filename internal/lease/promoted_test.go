@@ -122,25 +122,51 @@ func TestTheRejoinWaitsForThePartnerOfADiskThatMayBeShort(t *testing.T) {
 				pgtest.Must(t, n.Kill(ctx, "server:east-n0-b"))
 				n.doWithoutReplicas(primary)
 			}
-			pgtest.Must(t, n.Start(ctx, "etcd:all", "agent:west", "coordinator:west"))
-			pgtest.Eventually(t, "west takes over", func() bool {
-				return n.Tidemark(ctx, "failover", "--to", "west", "--yes", "--accept-loss", "--force").Run() == nil
-			})
-			expect := func(words string) {
-				pgtest.Eventually(t, "the rejoin says "+words, func() bool {
-					out, err := n.Tidemark(ctx, "rejoin", "--yes", "--deadline", "3s").CombinedOutput()
-					if err == nil || n.is(primary, "side = 'standby' FROM tidemark.node") {
-						t.Fatalf("the node has rejoined:\n%s", out)
-					}
-					return strings.Contains(string(out), words)
-				})
-			}
+			n.failOverFromDownedRegion()
 			pgtest.Must(t, n.Start(ctx, "agent:east"))
-			expect("cannot tell yet")
+			n.expectRejoinToSay("cannot tell yet")
 			pgtest.Must(t, n.Start(ctx, "coordinator:east"))
-			expect("has heard of commits")
+			n.expectRejoinToSay("has heard of commits")
 		})
 	}
+}
+
+func (n oneNode) failOverFromDownedRegion() {
+	ctx := n.t.Context()
+	pgtest.Must(n.t, n.Start(ctx, "etcd:all", "agent:west", "coordinator:west"))
+	pgtest.Eventually(n.t, "west takes over", func() bool {
+		return n.Tidemark(ctx, "failover", "--to", "west", "--yes", "--accept-loss", "--force").Run() == nil
+	})
+}
+
+func (n oneNode) expectRejoinToSay(words string) {
+	n.t.Helper()
+	pgtest.Eventually(n.t, "the rejoin says "+words, func() bool {
+		out, err := n.Tidemark(n.t.Context(), "rejoin", "--yes", "--deadline", "3s").CombinedOutput()
+		if err == nil || n.is(primary, "side = 'standby' FROM tidemark.node") {
+			n.t.Fatalf("the node has rejoined:\n%s", out)
+		}
+		return strings.Contains(string(out), words)
+	})
+}
+
+// The partner's disk has gone back together with the leader's, so only the replica knows of the last commit.
+func TestTheRejoinWaitsForAReplicaThatMayBeAhead(t *testing.T) {
+	n := startOneNode(t, 1)
+	ctx := t.Context()
+	n.awaitPoint(primary)
+	disks := []string{"server:" + primary, "coordinator:east"}
+	n.writeUnseen(func() { pgtest.Must(t, n.SnapshotDisk(ctx, disks...)) })
+	pgtest.Must(t, n.CutPower(ctx, primary))
+	pgtest.Must(t, n.Kill(ctx, "agent:east", "coordinator:all", "server:east-n0-b"))
+	pgtest.Must(t, n.RollBackDisk(ctx, disks...))
+	pgtest.Must(t, n.Kill(ctx, "coordinator:east"))
+	n.doWithoutReplicas(primary)
+	n.failOverFromDownedRegion()
+	pgtest.Must(t, n.Start(ctx, "coordinator:east", "agent:east"))
+	n.expectRejoinToSay(`"east-n0-b" does not answer`)
+	pgtest.Must(t, n.Start(ctx, "server:east-n0-b"))
+	n.expectRejoinToSay(`its replica "east-n0-b" has heard of commits`)
 }
 
 // startBesideItsLeader promotes a replica after a step, while the leader goes on with another. A renewal would show that the leader is

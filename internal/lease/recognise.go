@@ -37,25 +37,20 @@ func (k *keeper) askEtcd(ctx context.Context, r store.Renewal, found partner.Fou
 	return v, finish()
 }
 
-// lacksOwnNotes says why a running life has not made all of these notes, or gives "" if it has. If it has not, the server fences itself.
-func lacksOwnNotes(ctx context.Context, q database.Querier, serials ...[]byte) (string, error) {
+// madeNotes reports whether a running life has made all of these notes. If it has not, the server fences itself.
+func madeNotes(ctx context.Context, q database.Querier, serials ...[]byte) (own bool, err error) {
 	if serials = slices.DeleteFunc(slices.Clone(serials), func(s []byte) bool { return s == nil }); len(serials) == 0 {
-		return "", nil
+		return true, nil
 	}
-	var own bool
-	err := q.QueryRow(ctx, `SELECT bool_and(tidemark.peer_recognise(serial)) FROM unnest($1::bytea[]) serial`, serials).Scan(&own)
-	if err != nil || own {
-		return "", err
-	}
-	return takenBack, nil
+	err = q.QueryRow(ctx, `SELECT bool_and(tidemark.peer_recognise(serial)) FROM unnest($1::bytea[]) serial`, serials).Scan(&own)
+	return own, err
 }
 
 func recognise(ctx context.Context, env Env, q database.Querier, serials ...[]byte) error {
-	lack, err := lacksOwnNotes(ctx, q, serials...)
-	if lack != "" {
-		return oldDisk(env.Server.Name).WithDetail("It is refused because %s.", lack)
+	if own, err := madeNotes(ctx, q, serials...); own || err != nil {
+		return err
 	}
-	return err
+	return oldDisk(Observation{Leader: store.Leader{Server: env.Server.Name}}, takenBack)
 }
 
 // RequireOwnNotes comes before each stream of a primary's log. A server that was taken back logs marks until it finds out, and a sync point
@@ -94,6 +89,10 @@ func (k *keeper) number(ctx context.Context, r *store.Renewal, ofPartner []byte)
 		return err
 	}
 	err := k.conn.QueryRow(ctx, `SELECT note, redeemed FROM tidemark.lease_number()`).Scan(&r.Heard.Note, (*int64)(&r.Replaces))
+	if err == nil && k.role.Upgraded() {
+		// A damaged page under an idle server's last commit must not end its leases, so the record then goes without a checksum.
+		_ = k.conn.QueryRow(ctx, `SELECT greatest(tidemark.lease_log_checksum($1), 0)`, int64(r.Heard.Through)).Scan(&r.Heard.Checksum)
+	}
 	if k.recorded.Life == r.Heard.Life {
 		r.Replaces = max(r.Replaces, k.recorded.Serial)
 	}

@@ -104,6 +104,36 @@ func TestAPartnerShowsThatAServerWasTakenBackWithItsMemory(t *testing.T) {
 	n.awaitPoint(primary)
 }
 
+// The nonces go with the restart, and the log has outgrown every position that others have heard of.
+func TestAServerThatWasTakenBackIsRefusedThoughItRestartsBeforeItIsFoundOut(t *testing.T) {
+	t.Run("by etcd", func(t *testing.T) {
+		n := startForSnapshots(t, 0)
+		n.loseWithMemory("agent:east")
+		n.restartOnceItSeemsNewer()
+		pgtest.Must(t, n.Start(t.Context(), "agent:east"))
+		n.expectOldDisk("is not the one that etcd has heard of")
+	})
+	t.Run("by its partner", func(t *testing.T) {
+		n := startForSnapshots(t, 0)
+		ctx := t.Context()
+		n.loseWithMemory("agent:east", "coordinator:east")
+		n.restartOnceItSeemsNewer()
+		n.etcd.Close() // this client would tell the members that they have gone back
+		pgtest.Must(t, n.LoseEtcd(ctx))
+		pgtest.Must(t, n.Mend(ctx))
+		pgtest.Eventually(t, "etcd is rebuilt", func() bool { return n.Tidemark(ctx, "rebuild", "--yes").Run() == nil })
+		n.expectOldDisk("is not the one that its partner")
+	})
+}
+
+func (n oneNode) restartOnceItSeemsNewer() {
+	now := int64(fleet.TimestampAt(time.Now()))
+	pgtest.Eventually(n.t, "the second run's disk is newer than the first's", func() bool {
+		return n.is(primary, "vouched > $1 AND resolved > $1 FROM tidemark.clock_ceiling, tidemark.state()", now+2e6)
+	})
+	pgtest.Must(n.t, n.Restart(n.t.Context(), "server:"+primary))
+}
+
 func TestTheReplicaOfAServerThatWasTakenBackIsAdmittedWithAllItsCommits(t *testing.T) {
 	n := startForSnapshots(t, 1)
 	ctx := t.Context()

@@ -61,6 +61,13 @@ func TestTranscripts(t *testing.T) {
 	})
 }
 
+func judgeByRecords(candidate Observation, incumbent store.Incumbent, standing bool) error {
+	if err := requireNotDeposed(candidate.Leader, incumbent, standing); err != nil {
+		return err
+	}
+	return evidence{disk: candidate, incumbent: incumbent}.verdict().Refusal(candidate, incumbent)
+}
+
 func TestWhoMayReplaceALeader(t *testing.T) {
 	incumbent := store.Leader{Server: "a", System: "7", Timeline: 2, Incarnation: "old"}
 	for _, c := range []struct {
@@ -84,7 +91,7 @@ func TestWhoMayReplaceALeader(t *testing.T) {
 		{"a standby's deposed leader", "b", "7", 1, 1, 0, false, Deposed},
 	} {
 		candidate := Observation{Leader: store.Leader{Server: fleet.ServerName(c.server), System: c.system, Timeline: c.timeline}, Vouched: c.vouched}
-		err := judge(candidate, store.Incumbent{Leader: incumbent, Ceiling: c.ceiling}, !c.unlisted)
+		err := judgeByRecords(candidate, store.Incumbent{Leader: incumbent, Ceiling: c.ceiling}, !c.unlisted)
 		if (err == nil) != (c.want == "") || err != nil && !problem.Has(err, c.want) {
 			t.Errorf("%s: got %v, want %q", c.name, err, c.want)
 		}
@@ -94,7 +101,7 @@ func TestWhoMayReplaceALeader(t *testing.T) {
 func TestAfterARebuildThatCouldNotAskANodeItsDiskIsJudgedByItsAge(t *testing.T) {
 	for vouched, admitted := range map[fleet.Timestamp]bool{99: false, 100: true} {
 		candidate := Observation{Leader: store.Leader{Server: "a", System: "7", Timeline: 1}, Vouched: vouched}
-		if err := judge(candidate, store.Incumbent{Ceiling: 100}, false); (err == nil) != admitted {
+		if err := judgeByRecords(candidate, store.Incumbent{Ceiling: 100}, false); (err == nil) != admitted {
 			t.Errorf("a disk that has come to %d, of 100: %v", vouched, err)
 		}
 	}

@@ -23,6 +23,8 @@ type Heard struct {
 	Editions map[string]int64 `json:"editions,omitempty"`
 	// Note is the serial by which the server can tell that it has made this record, from format 4 on. See partner.Serial.
 	Note []byte `json:"note,omitempty"`
+	// Checksum is of the log just before Through, or 0. It is written from format 5 on. See extension/src/node/log_checksum.c.
+	Checksum int32 `json:"checksum,omitempty"`
 }
 
 // TokenSerial numbers the renewals of one life. It is written so that the order of the texts is that of the numbers.

@@ -125,7 +125,7 @@ func TestAnApplicationGainsNothing(t *testing.T) {
 	if want := []string{"admit", "at", "at_column", "at_keeps", "at_restores", "clock", "current_epoch", "decide", "enrolment_required", "last_commit_ts",
 		"lease_admit", "lease_alone", "lease_await_commit", "lease_await_drain", "lease_begin", "lease_disk_in_doubt",
 		"lease_end", "lease_facts", "lease_grant", "lease_life", "lease_life_end",
-		"lease_listen", "lease_may_lack", "lease_monotonic", "lease_note", "lease_number", "lease_replayed", "lease_sees_agent", "lease_set_time", "lease_signed", "lease_steer", "lease_timekeeper",
+		"lease_listen", "lease_log_checksum", "lease_may_lack", "lease_monotonic", "lease_note", "lease_noted_checksum", "lease_number", "lease_replayed", "lease_sees_agent", "lease_set_time", "lease_signed", "lease_steer", "lease_timekeeper",
 		"observe", "pace", "peer_decision", "peer_digests", "peer_hear", "peer_inquire",
 		"peer_markers", "peer_recognise", "peer_resolve", "peer_settle", "published_tables", "sequence_data", "sequence_last_value", "setval", "shards", "sync_points", "ticket"}; !slices.Equal(open, want) {
 		t.Errorf("an application may use %v, not %v", open, want)

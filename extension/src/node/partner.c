@@ -46,34 +46,54 @@ tm_sign(const void *text, size_t size, int64 *signature)
 	return true;
 }
 
-/* The table's OID keeps a note from counting once the extension has been dropped and made again. */
+/*
+ * The table's OID keeps a note from counting once the extension has been dropped and made again.
+ *
+ * A checksum of the log (log_checksum.c) takes the place of the signature's lowest bits, and the
+ * others sign it too.  So a partner keeps it with the position, and need not know of it.
+ * It is 0 until the upgrade to format 5, since an older server would take the note for forged.
+ */
 bool
-tm_sign_note(int64 reign, int64 life, int64 through, Oid lives, int64 *signature)
+tm_sign_note(int64 reign, int64 life, int64 through, Oid lives, int checksum, int64 *signature)
 {
 	struct
 	{
 		char		purpose[24];
 		int64		note[4];
-	}			text = {"tidemark partner's note", {reign, life, through, lives}};
+	}			text = {"tidemark partner's note", {reign, life, through, lives | (int64) checksum << 32}};
 
-	return tm_sign(&text, sizeof(text), signature);
+	if (!tm_sign(&text, sizeof(text), signature))
+		return false;
+	if (checksum != 0)
+		*signature = (*signature & ~(int64) TM_LOG_CHECKSUM_MASK) | checksum;
+	return true;
 }
 
-static int64
-signature(int64 reign, int64 life, int64 through)
+/* For the arguments (reign, life, through, signature): was that note signed with this checksum? */
+static bool
+is_signed_with(FunctionCallInfo fcinfo, int checksum)
 {
-	int64		result;
+	int64		expected;
 
-	if (!tm_sign_note(reign, life, through, tm_own_table("lives"), &result))
+	if (!tm_sign_note(PG_GETARG_INT64(0), PG_GETARG_INT64(1), PG_GETARG_INT64(2), tm_own_table("lives"), checksum, &expected))
 		elog(ERROR, "could not sign a note");
-	return result;
+	return expected == PG_GETARG_INT64(3);
 }
 
 PG_FUNCTION_INFO_V1(tm_note_is_signed);
 Datum
 tm_note_is_signed(PG_FUNCTION_ARGS)
 {
-	PG_RETURN_BOOL(signature(PG_GETARG_INT64(0), PG_GETARG_INT64(1), PG_GETARG_INT64(2)) == PG_GETARG_INT64(3));
+	PG_RETURN_BOOL(is_signed_with(fcinfo, 0) || is_signed_with(fcinfo, PG_GETARG_INT64(3) & TM_LOG_CHECKSUM_MASK));
+}
+
+PG_FUNCTION_INFO_V1(tm_noted_checksum);
+Datum
+tm_noted_checksum(PG_FUNCTION_ARGS)
+{
+	int			checksum = PG_GETARG_INT64(3) & TM_LOG_CHECKSUM_MASK;
+
+	PG_RETURN_INT32(is_signed_with(fcinfo, checksum) ? checksum : 0);
 }
 
 /*
@@ -171,18 +191,21 @@ make_note(void)
 	int64		question = tm_get(&tm_shared->hearing.asked);
 	int64		reign;
 	int64		through;
+	int64		signature;
 	TmSerial	serial;
 	StringInfoData note;
 
 	pg_read_barrier();			/* a commit raises "through" before it asks */
 	through = tm_get(&tm_shared->hearing.through);
 	reign = tm_get(&tm_shared->reign);
+	if (!tm_sign_note(reign, tm_shared->incarnation, through, tm_own_table("lives"), tm_catalog_updated() ? tm_log_checksum(through) : 0, &signature))
+		elog(ERROR, "could not sign a note");
 	pq_begintypsend(&note);
 	pq_sendint64(&note, question);
 	pq_sendint64(&note, reign);
 	pq_sendint64(&note, tm_shared->incarnation);
 	pq_sendint64(&note, through);
-	pq_sendint64(&note, signature(reign, tm_shared->incarnation, through));
+	pq_sendint64(&note, signature);
 	if (!tm_serial_next(&serial, through))
 		elog(ERROR, "could not sign a note");
 	pq_sendbytes(&note, (char *) &serial, sizeof(serial));

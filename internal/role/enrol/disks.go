@@ -70,7 +70,7 @@ func (r *Removal) judgeUnenrolled(ctx context.Context, conn *pgx.Conn, server co
 
 const ownDiskOrFailover = `Bring back the node's own disk, or promote its synchronous replica. If both are lost, run "tidemark failover".`
 
-// requireNoLack compares a disk with etcd's record of its node. admitted says that etcd has this life of the server as the leader.
+// requireNoLack refuses a lacking disk, and an unknown one if it is admitted, which says that etcd has this life of the server as the leader.
 func (r *Removal) requireNoLack(ctx context.Context, conn *pgx.Conn, server config.Server) (admitted bool, err error) {
 	incumbent, err := r.store.Incumbent(ctx, r.Role, server.Cluster, server.Node)
 	if err != nil {
@@ -80,9 +80,13 @@ func (r *Removal) requireNoLack(ctx context.Context, conn *pgx.Conn, server conf
 	if err != nil {
 		return false, err
 	}
-	lack, err := lease.Lacks(ctx, conn, o, incumbent)
-	if err == nil && lack != "" {
-		err = problem.New(lease.OldDisk, "it has an old disk").WithDetail("It is refused because %s.", lack).WithHint(ownDiskOrFailover)
+	verdict, err := lease.JudgeDisk(ctx, lease.Env{Config: r.config, Server: server, Store: r.store, Transport: r.transport}, conn, r.Role, o, incumbent)
+	switch {
+	case err != nil:
+	case verdict.Finding == lease.Lacking:
+		err = problem.New(lease.OldDisk, "it has an old disk").WithDetail("It is refused because %s.", verdict.Why).WithHint(ownDiskOrFailover)
+	case incumbent.Is(o.Leader):
+		err = verdict.Refusal(o, incumbent)
 	}
 	return incumbent.Is(o.Leader), err
 }

@@ -69,8 +69,14 @@ func holdsItsCommits(ctx context.Context, env lease.Env, q database.Querier, rol
 			return false, "its disk is older than the one that it last showed", nil
 		}
 	}
-	why, err = lease.FormerPrimaryLacks(ctx, env, q, last, o, incumbent)
-	return err == nil && why == "", why, err
+	verdict, err := lease.JudgeDisk(ctx, env, q, last, o, incumbent)
+	if err == nil {
+		err = verdict.Pending(server.Name)
+	}
+	if err != nil {
+		return false, "", err
+	}
+	return verdict.Finding == lease.Whole, verdict.Why, nil
 }
 
 // HoldsOwnCommits reports whether a node's tables may hold commits from its time as the primary, which it has neither undone nor

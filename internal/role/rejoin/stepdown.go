@@ -127,9 +127,14 @@ func (f *follower) olderDisk(ctx context.Context, o lease.Observation) (string, 
 	if err != nil {
 		return "", err
 	}
-	env := f.Env
-	env.TakeDisk = f.consent.Discard
-	return lease.FormerPrimaryLacks(ctx, env, f.conn, own, o, incumbent)
+	verdict, err := lease.JudgeDisk(ctx, f.Env, f.conn, own, o, incumbent)
+	if err == nil && !f.consent.Discard {
+		err = verdict.Pending(f.Server.Name)
+	}
+	if err != nil {
+		return "", err
+	}
+	return verdict.Why, nil
 }
 
 // silence makes sure that the old primary's log has all that it will ever commit, and gives the stage that follows.
