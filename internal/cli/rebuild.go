@@ -161,7 +161,7 @@ standby does not answer, the primary stays fenced, and "tidemark status" shows l
 This command then runs the hook "fence" for the standby, and lets the primary write again. It is refused if that hook
 fails or is not configured, or if the standby answers that it has been promoted.
 
-It also answers disk_unconfirmed, for which it runs no hook.
+It also answers disk_unconfirmed, for which it runs no hook. It first names each such server, and takes no other disk.
 Such a server goes on with its disk as it is. If it has lost its disk, it is filled to
 the sync point of the last handoff, and opens without whatever its node has committed since.`,
 		Example: "  tidemark unfence",
@@ -190,7 +190,7 @@ the sync point of the last handoff, and opens without whatever its node has comm
 			return problem.New(problem.Refused, "cannot unfence %q: a handoff has revoked its epoch", role.Primary).WithHint(`"tidemark status" shows more.`)
 		}
 		fmt.Fprintf(o.commentary(), "%s will take writes again, in epoch %d. If anybody has promoted %s, both will.\n", role.Primary, role.Epoch, role.Standby)
-		fmt.Fprintf(o.commentary(), "If nobody can vouch for one of its disks, it goes on without the commits that this may lack. %s\n", maxloss.MayBeLost)
+		fmt.Fprintf(o.commentary(), "It takes no disk on your word but those that are named here. %s\n", maxloss.MayBeLost)
 		told := map[string]any{"primary": role.Primary, "epoch": role.Epoch}
 		disks, err := d.store.Unvouched(cmd.Context(), role)
 		if err != nil {
@@ -200,13 +200,6 @@ the sync point of the last handoff, and opens without whatever its node has comm
 		for _, node := range emptied {
 			told["emptied"] = emptied
 			fmt.Fprintf(o.commentary(), "Node %s has lost its disk, and will open at sync point %d. If it has taken writes since, they are lost.\n", node, role.Origin().Number)
-		}
-		if c.dryRun {
-			told["dry_run"] = true
-			return o.print(told, func(w io.Writer) { fmt.Fprintln(w, "Nothing was changed.") })
-		}
-		if err := c.ask(cmd); err != nil {
-			return err
 		}
 		var leaders []config.Server
 		for _, node := range role.Nodes {
@@ -220,17 +213,30 @@ the sync point of the last handoff, and opens without whatever its node has comm
 			}
 		}
 		clock := truetime.New(d.config, d.transport)
+		env := lease.Env{Config: d.config, Store: d.store, Transport: d.transport, Time: clock}
+		leaders, unconfirmed := lease.SurveyLeaders(cmd.Context(), env, role, leaders)
+		taken := slices.Sorted(maps.Keys(unconfirmed))
+		for _, server := range taken {
+			told["unconfirmed"] = taken
+			fmt.Fprintf(o.commentary(), "Nobody can vouch for the disk of %s: %s. It will go on without the commits that this may lack.\n", server, unconfirmed[server])
+		}
+		if c.dryRun {
+			told["dry_run"] = true
+			return o.print(told, func(w io.Writer) { fmt.Fprintln(w, "Nothing was changed.") })
+		}
+		if err := c.ask(cmd); err != nil {
+			return err
+		}
 		clock.Ask(cmd.Context())
-		env := lease.Env{Config: d.config, Store: d.store, Transport: d.transport, Time: clock, TakeDisk: true}
 		// The hook may power the standby off, so it runs only if the primary cannot get its leases otherwise.
-		fenced := rebuild.Unfence(cmd.Context(), env, role, leaders)
+		fenced := rebuild.Unfence(cmd.Context(), env, role, leaders, taken...)
 		if rebuild.HasLapsed(fenced) {
 			if err := o.fenceAllBut(cmd.Context(), d, role, role.Primary); err != nil {
 				return err
 			}
 			clock.Ask(cmd.Context())
 			env.ByOperator = true
-			fenced = rebuild.Unfence(cmd.Context(), env, role, leaders)
+			fenced = rebuild.Unfence(cmd.Context(), env, role, leaders, taken...)
 		}
 		for _, node := range emptied {
 			if err := d.store.AcceptEmptied(cmd.Context(), role, node, disks[node]); err != nil {

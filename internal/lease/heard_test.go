@@ -217,10 +217,14 @@ func TestASoundDiskWaitsForItsPartnerOnlyIfItsMachineHasRestarted(t *testing.T) 
 	if out, _ := n.Tidemark(ctx, "status").CombinedOutput(); !strings.Contains(string(out), "disk_unconfirmed") {
 		t.Errorf("status does not name the cause:\n%s", out)
 	}
-	if out, err := n.Tidemark(ctx, "unfence", "--yes").CombinedOutput(); err != nil {
+	const named = "Nobody can vouch for the disk of " + primary
+	if out, err := n.Tidemark(ctx, "unfence", "--yes").CombinedOutput(); err != nil || !strings.Contains(string(out), named) {
 		t.Fatalf("%v: %s", err, out)
 	}
 	n.awaitWritable(primary)
+	if out, err := n.Tidemark(ctx, "unfence", "--dry-run").CombinedOutput(); err != nil || strings.Contains(string(out), named) {
+		t.Errorf("with no disk in doubt, %v: %s", err, out)
+	}
 
 	// With no partner at all, etcd hears of each commit.
 	pgtest.Must(t, n.Kill(ctx, "coordinator:all"))

@@ -110,7 +110,7 @@ func TestAServerThatWasTakenBackIsRefusedThoughItRestartsBeforeItIsFoundOut(t *t
 		n := startForSnapshots(t, 0)
 		n.loseWithMemory("agent:east")
 		n.restartOnceItSeemsNewer()
-		pgtest.Must(t, n.Start(t.Context(), "agent:east"))
+		pgtest.Must(t, n.Start(t.Context(), "agent:all"))
 		n.expectOldDisk("is not the one that etcd has heard of")
 	})
 	t.Run("by its partner", func(t *testing.T) {

@@ -520,8 +520,9 @@ func (b Rebuilder) install(ctx context.Context, etcd *store.Store, e evidence, r
 	return result, err
 }
 
-// Unfence gives these servers of the primary a lease each, on the operator's word that the standby has not been promoted.
-func Unfence(ctx context.Context, env lease.Env, role fleet.Role, servers []config.Server) error {
+// Unfence gives these servers of the primary a lease each, on the operator's word that the standby has not been promoted. taken names those
+// whose disks the operator goes on with, though nobody can vouch for them.
+func Unfence(ctx context.Context, env lease.Env, role fleet.Role, servers []config.Server, taken ...fleet.ServerName) error {
 	ctx, cancel := context.WithTimeout(ctx, serverTimeout+lease.Outlast(role.Lease))
 	defer cancel()
 	env.Memory, env.Log = new(lease.Memory), slog.New(slog.DiscardHandler)
@@ -530,7 +531,7 @@ func Unfence(ctx context.Context, env lease.Env, role fleet.Role, servers []conf
 	for i, server := range servers {
 		all.Go(func() {
 			own := env
-			own.Server = server
+			own.Server, own.TakeDisk = server, slices.Contains(taken, server.Name)
 			failures[i] = lease.Unfence(ctx, own, role)
 		})
 	}
