@@ -131,6 +131,60 @@ func TestAReplicaKeepsACommitThatItHasNotReplayed(t *testing.T) {
 	p.expectPayments("1")
 }
 
+// switchAt pads a server's log up to a position within a page, and ends the segment there.
+func switchAt(t *testing.T, admin *pgx.Conn, position string) {
+	commitExpect(t, admin, `DO $$
+		DECLARE
+			goal pg_lsn := '`+position+`';
+			before pg_lsn;
+		BEGIN
+			WHILE goal - pg_current_wal_insert_lsn() > 3000 LOOP
+				PERFORM pg_logical_emit_message(false, 'pad', repeat('x', 1000));
+			END LOOP;
+			before := pg_current_wal_insert_lsn();
+			PERFORM pg_logical_emit_message(false, 'pad', repeat('x', 304));
+			PERFORM pg_logical_emit_message(false, 'pad', repeat('x', (304 + (goal - pg_current_wal_insert_lsn()) - (pg_current_wal_insert_lsn() - before))::int));
+			PERFORM pg_switch_wal();
+		END $$`, "")
+}
+
+// PostgreSQL then asks for nothing that the replica has. Both logs switch at the same place here, so the link of the next record fits too.
+func TestAReplicaWhoseLogEndsWithASegmentFollowsNoOtherLog(t *testing.T) {
+	p := startReceiverPair(t)
+	old := p.oldDisk()
+	commitExpect(t, p.admin, `INSERT INTO payments VALUES (1)`, "")
+	position := commitAsk(t, p.admin, `SELECT lsn - (lsn - '0/0') % 8192 + 10 * 8192 + 7000 FROM pg_current_wal_insert_lsn() lsn`)
+	switchAt(t, p.admin, position)
+	commitAwait(t, p.onReplica, `pg_last_wal_replay_lsn() > '`+position+`'`)
+	p.leader.Crash()
+
+	old.Boot()
+	onOld := old.Connect("postgres")
+	commitExpect(t, onOld, `SET synchronous_commit = local`, "", `INSERT INTO payments VALUES (2)`, "")
+	switchAt(t, onOld, position)
+	commitExpect(t, onOld, `INSERT INTO payments VALUES (3)`, "")
+	p.follow(old)
+	p.awaitVerdict(onOld)
+	old.Crash()
+	p.expectPayments("1")
+}
+
+func TestAReplicaWhoseLogEndsWithASegmentFollowsItsLeader(t *testing.T) {
+	for name, kept := range map[string]string{"which has that segment": "64MB", "which has removed it": "0"} {
+		t.Run(name, func(t *testing.T) {
+			p := startReceiverPair(t)
+			commitExpect(t, p.admin, `INSERT INTO payments VALUES (1)`, "", `ALTER SYSTEM SET wal_keep_size = '`+kept+`'`, "", `SELECT pg_reload_conf()`, "t")
+			end := commitAsk(t, p.admin, `SELECT pg_switch_wal()`)
+			commitAwait(t, p.onReplica, `pg_last_wal_replay_lsn() >= '`+end+`'`)
+			p.replica.Crash()
+			commitExpect(t, p.admin, `CHECKPOINT`, "", `CHECKPOINT`, "")
+			p.replica.Boot()
+			commitExpect(t, p.admin, `INSERT INTO payments VALUES (2)`, "")
+			p.expectPayments("1 2")
+		})
+	}
+}
+
 // crashWithTornEnd stops the replica, and spoils the last record that it has received.
 func (p receiverPair) crashWithTornEnd() {
 	t := p.t

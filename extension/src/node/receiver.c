@@ -44,6 +44,9 @@ static WalReceiverFunctionsType ours;
 /* What the present stream must still repeat.  Its end is 0 if that is nothing. */
 static TmOwnLog unmatched;
 
+/* Where the receiver wants the stream to begin, while we have it begin earlier.  Else it is 0. */
+static XLogRecPtr wanted_from;
+
 /* The end of the last valid record that was received after "start", or else "start". */
 static XLogRecPtr
 end_of_records(XLogRecPtr start, TmOwnLog *received)
@@ -81,16 +84,51 @@ find_own_log(TimeLineID streamed)
 	return end > replayed.end ? (TmOwnLog) {streamed, end} : replayed;
 }
 
+/* After a record that switches files, the rest of the segment has no pages.  It gives 0 if the file is gone. */
+static XLogRecPtr
+last_page_before(TimeLineID timeline, XLogRecPtr segment_end)
+{
+	for (XLogRecPtr page = segment_end - XLOG_BLCKSZ; page > 0 && page >= segment_end - wal_segment_size; page -= XLOG_BLCKSZ)
+	{
+		XLogPageHeaderData header;
+
+		if (!tm_read_own_log(timeline, page, (char *) &header, sizeof(header)))
+			break;
+		if (header.xlp_pageaddr == page)
+			return page;
+	}
+	return InvalidXLogRecPtr;
+}
+
+/*
+ * If the replica's log ends with a segment, the receiver asks for nothing that could
+ * be compared.  So we ask for that segment's last page too.  A sound leader may have
+ * removed it, and then ends the stream before any data.  The next stream does without.
+ */
 static bool
 start_streaming(WalReceiverConn *connection, const WalRcvStreamOptions *options)
 {
-	if (!options->logical)
+	WalRcvStreamOptions earlier = *options;
+
+	if (options->logical)
+		return (next.walrcv_startstreaming) (connection, options);
+	wanted_from = InvalidXLogRecPtr;
+	unmatched = find_own_log(options->proto.physical.startpointTLI);
+	if (unmatched.end == options->startpoint && unmatched.timeline == options->proto.physical.startpointTLI &&
+		tm_shared->unanswered_before != options->startpoint)
 	{
-		unmatched = find_own_log(options->proto.physical.startpointTLI);
-		if (unmatched.end <= options->startpoint)
-			unmatched.end = InvalidXLogRecPtr;
+		XLogRecPtr	page = last_page_before(unmatched.timeline, options->startpoint);
+
+		if (page != InvalidXLogRecPtr)
+		{
+			tm_shared->unanswered_before = wanted_from = options->startpoint;
+			earlier.startpoint = page;
+			unmatched.end = page + XLOG_BLCKSZ;
+		}
 	}
-	return (next.walrcv_startstreaming) (connection, options);
+	if (unmatched.end <= earlier.startpoint)
+		unmatched.end = InvalidXLogRecPtr;
+	return (next.walrcv_startstreaming) (connection, &earlier);
 }
 
 static void
@@ -123,18 +161,42 @@ require_same_log(XLogRecPtr position, const char *log, int size)
 		unmatched.end = InvalidXLogRecPtr;
 }
 
+/* Cuts off the start of a message's log, and gives the size of what is left. */
+static int
+skip_to(XLogRecPtr position, XLogRecPtr start, char **message, int size)
+{
+	uint64		big_endian = pg_hton64(position);
+
+	*message = memmove(*message + (position - start), *message, LOG_DATA_HEADER);
+	memcpy(*message + 1, &big_endian, sizeof(big_endian));
+	return size - (position - start);
+}
+
 static int
 receive(WalReceiverConn *connection, char **message, pgsocket *socket)
 {
-	int			size = (next.walrcv_receive) (connection, message, socket);
+	int			size;
 	uint64		start;
 
-	if (MyBackendType != B_WAL_RECEIVER || size <= (int) LOG_DATA_HEADER || **message != LOG_DATA)
-		return size;
-	memcpy(&start, *message + 1, sizeof(start));
-	if (unmatched.end != InvalidXLogRecPtr)
-		require_same_log(pg_ntoh64(start), *message + LOG_DATA_HEADER, size - LOG_DATA_HEADER);
-	tm_note_received(pg_ntoh64(start), *message + LOG_DATA_HEADER, size - LOG_DATA_HEADER);
+	do
+	{
+		size = (next.walrcv_receive) (connection, message, socket);
+		if (MyBackendType != B_WAL_RECEIVER || size <= (int) LOG_DATA_HEADER || **message != LOG_DATA)
+			return size;
+		memcpy(&start, *message + 1, sizeof(start));
+		start = pg_ntoh64(start);
+		if (wanted_from != InvalidXLogRecPtr)
+			tm_shared->unanswered_before = InvalidXLogRecPtr;
+		if (unmatched.end != InvalidXLogRecPtr)
+			require_same_log(start, *message + LOG_DATA_HEADER, size - LOG_DATA_HEADER);
+	} while (start + (size - LOG_DATA_HEADER) <= wanted_from);
+	if (start < wanted_from)
+	{
+		size = skip_to(wanted_from, start, message, size);
+		start = wanted_from;
+	}
+	wanted_from = InvalidXLogRecPtr;
+	tm_note_received(start, *message + LOG_DATA_HEADER, size - LOG_DATA_HEADER);
 	return size;
 }
 
