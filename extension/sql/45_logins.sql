@@ -98,6 +98,7 @@ BEGIN
     RETURN jsonb_build_object(
         'state', (SELECT to_jsonb(s) FROM tidemark.state() s),
         'handed_back_by', tidemark.handed_back_by()::text,
+        'machine', tidemark.machine(),
         'lease_wall_ms', tidemark.lease_wall_ms(),
         'commit_awaits_renewal', current_setting('tidemark.commit_awaits_renewal')::boolean,
         'hearing', (SELECT to_jsonb(h) FROM tidemark.hearing() h),

@@ -12,6 +12,11 @@ CREATE FUNCTION tidemark.replayed_timeline() RETURNS bigint
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_replayed_timeline';
 REVOKE ALL ON FUNCTION tidemark.listen, tidemark.note_is_signed, tidemark.replayed_timeline FROM PUBLIC;
 
+-- The kernel's boot id, by which a partner on this very machine is noticed. It is NULL if the system does not tell.
+CREATE FUNCTION tidemark.machine() RETURNS text
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_machine';
+REVOKE ALL ON FUNCTION tidemark.machine FROM PUBLIC;
+
 -- Every commit may wait for this, so it checks the login itself, and has no wrapper in SQL.
 CREATE FUNCTION tidemark.peer_hear(secret bigint, question bigint, clock bigint) RETURNS bytea
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_peer_hear';

@@ -21,7 +21,7 @@ func Observe(ctx context.Context, q database.Querier, name fleet.ServerName) (o 
 		       s.writable, coalesce(s.sealed_epoch, 0), s.clock, coalesce(s.resolved, 0), coalesce(s.ceiling, 0), coalesce(s.boot_ceiling, 0),
 		       system_identifier::text, ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint,
 		       coalesce(facts ->> 'node', ''), (facts -> 'knows_time')::boolean, coalesce((facts -> 'commit_awaits_renewal')::boolean, false),
-		       coalesce(facts ->> 'handed_back_by', ''),
+		       coalesce(facts ->> 'handed_back_by', ''), coalesce(facts ->> 'machine', ''),
 		       c.vouched, coalesce(c.leased_incarnation = s.incarnation, false), facts -> 'cut_short', coalesce(facts -> 'hearing', '{}'), facts -> 'timekeepers',
 		       coalesce(p.etcd_cluster, ''), p.etcd_joined, p.identity, p.identity_since, p.highest_epoch, p.reign, p.changes,
 		       CASE WHEN s.side = 'primary' AND s.epoch >= s.reign THEN s.reign ELSE 0 END,
@@ -33,7 +33,7 @@ func Observe(ctx context.Context, q database.Querier, name fleet.ServerName) (o 
 		     jsonb_populate_record(NULL::tidemark.pins, facts -> 'pins') p`).
 		Scan(&o.Enrolled, &o.Side, &o.Reign, &o.Incarnation, &o.Epoch, &leaseMillis,
 			&o.Writable, &o.SealedEpoch, &o.Clock, &o.Resolved, &o.Ceiling, &o.BootCeiling,
-			&o.Leader.System, &o.Leader.Timeline, &o.EnrolledAs, &o.KnowsTime, &o.CommitsAwait, &o.HandedBackBy, &o.Vouched, &o.Leased, &o.CutShort, &o.Hearing, &o.Timekeepers,
+			&o.Leader.System, &o.Leader.Timeline, &o.EnrolledAs, &o.KnowsTime, &o.CommitsAwait, &o.HandedBackBy, &o.Machine, &o.Vouched, &o.Leased, &o.CutShort, &o.Hearing, &o.Timekeepers,
 			&o.Etcd, &o.EtcdJoined, &o.Known.Identity, &o.Known.Since, &o.Known.Epoch, &o.Known.Reign, &o.Known.Changes, &o.Led.Reign, &o.Led.IdentityAt)
 	o.LeaseLeft = time.Duration(leaseMillis) * time.Millisecond
 	o.Leader = store.Leader{Server: name, System: o.Leader.System, Timeline: o.Leader.Timeline, Incarnation: o.Incarnation}

@@ -182,6 +182,9 @@ func TestAPartnerTellsOnlyThoseWhoRenewANodesLeaseWhatItHasHeard(t *testing.T) {
 		return !slices.ContainsFunc(partner.Recall(ctx, cfg, env.Transport, role, server, nil),
 			func(r partner.Recollection) bool { return r.Silent || r.KeptSince >= asked })
 	})
+	if !n.is(primary, "tidemark.machine() = $1", partner.ThisMachine()) {
+		t.Error("the server and a partner would not see that they share a machine")
+	}
 	later := role
 	later.Reign++
 	expectAnswer(t, env, later, "")

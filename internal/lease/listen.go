@@ -27,6 +27,7 @@ func (k *keeper) listen(ctx context.Context, token int64, o Observation) (_ stor
 		}
 		finding, cancel := context.WithTimeout(ctx, askPatience(k.role))
 		candidates := partner.StayingWith(o.Hearing.Partner, partner.Candidates(k.env.Config, k.role, k.env.Server))
+		k.finder.Machine = o.Machine
 		found = k.finder.Find(finding, k.env.Transport, candidates, k.env.Server, 2*k.role.Lease)
 		cancel()
 		k.reportPartner(found.Name)

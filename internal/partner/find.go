@@ -44,6 +44,11 @@ type Found struct {
 
 // Finder chooses one server's partner, anew for each lease. The zero Finder is ready, and belongs to one goroutine.
 type Finder struct {
+	// Machine is ThisMachine as the server sees it, or empty.
+	Machine string
+
+	// beside says, of each candidate that has answered, whether it was then on the server's machine.
+	beside       map[string]bool
 	demotedUntil map[string]time.Time
 	editions     map[string]int64
 }
@@ -116,6 +121,15 @@ func (f *Finder) find(ctx context.Context, t *transport.Transport, candidates []
 	return found
 }
 
+// passesOver applies the rule of Candidates to one that turns out to run on the server's machine, under another name or in another container.
+func (f *Finder) passesOver(c Candidate, machine string, all []Candidate) bool {
+	if f.beside == nil {
+		f.beside = map[string]bool{}
+	}
+	f.beside[c.Name] = c.apart && machine != "" && machine == f.Machine
+	return f.beside[c.Name] && slices.ContainsFunc(all, func(other Candidate) bool { return other.apart && !f.beside[other.Name] })
+}
+
 // first asks the candidates in turn, and does not wait for one that hangs.
 func (f *Finder) first(ctx context.Context, candidates []Candidate, ask func(context.Context, Candidate) (*wire.Attendance, error)) Found {
 	ctx, cancel := context.WithCancel(ctx)
@@ -150,7 +164,7 @@ func (f *Finder) first(ctx context.Context, candidates []Candidate, ask func(con
 			}(asked)
 			asked++
 		case a := <-answers:
-			if a.err != nil {
+			if a.err != nil || f.passesOver(candidates[a.place], a.attendance.Machine, candidates) {
 				failed[a.place] = true
 				continue
 			}

@@ -159,3 +159,37 @@ func TestAServerStaysWithANeighbourButNotWithACoordinator(t *testing.T) {
 		}
 	}
 }
+
+func TestACandidateOnTheServersMachineUnderAnotherNameIsPassedOver(t *testing.T) {
+	cfg := fleetOf("a", "b")
+	east := &cfg.Clusters[1]
+	east.Nodes[0].Servers[0].Address, east.Nodes[1].Servers[0].Address, east.Coordinators[0].Address = "pod-a:7400", "pod-b:7400", "pod-c:7410"
+	candidates := Candidates(cfg, fleet.Role{Nodes: []fleet.NodeName{"a", "b"}}, east.Nodes[0].Servers[0])
+	for _, c := range []struct {
+		own      string
+		machines map[string]string // one that is missing is down
+		want     string
+	}{
+		{"1", map[string]string{"east-b": "2", "east-c0": "3"}, "east-b"},
+		{"1", map[string]string{"east-b": "1", "east-c0": "3"}, "east-c0"},
+		{"1", map[string]string{"east-b": "1", "west-c0": "4"}, "west-c0"},
+		{"1", map[string]string{"east-b": "1", "east-c0": "1", "west-c0": "4"}, "east-b"},
+		{"", map[string]string{"east-b": "", "east-c0": "3"}, "east-b"},
+	} {
+		f := Finder{Machine: c.own}
+		var found Found
+		for range 2 { // the first search finds out where they all are
+			synctest.Test(t, func(t *testing.T) {
+				found = f.first(t.Context(), candidates, func(_ context.Context, asked Candidate) (*wire.Attendance, error) {
+					if machine, up := c.machines[asked.Name]; up {
+						return &wire.Attendance{Machine: machine}, nil
+					}
+					return nil, errors.New("it is down")
+				})
+			})
+		}
+		if found.Name != c.want {
+			t.Errorf("on machine %q, beside %v, the partner is %q and not %q", c.own, c.machines, found.Name, c.want)
+		}
+	}
+}

@@ -132,7 +132,8 @@ func (s *Service) Attend(ctx context.Context, request *wire.AttendRequest) (*wir
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	case <-a.settled:
-		return &wire.Attendance{Secret: a.secret, Clock: clock(), Edition: a.notes.synced.Load(), LineKey: a.key, Serial: a.notes.newest().Serial.bytes()}, a.err
+		return &wire.Attendance{Secret: a.secret, Clock: clock(), Edition: a.notes.synced.Load(), LineKey: a.key, Serial: a.notes.newest().Serial.bytes(),
+			Machine: ThisMachine()}, a.err
 	}
 }
 

@@ -8,8 +8,10 @@ package partner
 
 import (
 	"net"
+	"os"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -41,6 +43,8 @@ type Candidate struct {
 	Far bool
 	// Fallback says that it is a coordinator of the own region. Those are few, and every node may turn to them.
 	Fallback bool
+	// apart says that it is in the own region, and that the configuration has it on another host than the server.
+	apart bool
 }
 
 // Candidates lists a server's possible partners, the first choice first. Agents come before coordinators, because a fleet has as many
@@ -50,6 +54,9 @@ type Candidate struct {
 // configuration has no other host in the region.
 func Candidates(cfg *config.Config, role fleet.Role, server config.Server) []Candidate {
 	near := nearby(cfg, role, server, func(address string) bool { return hostOf(address) != hostOf(server.Address) })
+	for i := range near {
+		near[i].apart = true
+	}
 	if len(near) == 0 {
 		near = nearby(cfg, role, server, anywhere)
 	}
@@ -101,6 +108,12 @@ func hostOf(address string) string {
 	}
 	return strings.ToLower(host)
 }
+
+// ThisMachine is the same for all processes of one running kernel, whatever their names and addresses. It is empty if the system does not tell.
+var ThisMachine = sync.OnceValue(func() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return strings.TrimSpace(string(id))
+})
 
 // named finds a process by its name, unless it has been taken out of the configuration.
 func named(cfg *config.Config, name string) (Candidate, bool) {

@@ -93,7 +93,9 @@ type Attendance struct {
 	// For the datagrams that commits send to the same address.
 	LineKey []byte `protobuf:"bytes,4,opt,name=line_key,json=lineKey,proto3" json:"line_key,omitempty"`
 	// The serial of its newest note from that server, if that has one.
-	Serial        []byte `protobuf:"bytes,5,opt,name=serial,proto3" json:"serial,omitempty"`
+	Serial []byte `protobuf:"bytes,5,opt,name=serial,proto3" json:"serial,omitempty"`
+	// The boot id of its kernel, which containers on one machine share. It is empty if the system does not tell.
+	Machine       string `protobuf:"bytes,6,opt,name=machine,proto3" json:"machine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -161,6 +163,13 @@ func (x *Attendance) GetSerial() []byte {
 		return x.Serial
 	}
 	return nil
+}
+
+func (x *Attendance) GetMachine() string {
+	if x != nil {
+		return x.Machine
+	}
+	return ""
 }
 
 type RecallRequest struct {
@@ -390,14 +399,15 @@ const file_internal_wire_partner_proto_rawDesc = "" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x15\n" +
 	"\x06for_ms\x18\x02 \x01(\x03R\x05forMs\x12\x1d\n" +
 	"\n" +
-	"only_clock\x18\x03 \x01(\bR\tonlyClock\"\x87\x01\n" +
+	"only_clock\x18\x03 \x01(\bR\tonlyClock\"\xa1\x01\n" +
 	"\n" +
 	"Attendance\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\x10R\x06secret\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x18\n" +
 	"\aedition\x18\x03 \x01(\x03R\aedition\x12\x19\n" +
 	"\bline_key\x18\x04 \x01(\fR\alineKey\x12\x16\n" +
-	"\x06serial\x18\x05 \x01(\fR\x06serial\"o\n" +
+	"\x06serial\x18\x05 \x01(\fR\x06serial\x12\x18\n" +
+	"\amachine\x18\x06 \x01(\tR\amachine\"o\n" +
 	"\rRecallRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +

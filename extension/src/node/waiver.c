@@ -42,6 +42,7 @@
 #define BOOT_FILE	"tidemark_waiver"
 #define LASTING		"lasting\n"
 #define LINE_SIZE	64
+#define UNKNOWN_BOOT "unknown\n"
 
 struct config_generic *
 tm_find_setting(const char *name)
@@ -141,7 +142,19 @@ static void
 read_boot(char line[LINE_SIZE])
 {
 	if (!read_line("/proc/sys/kernel/random/boot_id", line) || line[0] == '\0')
-		strlcpy(line, "unknown\n", LINE_SIZE);
+		strlcpy(line, UNKNOWN_BOOT, LINE_SIZE);
+}
+
+PG_FUNCTION_INFO_V1(tm_machine);
+Datum
+tm_machine(PG_FUNCTION_ARGS)
+{
+	char		line[LINE_SIZE];
+
+	read_boot(line);
+	if (strcmp(line, UNKNOWN_BOOT) == 0)
+		PG_RETURN_NULL();
+	PG_RETURN_TEXT_P(cstring_to_text_with_len(line, strcspn(line, "\n")));
 }
 
 static void
