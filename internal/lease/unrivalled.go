@@ -13,7 +13,8 @@ import (
 // keeps those out of sync points, but it can be lost with etcd, and a forced failover then applies all that the spools hold. So an agent ships
 // a mark only if no successor can have committed below it. Any one of these shows that:
 //
-//   - The mark lies within the server's lease, which a successor waits out unless the twin has turned to it.
+//   - The mark lies within the server's lease, which a successor waits out unless the twin has turned to it. So this holds only for the
+//     twin, and not for a partner that stands in for it.
 //   - Since the mark was logged, every other server of the node has said that it was never promoted.
 //   - Since the mark was logged, etcd has named this life as the node's leader.
 
@@ -31,7 +32,7 @@ func NewUnrivalled(env Env, role fleet.Role) Unrivalled {
 }
 
 // Await returns once it is known of a mark which q's server has logged. It gives the time up to which it is known.
-func (u Unrivalled) Await(ctx context.Context, q database.Querier, mark fleet.Timestamp) (fleet.Timestamp, error) {
+func (u Unrivalled) Await(ctx context.Context, q database.Querier, mark fleet.Timestamp, toStandIn bool) (fleet.Timestamp, error) {
 	env := u.env
 	if fresh, err := env.Config.Reload(); err == nil { // a replica may have been added
 		env.Config = fresh
@@ -44,7 +45,7 @@ func (u Unrivalled) Await(ctx context.Context, q database.Querier, mark fleet.Ti
 		if err != nil {
 			return 0, err
 		}
-		if o.LeaseLeft > 0 {
+		if o.LeaseLeft > 0 && !toStandIn {
 			return max(mark, fleet.TimestampAt(o.Clock.Time().Add(o.LeaseLeft))), nil
 		}
 		select {
@@ -56,7 +57,7 @@ func (u Unrivalled) Await(ctx context.Context, q database.Querier, mark fleet.Ti
 			return max(mark, o.Clock), nil
 		}
 		if !told && ctx.Err() == nil {
-			env.Log.Warn("holding back the log: the server has no lease, and neither etcd nor its replicas say that it still leads its node")
+			env.Log.Warn("holding back the log: neither etcd nor the server's replicas say that it still leads its node")
 		}
 	}
 }

@@ -1,10 +1,15 @@
 package lease_test
 
 import (
+	"context"
+	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
@@ -45,4 +50,35 @@ func TestALeaderWithoutALeaseShipsNothingOnceItMayHaveASuccessor(t *testing.T) {
 		}
 		return n.is(primary, "resolved > $1 FROM tidemark.state()", promoted+3e6) && n.says(primary, "holding back the log")
 	})
+}
+
+// cancelling ends a context at the first line that is logged.
+type cancelling context.CancelFunc
+
+func (c cancelling) Write(line []byte) (int, error) { c(); return len(line), nil }
+
+// A successor opens within its rival's lease once the twin has turned to it, of which the twin's partner may know nothing.
+func TestALeaseDoesNotLetAPartnerThatStandsInHaveTheMarksOfALeaderWithASuccessor(t *testing.T) {
+	n := startTuned(t, 2, func(c *config.Config) { c.Lease = 10 * time.Minute })
+	cfg, err := config.Load(n.ConfigPath())
+	pgtest.Must(t, err)
+	server, err := cfg.Server(primary)
+	pgtest.Must(t, err)
+	conn, err := database.Connect(t.Context(), server, "ship")
+	pgtest.Must(t, err)
+	defer database.Close(conn)
+	ships := func(toStandIn bool) bool {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		env := lease.Env{Config: cfg, Server: server, Store: n.etcd, Log: slog.New(slog.NewTextHandler(cancelling(cancel), nil))}
+		_, err := lease.NewUnrivalled(env, fleet.Role{}).Await(ctx, conn, 1, toStandIn)
+		return err == nil
+	}
+	n.awaitWritable(primary)
+	pgtest.Must(t, n.Kill(t.Context(), "etcd:all"))
+	pgtest.Eventually(t, "the replicas vouch for the leader", func() bool { return ships(true) })
+	n.promote("east-n0-b")
+	if toTwin, toStandIn := ships(false), ships(true); !toTwin || toStandIn {
+		t.Errorf("marks go to the twin: %t, and to its partner: %t", toTwin, toStandIn)
+	}
 }

@@ -23,7 +23,7 @@ That also covers two more of R3101's leftovers: a takeover while there is no etc
 **The cost.** Nothing on a node with one server. On others, one query in each lease. Without a lease, the agent asks etcd and the replicas at most ten times a second, and marks wait up to 100 ms for that.
 If etcd and one of the node's servers are both away, its stream stops at the end of its lease. It has no commit after that, but a forced failover then cannot keep what other nodes committed later, which is about a second if they lost etcd together.
 
-**What is left.** A successor opens before the rival's lease has ended only once the twin has turned to it, and has dropped the rival's marks. A partner that stands in for the twin, and hears nothing from etcd, may still
-have some. To matter, the region, the witness and the record must be lost before the twin has received as far, which is within one lease. That was not shown.
+**A hole in the first version,** found by reading. A successor opens before the rival's lease has ended once the twin has turned to it. A partner that stands in for the twin, and hears nothing from etcd, could still get the rival's marks.
+So the lease counts only for the twin's own stream. While a partner stands in for a node with replicas, the watermark is up to 100 ms later.
 
-**The test** is `TestALeaderWithoutALeaseShipsNothingOnceItMayHaveASuccessor`. Without the mend the twin had a mark from after the promotion at once.
+**The test** is `TestALeaderWithoutALeaseShipsNothingOnceItMayHaveASuccessor`. Without the mend the twin had a mark from after the promotion at once. The next test in that file covers the partner.
