@@ -19,7 +19,7 @@ A note carries those 16 bits in place of the lowest ones of its signature, so th
 | Keep the nonces on the disk | Up to 4 bytes of WAL for each commit, and the last ones are still missing after a crash. |
 | **A checksum of the page** | Chosen. B400 had rejected a record's CRC because it must be read back, and because the partner overwrote its note. The nonces now prevent that, and a page needs no record's start. |
 
-**The cost.** A note with a new position reads one page from the file system's cache, and takes one more HMAC. @COST@ A renewal makes one more call of its server.
+**The cost.** A note with a new position reads one page from the file system's cache, and takes one more HMAC. In a loop of its own on a busy machine, opening, reading and summing such a page took 3.9 µs of CPU. No run under load was made. A renewal makes one more call of its server.
 A signature has 48 bits in place of 64, which a stolen agent could only guess by asking the server. One revert in 65,535 passes by chance. A damaged page under the last commit has a sound disk refused.
 
 **What is left** of B400 stays among the assumptions.
