@@ -141,3 +141,22 @@ func TestATicketIsRolledBackWithTheSavepointThatAddedIt(t *testing.T) {
 		DO $$BEGIN `+strings.Replace(other, "SELECT", "PERFORM", 1)+`RAISE check_violation; EXCEPTION WHEN check_violation THEN END$$; COMMIT`, "")
 	commitExpect(t, admin, commitIsNamed, "t")
 }
+
+// A copy of the configuration, as for staging, gives another deployment the same name. Each has its own identity in etcd.
+func TestTheHomeRefusesATicketOfAnotherDeploymentOfItsName(t *testing.T) {
+	home, admin, app := commitPrimary(t)
+	pin := func(s *pgtest.Server, identity string) {
+		s.Exec(`SELECT tidemark.pin_role($1, 1, 1, 1, 0, '{}')`, identity)
+		s.Exec(fmt.Sprintf(commitGrant, 1, 600_000))
+	}
+	pin(home, "ours")
+	for _, c := range []struct{ identity, want, rows string }{{"theirs", "22023", "0"}, {"ours", "", "1"}} {
+		other := pgtest.Start(t)
+		other.Exec(`SELECT tidemark.enrol('d', 'east', 'n1', 'primary', 1, 'shard_*', '{}')`)
+		pin(other, c.identity)
+		const gid = "tidemark:n0:a"
+		ticket := commitAsk(t, other.Connect("postgres"), commitPrepare(gid))
+		commitExpect(t, app, `INSERT INTO t VALUES (1); SELECT '' FROM tidemark.decide('`+gid+`', '`+ticket+`')`, c.want)
+		commitExpect(t, admin, `SELECT count(*) FROM t`, c.rows)
+	}
+}

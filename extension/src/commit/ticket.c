@@ -6,10 +6,12 @@
  * client can use it twice.  So PREPARE draws a random code, and tells it only to
  * its own connection, in a ticket:
  *
- *	t1:<node>[@<deployment>]:<epoch>:<floor>[+<steps>x<grid>]:[<max_loss>:]<code>:<check>
+ *	t1:<node>[[#<identity>]@<deployment>]:<epoch>:<floor>[+<steps>x<grid>]:[<max_loss>:]<code>:<check>
  *
  * <deployment> is a short hash of that name.  A server that is not enrolled leaves
  * it out, as releases before 0.4.0 did.  Those take it for part of the node's name.
+ * Two deployments may have one name, so <identity> is a hash of a random one (node/node.c).
+ * It is left out while that is not known.  0.4.0 takes it for part of the node's name.
  *
  * A part that has asked for tidemark.max_loss says so, since the home gives the reply that counts.
  *
@@ -50,6 +52,7 @@
 #define CHECK_LENGTH	(2 * CHECK_BYTES)
 #define DEPLOYMENT_BYTES 4
 #define DEPLOYMENT_SIZE (1 + 2 * DEPLOYMENT_BYTES + 1)
+#define IDENTITY_LENGTH (1 + 2 * sizeof(uint32))
 
 /* A PREPARE that takes longer than so many lines holds the marks back after all. */
 #define MOST_STEPS		12
@@ -150,6 +153,7 @@ int64
 tm_ticket_issue(const char *gid, int64 floor, int64 grid, int64 *furthest)
 {
 	char		deployment[DEPLOYMENT_SIZE];
+	char		identity[IDENTITY_LENGTH + 1] = "";
 	char		body[TM_TICKET_SIZE];
 	int			length;
 
@@ -168,8 +172,10 @@ tm_ticket_issue(const char *gid, int64 floor, int64 grid, int64 *furthest)
 
 	own_deployment(deployment);
 	LWLockAcquire(tm_shared->lock, LW_SHARED);
-	snprintf(last.head, sizeof(last.head), TICKET_FORMAT "%s%s:" INT64_FORMAT ":",
-			 tm_shared->name, deployment, tm_mode() == TM_ARMED ? tm_get(&tm_shared->epoch) : 0);
+	if (tm_shared->identity != 0 && deployment[0] != '\0')
+		snprintf(identity, sizeof(identity), "#%08x", tm_shared->identity);
+	snprintf(last.head, sizeof(last.head), TICKET_FORMAT "%s%s%s:" INT64_FORMAT ":",
+			 tm_shared->name, identity, deployment, tm_mode() == TM_ARMED ? tm_get(&tm_shared->epoch) : 0);
 	LWLockRelease(tm_shared->lock);
 	length = write_body(body, last.head, last.series[last.steps], 0, 0, last.max_loss);
 	return last.number = digest(gid, body, length, last.check);
@@ -268,6 +274,25 @@ parse(const char *text, TmTicket *ticket, char body[TM_TICKET_SIZE])
 }
 
 /*
+ * Cuts the identity off a node's name, and says whether it is another than ours.  Those of different
+ * epochs tell nothing, and the home refuses such a ticket for its epoch.
+ */
+static bool
+take_other_identity(char *node, int64 epoch)
+{
+	char	   *sign = strlen(node) > IDENTITY_LENGTH ? node + strlen(node) - IDENTITY_LENGTH : NULL;
+	bool		is_other;
+
+	if (sign == NULL || *sign != '#' || strspn(sign + 1, "0123456789abcdef") != IDENTITY_LENGTH - 1)
+		return false;
+	LWLockAcquire(tm_shared->lock, LW_SHARED);
+	is_other = tm_shared->identity != 0 && epoch == tm_get(&tm_shared->epoch) && strtoul(sign + 1, NULL, 16) != tm_shared->identity;
+	LWLockRelease(tm_shared->lock);
+	*sign = '\0';
+	return is_other;
+}
+
+/*
  * Two deployments may name their nodes alike, and be in the same epoch.  A part's agent asks only the
  * home in its own deployment, and would roll back what another's has committed.  This also cuts the
  * deployment off the node's name.
@@ -277,16 +302,18 @@ require_own_deployment(const char *gid, TmTicket *ticket)
 {
 	const char *named = strchr(ticket->node, '@');
 	char		own[DEPLOYMENT_SIZE];
+	char	   *node;
 
 	if (named == NULL)
 		return;
+	node = pnstrdup(ticket->node, named - ticket->node);
 	own_deployment(own);
-	if (own[0] != '\0' && strcmp(named, own) != 0)
+	if (take_other_identity(node, ticket->epoch) || (own[0] != '\0' && strcmp(named, own) != 0))
 		ereport(ERROR,
 				(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
 				 errmsg("cannot decide \"%s\": a ticket is from another deployment", gid),
 				 errhint("Check the addresses of the nodes. A transaction cannot span two deployments.")));
-	ticket->node = pnstrdup(ticket->node, named - ticket->node);
+	ticket->node = node;
 }
 
 /* On the home.  An error never quotes the ticket, which may be another client's. */

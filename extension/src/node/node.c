@@ -25,6 +25,7 @@
 #include "catalog/pg_namespace.h"
 #include "commands/dbcommands.h"
 #include "commands/extension.h"
+#include "common/hashfn.h"
 #include "executor/spi.h"
 #include "funcapi.h"
 #include "libpq/libpq-be.h"
@@ -259,6 +260,23 @@ tm_earlier_marks(void)
 	return row != NULL ? DatumGetInt64(field(row, columns, "marked")) : tm_shared->boot_ceiling;
 }
 
+/*
+ * "tidemark init" and each rebuild draw an identity for etcd's records, and begin an epoch with it.  So in one epoch
+ * all nodes of a deployment have the same.  The pinned record tells it only if it covers that epoch.
+ */
+static uint32
+read_identity(int64 epoch)
+{
+	TupleDesc	columns;
+	HeapTuple	row = tm_read_singleton("pins", &columns);
+	char	   *identity;
+
+	if (row == NULL || epoch < DatumGetInt64(field(row, columns, "identity_since")) || epoch > DatumGetInt64(field(row, columns, "highest_epoch")))
+		return 0;
+	identity = TextDatumGetCString(field(row, columns, "identity"));
+	return identity[0] == '\0' ? 0 : hash_bytes((const unsigned char *) identity, strlen(identity)) | 1;
+}
+
 static void
 read_node(TmNode *node)
 {
@@ -282,6 +300,8 @@ read_node(TmNode *node)
 	node->joining = joining > 0 && !heap_attisnull(row, joining, columns) && DatumGetBool(field(row, columns, "joining"));
 	strlcpy(node->name, TextDatumGetCString(field(row, columns, "name")), TM_NAME_SIZE);
 	strlcpy(node->deployment, TextDatumGetCString(field(row, columns, "deployment")), TM_NAME_SIZE);
+	if (node->mode == TM_ARMED)
+		node->identity = read_identity(node->epoch);
 }
 
 /*
@@ -311,6 +331,7 @@ publish(const TmNode *node, bool with_lease)
 	}
 	memcpy(s->name, node->name, TM_NAME_SIZE);
 	memcpy(s->deployment, node->deployment, TM_NAME_SIZE);
+	s->identity = node->identity;
 	pg_atomic_write_u64(&s->reign, node->reign);
 	if (node->mode == TM_UNENROLLED)
 	{
