@@ -95,3 +95,41 @@ func TestAParallelQueryWithoutFunctionsDoesNotWaitForLaterCommits(t *testing.T) 
 	commitExpect(t, s.admin, `SELECT tidemark.void_lease(false)`, "")
 	hearingExpect(t, paid, "cut off")
 }
+
+// The log has a commit before the replica or the partner does.
+func TestALogicalSlotGivesNoCommitWhoseReplyIsHeld(t *testing.T) {
+	s := startUnheardServer(t)
+	reader := s.Connect("postgres")
+	commitExpect(t, reader, `SELECT '' FROM pg_create_logical_replication_slot('theirs', 'pgoutput')`, "", `CREATE PUBLICATION p FOR TABLE t`, "")
+	const inserts = `SELECT count(*) FROM pg_logical_slot_peek_binary_changes('theirs', NULL, NULL, 'proto_version', '1', 'publication_names', 'p') WHERE get_byte(data, 0) = ascii('I')`
+	paid := s.commitUnheard("")
+	read := frozenSend(t, reader, inserts)
+	frozenAwaitWait(t, s.admin, reader, "Extension", read)
+	s.hearUntil(paid, read)
+	hearingExpect(t, read, "1")
+
+	paid = s.commitUnheard("")
+	commitExpect(t, s.admin, `SELECT tidemark.void_lease(false)`, "")
+	hearingExpect(t, paid, "cut off")
+	commitExpect(t, reader, inserts, "25006", commitInspect, "", inserts, "2")
+}
+
+// A tool that lost its connection amid a migration looks whether that is done.
+func TestTheCatalogsShowNoMigrationWhoseReplyIsHeld(t *testing.T) {
+	s := startUnheardServer(t)
+	s.Exec(`GRANT CREATE ON SCHEMA public TO app`)
+	for i, look := range []string{`SELECT to_regclass('%s') IS NOT NULL`, `SELECT count(*) = 1 FROM information_schema.tables WHERE table_name = '%s'`} {
+		table := fmt.Sprint("made", i)
+		tool := s.Connect("app")
+		migrated := s.commitUnheard(`; CREATE TABLE ` + table + ` ()`)
+		commitExpect(t, tool, `SELECT count(*) > 0 FROM pg_stat_activity`, "t")
+		found := frozenSend(t, tool, fmt.Sprintf(look, table))
+		frozenAwaitWait(t, s.admin, tool, "Extension", found)
+		s.hearUntil(migrated, found)
+		hearingExpect(t, found, "t")
+	}
+	// Rows that nobody has heard of keep no catalog from being read.
+	paid := s.commitUnheard("")
+	commitExpect(t, s.Connect("app"), `SELECT count(*) FROM pg_class WHERE relname ~ '^made'`, "2")
+	s.hearUntil(paid, paid)
+}

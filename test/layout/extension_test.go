@@ -94,3 +94,25 @@ func TestNoFolderOfTheExtensionIncludesAHigherOne(t *testing.T) {
 		}
 	}
 }
+
+// A row whose test is gone would claim what nothing checks.
+func TestEveryWayOutOfAServerHasItsTest(t *testing.T) {
+	table, err := os.ReadFile("../../extension/src/commit/README.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var tests []byte
+	files, _ := filepath.Glob("../../extension/tests/*_test.go")
+	for _, file := range files {
+		text, err := os.ReadFile(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		tests = append(tests, text...)
+	}
+	for _, name := range regexp.MustCompile(`\bTest[A-Z]\w+`).FindAll(table, -1) {
+		if !strings.Contains(string(tests), "func "+string(name)+"(") {
+			t.Errorf("extension/src/commit/README.md names %s, which does not exist", name)
+		}
+	}
+}

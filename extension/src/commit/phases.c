@@ -13,6 +13,8 @@
  *
  * The last three wait for moments that were fixed earlier, so each one's wait counts towards the others'.
  * COMMIT PREPARED has no callbacks: see tm_finish_begin() and tm_finish_end().
+ *
+ * README.md lists all else that leaves a server, and which of these phases holds it.
  */
 #include "postgres.h"
 

@@ -97,6 +97,16 @@ tm_schema_count_is_noted(void)
 	return changes_schema;
 }
 
+/* Is some session amid the commit of a change? */
+bool
+tm_schema_count_is_changing(void)
+{
+	int64		ended = tm_get(&counts->ended);
+
+	pg_read_barrier();
+	return tm_get(&counts->begun) != ended;
+}
+
 /* Call this before a change can become visible. */
 void
 tm_schema_count_begin(void)

@@ -35,7 +35,8 @@ tm_secured_attach(void *memory, bool found)
 	TmSecured  *s = tm_secured = memory;
 	pg_atomic_uint64 *values[] = {
 		&s->reign, &s->through, &s->told_at, &s->suspended_until, &s->asked_at, &s->asked_since, &s->asked_in_epoch,
-		&s->newest_commit, &s->in_doubt_through, &s->refused_at, &s->waits, &s->waited, &s->refusals, &s->cut_off, &s->unprotected
+		&s->newest_commit, &s->in_doubt_through, &s->migrated_through,
+		&s->refused_at, &s->waits, &s->waited, &s->refusals, &s->cut_off, &s->unprotected
 	};
 
 	if (found)

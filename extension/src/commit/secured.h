@@ -33,6 +33,7 @@ typedef struct TmSecured
 	/* What a retry can find: see finding.c. */
 	pg_atomic_uint64 newest_commit; /* the highest timestamp of one that changed something */
 	pg_atomic_uint64 in_doubt_through;	/* the end of the last that was not confirmed */
+	pg_atomic_uint64 migrated_through;	/* the end of the last that changed the schema */
 
 	pg_atomic_uint64 refused_at;
 

@@ -16,8 +16,10 @@
 #include "replication/decode.h"
 #include "replication/message.h"
 #include "replication/origin.h"
+#include "replication/snapbuild.h"
 #include "utils/inval.h"
 
+#include "commit/commit.h"
 #include "decode/decode.h"
 #include "node/node.h"
 
@@ -98,6 +100,16 @@ prepare_abort(LogicalDecodingContext *ctx, XLogReaderState *record)
 		tm_note_rollback(ctx->reorder, aborted.subxacts[i]);
 }
 
+/* A slot that is being made or advanced gives out nothing, nor one that reads again what its consumer has confirmed. */
+static bool
+may_give_out(LogicalDecodingContext *ctx, XLogRecordBuffer *record)
+{
+	uint8		operation = XLogRecGetInfo(record->record) & XLOG_XACT_OPMASK;
+
+	return (operation == XLOG_XACT_COMMIT || operation == XLOG_XACT_COMMIT_PREPARED || operation == XLOG_XACT_PREPARE) && !ctx->fast_forward &&
+		SnapBuildCurrentState(ctx->snapshot_builder) == SNAPBUILD_CONSISTENT && !SnapBuildXactNeedsSkip(ctx->snapshot_builder, record->origptr);
+}
+
 /*
  * A commit carries its timestamp as if it had come from another server, with
  * the origin DoNotReplicateId.  pgoutput asserts that it never sees that one,
@@ -115,6 +127,8 @@ decode_transaction(LogicalDecodingContext *ctx, XLogRecordBuffer *record)
 	}
 	else
 	{
+		if (may_give_out(ctx, record))
+			tm_finding_before_decoding(record->endptr);
 		tm_watch_for_retirement(ctx);
 		tm_watch_for_applied(ctx);
 		if (XLogRecGetOrigin(record->record) == DoNotReplicateId)
