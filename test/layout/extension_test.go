@@ -97,12 +97,12 @@ func TestNoFolderOfTheExtensionIncludesAHigherOne(t *testing.T) {
 
 // A row whose test is gone would claim what nothing checks.
 func TestEveryWayOutOfAServerHasItsTest(t *testing.T) {
-	table, err := os.ReadFile("../../extension/src/commit/README.md")
+	table, err := os.ReadFile(filepath.Join(extension, "commit/README.md"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	var tests []byte
-	files, _ := filepath.Glob("../../extension/tests/*_test.go")
+	files, _ := filepath.Glob(filepath.Join(root, "extension/tests/*_test.go"))
 	for _, file := range files {
 		text, err := os.ReadFile(file)
 		if err != nil {
