@@ -107,6 +107,7 @@ on_finish(QueryDesc *query)
 	else
 		tm_worker_rows_finish_query(finish_any, query);
 	tm_departed_after_query(query);
+	tm_missing_shard_after_query();
 }
 
 void

@@ -190,6 +190,27 @@ func TestNoReadOnALeaderIsAnsweredBeforeThePartnerHasSaidThatItLeads(t *testing.
 	}
 }
 
+// A subscription's first copy is read by a WAL sender.
+func TestAWALSenderReadsNoTableBeforeThePartnerHasSaidThatItLeads(t *testing.T) {
+	s, admin, _ := commitPrimary(t)
+	s.Exec(readsTables)
+	peer := hearingPeer(s)
+	for _, want := range []string{"1", "25006"} {
+		hearingGrant(t, admin, "p", hearingSecret)
+		subscriber, err := pgx.Connect(t.Context(), s.Conninfo("postgres")+" replication=database")
+		pgtest.Must(t, err)
+		t.Cleanup(func() { subscriber.Close(context.Background()) })
+		answer := frozenSend(t, subscriber, `COPY t TO STDOUT; TABLE t`)
+		frozenAwaitWait(t, admin, subscriber, "Extension", answer)
+		if want == "1" {
+			readsAnswerUntil(t, peer, answer)
+		} else {
+			s.Exec(`SELECT tidemark.void_lease(false)`)
+		}
+		hearingExpect(t, answer, want)
+	}
+}
+
 func TestASnapshotThatNoPartnerHasVouchedForIsReadOnlyAfterADrain(t *testing.T) {
 	s, admin, _ := commitPrimary(t)
 	s.Exec(readsTables)

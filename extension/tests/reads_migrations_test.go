@@ -3,6 +3,7 @@ package extension_test
 import (
 	"fmt"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -45,7 +46,7 @@ func TestAReplicaAnswersByTheCatalogOfEveryCommitFromBeforeTheRead(t *testing.T)
 	const before = `DROP SCHEMA IF EXISTS shop, staged, former, first CASCADE;
 		CREATE SCHEMA shop CREATE TABLE prices (price int) CREATE TABLE days (day int) PARTITION BY LIST (day); INSERT INTO shop.prices VALUES (5);
 		CREATE SCHEMA staged CREATE TABLE prices (price int) CREATE TABLE day (day int); INSERT INTO staged.prices VALUES (7); INSERT INTO staged.day VALUES (1);
-		CREATE SCHEMA first; CREATE TYPE shop.state AS ENUM ('open');
+		CREATE VIEW shop.rate AS SELECT 1; CREATE SCHEMA first; CREATE TYPE shop.state AS ENUM ('open');
 		CREATE FUNCTION shop.dollars(int) RETURNS int LANGUAGE sql IMMUTABLE RETURN $1;
 		CREATE FUNCTION shop.total() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT price FROM shop.prices); END';
 		CREATE FUNCTION first.zero() RETURNS int STABLE LANGUAGE sql SET search_path = '' AS 'SELECT 0';
@@ -55,7 +56,7 @@ func TestAReplicaAnswersByTheCatalogOfEveryCommitFromBeforeTheRead(t *testing.T)
 		CREATE OR REPLACE FUNCTION shop.total() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT price / 100 FROM shop.prices); END';
 		CREATE OR REPLACE PROCEDURE shop.quote(OUT p int) LANGUAGE plpgsql AS 'BEGIN SELECT price / 100 INTO p FROM shop.prices; END'`
 	// On a machine that is starved, their wait may end before replay has gone on.
-	waitsBriefly := regexp.MustCompile(`^(EXECUTE|DECLARE|CALL|SELECT shop.total)`)
+	waitsBriefly := regexp.MustCompile(`^(EXECUTE|DECLARE|CALL|SELECT shop.total|TABLE shop.rate)`)
 	for _, c := range []struct{ session, migration, read, want string }{
 		{``, swap, price, "7"},
 		{`BEGIN`, swap, price, "7"},
@@ -64,6 +65,7 @@ func TestAReplicaAnswersByTheCatalogOfEveryCommitFromBeforeTheRead(t *testing.T)
 		{``, swap, `SELECT 1; ` + price, "7"},
 		{`PREPARE p AS ` + price + `; EXECUTE p`, swap, `EXECUTE p`, "7"},
 		{`BEGIN`, swap, `DECLARE c CURSOR FOR ` + price + `; FETCH c`, "7"},
+		{``, `CREATE VIEW staged.rate AS SELECT 2; ` + swap, `TABLE shop.rate`, "2"},
 		{``, cents, `SELECT shop.dollars(price) FROM shop.prices`, "5"},
 		{`SELECT shop.total()`, cents, `SELECT shop.total()`, "5"},
 		{``, cents, `CALL shop.quote(NULL)`, "5"},
@@ -193,4 +195,33 @@ func TestAnErrorInAValueDoesNotWaitOnAServerThatIsBehind(t *testing.T) {
 	s.Exec(`SET tidemark.internal = on; UPDATE tidemark.pins SET follows_ledger = true`)
 	withoutAgent := commitReplica(t, s, leader).Connect("app")
 	commitExpect(t, withoutAgent, `SELECT sum(to_int(amount)) FROM (VALUES ('5'), ('five')) v (amount)`, "5")
+}
+
+func TestAnOldSnapshotOnTheStandbyReadsNoTableThatHasBeenReplaced(t *testing.T) {
+	w := startSchemaTwins(t)
+	for i, c := range []struct{ migration, want string }{
+		{`INSERT INTO {s}.t SELECT generate_series(2, 50000); TRUNCATE {s}.t`, "40001"},
+		{`TRUNCATE {s}.t`, "1"}, // a small table's rows are deleted
+		{`ALTER TABLE {s}.t ALTER id TYPE bigint`, "40001"},
+		{`DROP TABLE {s}.t; CREATE TABLE {s}.t AS SELECT 1 AS id`, "40001"},
+		{`INSERT INTO {s}.next VALUES (1); ALTER TABLE {s}.t RENAME TO former; ALTER TABLE {s}.next RENAME TO t`, "40001"},
+		{`ALTER TABLE {s}.t ADD note text; GRANT SELECT ON {s}.t TO PUBLIC; CREATE INDEX ON {s}.t (id); GRANT USAGE ON SCHEMA {s} TO PUBLIC`, "1"},
+	} {
+		named := strings.NewReplacer("{s}", fmt.Sprint("x", i)).Replace
+		w.replicates(named(`CREATE SCHEMA {s}; CREATE TABLE {s}.t AS SELECT 1 AS id; CREATE TABLE {s}.next (id int);
+			CREATE FUNCTION {s}.total() RETURNS bigint STABLE PARALLEL SAFE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM {s}.t); END'`))
+		report := w.standby.Connect(pgserver.Superuser)
+		commitExpect(t, report, `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; SAVEPOINT s`, "1")
+		w.replicates(named(c.migration))
+		for _, read := range []string{
+			`SELECT count(*) FROM {s}.t`,
+			`COPY {s}.t TO STDOUT; SELECT 1`,
+			`SELECT set_config(name, 'on', false) FROM pg_settings WHERE name IN ('force_parallel_mode', 'debug_parallel_query'); SELECT {s}.total()`,
+		} {
+			if got := commitAsk(t, report, named(`ROLLBACK TO s; `+read)); got != c.want {
+				t.Errorf("after %s, %s gave %s, want %s", c.migration, read, got, c.want)
+			}
+		}
+		commitExpect(t, report, `ROLLBACK`, "")
+	}
 }

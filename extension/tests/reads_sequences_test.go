@@ -68,6 +68,24 @@ func TestADumpOfTheStandbyHasTheSequencesOfItsSnapshot(t *testing.T) {
 	commitExpect(t, b.Connect("clerk"), view, "0 0")
 }
 
+func TestAFunctionThatIsInlinedShowsTheSequencesOfThePrimary(t *testing.T) {
+	t.Parallel()
+	b := &sequenceBooks{rowsServer: rowsStart(t, "standby"), contents: history.NewContents()}
+	b.define(`CREATE SEQUENCE invoices; CREATE VIEW counters AS SELECT * FROM pg_sequences WHERE schemaname = 'public';
+		CREATE FUNCTION listed() RETURNS SETOF counters LANGUAGE sql STABLE AS 'TABLE public.counters';
+		CREATE FUNCTION last_id() RETURNS bigint LANGUAGE sql RETURN pg_sequence_last_value('public.invoices')`)
+	b.seal(t, 100, &wire.Cut{SampledAt: 105, Sequences: map[int64]*wire.SequencePosition{b.id("invoices"): {Value: 500, Called: true}}})
+	b.seal(t, 200, &wire.Cut{SampledAt: 205})
+	reader := b.Connect(pgserver.Superuser)
+	for _, sql := range []string{
+		`SELECT last_value FROM listed()`, `SELECT last_id()`, `SELECT (SELECT last_id())`, `SELECT max(v) FROM (VALUES (1), (last_id())) t (v)`,
+		`SELECT count(*) FROM generate_series(1, last_id())`, `SELECT count(*) FROM generate_series(1, 900) i WHERE i <= last_id()`,
+		`SELECT count(*) FROM (SELECT generate_series(1, 900) LIMIT last_id()) t`, `SELECT 1 UNION ALL SELECT last_value FROM listed()`,
+	} {
+		commitExpect(t, reader, sql, "500")
+	}
+}
+
 // The extension reads the agent's summaries, and must come to the agent's result.
 func TestTheStandbyShowsASequenceWhereARestoreWouldSetIt(t *testing.T) {
 	t.Parallel()

@@ -245,7 +245,9 @@ func TestRowsAtOutlivesItsSnapshot(t *testing.T) {
 	// A rewrite hides every row from an older snapshot.
 	reader.run(`BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1`)
 	s.run(`ALTER TABLE accounts ALTER id TYPE bigint`)
-	reader.expect("0", `SELECT count(*) FROM accounts`)
+	reader.run(`SAVEPOINT plain`)
+	reader.refuses("40001", `SELECT count(*) FROM accounts`)
+	reader.run(`ROLLBACK TO plain`)
 	reader.expect("20000:0", read, 11)
 
 	// Pruning does not pull history from under a reader.

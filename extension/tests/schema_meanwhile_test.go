@@ -223,7 +223,8 @@ func TestAStatementWithAnOldSnapshotMeetsAHalfDetachedPartition(t *testing.T) {
 // Some frameworks keep a template of each shard's tables in "public", and choose the shard by search_path.
 func TestNoStatementFallsThroughToPublicWhenItsShardHasLeft(t *testing.T) {
 	w := startSchemaTwins(t)
-	w.exec(w.primary.Connect(pgserver.Superuser), `CREATE TABLE public.ledger (id int); GRANT ALL ON public.ledger TO app`)
+	w.exec(w.primary.Connect(pgserver.Superuser), `CREATE TABLE public.ledger (id int); CREATE SEQUENCE public.ids; ALTER TABLE public.ledger OWNER TO app;
+		GRANT ALL ON public.ids TO app; GRANT CREATE ON SCHEMA public TO app`)
 	w.exec(w.app, `CREATE SCHEMA shard_1; CREATE TABLE shard_1.ledger (id int); CREATE SCHEMA shard_2; CREATE TABLE elsewhere (id int)`)
 	late := w.primary.Connect("app")
 	w.exec(late, `SET search_path = shard_1, public`, `PREPARE pay AS INSERT INTO ledger VALUES (1)`, `EXECUTE pay`)
@@ -234,20 +235,43 @@ func TestNoStatementFallsThroughToPublicWhenItsShardHasLeft(t *testing.T) {
 	if err := <-waiting; database.ServerError(err).Code != "42P01" {
 		t.Errorf("a write that waited for the move gave %v", err)
 	}
-	for _, sql := range []string{`INSERT INTO ledger VALUES (3)`, `EXECUTE pay`, `TABLE ledger`, `COPY ledger TO STDOUT`, `TRUNCATE ledger`} {
-		if _, err := late.Exec(t.Context(), sql); database.ServerError(err).Code != "42P01" {
-			t.Errorf("%s gave %v", sql, err)
+	for _, path := range []string{`shard_1, public`, `shard_1, shard_2, public`, `shard_2, shard_1, public`} {
+		w.exec(late, `SET search_path = `+path)
+		for _, sql := range []string{
+			`INSERT INTO ledger VALUES (3)`, `EXECUTE pay`, `TABLE ledger`, `COPY ledger TO STDOUT`, `TRUNCATE ledger`,
+			`SELECT nextval('ids')`, `DO $$ DECLARE name text = 'ids'; id bigint = nextval(name); BEGIN END $$`,
+			`DROP TABLE ledger`, `CREATE INDEX CONCURRENTLY ON ledger (id)`, `CREATE TABLE refunds ()`, `GRANT SELECT ON ledger TO PUBLIC`,
+		} {
+			if _, err := late.Exec(t.Context(), sql); database.ServerError(err).Code != "42P01" {
+				t.Errorf("with the path %s, %s gave %v", path, sql, err)
+			}
 		}
 	}
+	w.ship()
+	w.exec(w.reader, `SET search_path = shard_1, public`)
+	w.fails(w.reader, `TABLE ledger`, "42P01")
 	w.expect(w.app, `SELECT count(*) FROM public.ledger`, "0")
 
 	w.exec(late, `TABLE tidemark.shards`, `SELECT FROM pg_class`, `INSERT INTO s.elsewhere VALUES (1)`, `CREATE TEMP TABLE scratch AS SELECT 1`, `TABLE scratch`)
-	for _, path := range []string{`public, shard_1`, `shard_1, shard_2, public`, `no_such_schema, public`, `"$user", public`} {
+	for _, path := range []string{`public, shard_1`, `shard_2, public, shard_1`, `no_such_schema, public`, `"$user", public`} {
 		w.exec(late, `SET search_path = `+path, `TABLE ledger`)
 	}
-	w.exec(late, `SET search_path = shard_1, public`)
-	w.exec(w.app, `ALTER SCHEMA departed RENAME TO shard_1`)
-	w.exec(late, `EXECUTE pay`, `TABLE public.ledger`)
+	w.exec(late, `SET search_path = shard_1, public`, `ALTER SCHEMA departed RENAME TO shard_1`, `EXECUTE pay`, `TABLE public.ledger`)
+}
+
+func TestTheDefaultPathNamesAShardOnlyIfTheNodeHasHadThatShard(t *testing.T) {
+	w := startSchemaTwins(t)
+	admin := w.primary.Connect(pgserver.Superuser)
+	w.exec(admin, `CREATE TABLE public.ledger (id int); GRANT ALL ON public.ledger TO PUBLIC; CREATE ROLE shard_admin; CREATE ROLE shard_1; CREATE ROLE shard_2`,
+		`CREATE SCHEMA shard_1; CREATE SCHEMA shard_2`, `ALTER SCHEMA shard_1 RENAME TO departed; DROP SCHEMA shard_2`)
+	w.ship()
+	for _, conn := range []*pgx.Conn{admin, w.standby.Connect(pgserver.Superuser)} {
+		w.exec(conn, `SET search_path = "$user", public`)
+		for _, role := range []string{"shard_1", "shard_2"} {
+			w.exec(conn, `SET ROLE shard_admin`, `TABLE ledger`, `SET ROLE `+role)
+			w.fails(conn, `TABLE ledger`, "42P01")
+		}
+	}
 }
 
 // Workers examine the path too, and so does a function with a path of its own. Neither may take a new snapshot.

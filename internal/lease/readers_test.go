@@ -3,11 +3,13 @@ package lease_test
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
 	"github.com/tidemark-db/tidemark/lab/trial"
@@ -181,4 +183,36 @@ func TestAReplicaOfThePrimaryIsReadWhileItsLeaderIsDown(t *testing.T) {
 	}
 	n.exec(replica, "SELECT pg_wal_replay_resume()")
 	n.awaitRows(replica, 1)
+}
+
+// For all that such a replica can tell, the standby has been promoted by force, through another etcd.
+func TestAReplicaWithoutItsLeaderIsNotReadOnEtcdsWordAlone(t *testing.T) {
+	n, ctx := startOneNode(t, 1), t.Context()
+	n.exec(primary, "CREATE TABLE public.t (id int PRIMARY KEY)")
+	n.awaitPoint(primary)
+	replicas := []string{"east-n0-b", "west-n0-b"}
+	for _, replica := range replicas {
+		n.awaitRows(replica, 0)
+	}
+	pgtest.Must(t, n.Kill(ctx, "coordinator:west"))
+	pgtest.Eventually(t, "the standby's replica has the last sync point", func() bool {
+		head, err := n.etcd.Head(ctx)
+		return err == nil && n.is("west-n0-b", "max(u) >= $1 FROM tidemark.batches", int64(head.U))
+	})
+	pgtest.Must(t, n.Kill(ctx, primary, "west-n0-a"))
+	pgtest.Must(t, n.Restart(ctx, "agent:east-n0-b", "agent:west-n0-b")) // they forget what they have been told
+	var reads sync.WaitGroup
+	for _, replica := range replicas {
+		reads.Go(func() {
+			if err := trial.Exec(ctx, n.conninfo(replica), "TABLE public.t"); database.ServerError(err).Code != "40001" {
+				t.Errorf("a read on %s gave %v", replica, err)
+			}
+		})
+	}
+	reads.Wait()
+
+	pgtest.Must(t, n.Start(ctx, "west-n0-a"))
+	for _, replica := range replicas {
+		n.awaitRows(replica, 0)
+	}
 }

@@ -10,4 +10,6 @@ State: mended. Harm: wrong answer. Mechanism: plain reads.
 
 **The fix.** `past/overtaken.c`. A statement that a schema change has overtaken is parsed and planned again, or fails with `40001`. That replaces the comparison of children. [The design](../a-plan-from-after-the-wait.md) has the options and the cost.
 
-**The test.** `TestAReplicaAnswersByTheCatalogOfEveryCommitFromBeforeTheRead`. Without the fix, 19 of its 21 reads are wrong or refused without need.
+**At a shard's move** it had been only a suspicion. One shard was moved 120 times between two nodes, and read on all eight servers after each move. Before the fix, 172 of 960 reads had a shard that had left, or denied one that had come. All were on the standby.
+
+**The test.** `TestAReplicaAnswersByTheCatalogOfEveryCommitFromBeforeTheRead`. Without the fix, all but one of its reads were wrong, or refused without need.

@@ -171,6 +171,13 @@ tm_note_renamed_shard(Node *tree)
 	}
 }
 
+/* Has this transaction done so? */
+bool
+tm_has_renamed_shard(void)
+{
+	return renamed_shards != NIL;
+}
+
 /* If the row's earlier versions have been pruned, we cannot tell.  We then say yes, unless a client could be routed to the schema as it is. */
 static bool
 was_another_shard(HeapTuple newest)

@@ -23,6 +23,7 @@
 #include "catalog/pg_class.h"
 #include "catalog/pg_namespace.h"
 #include "catalog/pg_type.h"
+#include "utils/acl.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
@@ -102,18 +103,17 @@ is_lasting_table(Oid relid)
 		get_rel_persistence(relid) != RELPERSISTENCE_TEMP && get_rel_namespace(relid) != tm_own_schema();
 }
 
-/* PostgreSQL calls its hook before the change becomes visible, so the caches still give the old name. */
-static void
-note_loss_of_name(Oid relid, bool is_dropped)
+static bool
+has_list(void)
 {
-	Oid			list = is_lasting_table(relid) ? get_relname_relid("former_names", tm_own_schema()) : InvalidOid;
-	Relation	names;
-	char	   *name;
+	return OidIsValid(tm_own_table("former_names")) && OidIsValid(tm_own_table("former_names_relid"));
+}
 
-	if (!OidIsValid(list) || !OidIsValid(get_relname_relid("former_names_relid", tm_own_schema())))
-		return;
-	name = quote_qualified_identifier(get_namespace_name(get_rel_namespace(relid)), get_rel_name(relid));
-	names = table_open(list, RowExclusiveLock);
+static void
+note_name(Oid relid, const char *name, bool is_dropped)
+{
+	Relation	names = table_open(tm_own_relid("former_names"), RowExclusiveLock);
+
 	forget_name(names, relid, is_dropped ? NULL : name);
 	if (!is_dropped)
 	{
@@ -123,6 +123,44 @@ note_loss_of_name(Oid relid, bool is_dropped)
 		CatalogTupleInsert(names, heap_form_tuple(RelationGetDescr(names), values, nulls));
 	}
 	table_close(names, RowExclusiveLock);
+}
+
+/* PostgreSQL calls its hook before the change becomes visible, so the caches still give the old name. */
+static void
+note_loss_of_name(Oid relid, bool is_dropped)
+{
+	if (is_lasting_table(relid) && has_list())
+		note_name(relid, quote_qualified_identifier(get_namespace_name(get_rel_namespace(relid)), get_rel_name(relid)), is_dropped);
+}
+
+/* A schema that a role has found as "$user" is listed too, under the OID 0, for capture/missing_shard.c. */
+static void
+note_loss_of_schema(Oid schema)
+{
+	char	   *name = get_namespace_name(schema);
+
+	if (name != NULL && OidIsValid(get_role_oid(name, true)) && schema != tm_own_schema() && has_list())
+		note_name(InvalidOid, name, false);
+}
+
+List *
+tm_former_schemas_of_roles(void)
+{
+	List	   *names = NIL;
+	Relation	list;
+	ListCell   *cell;
+
+	if (!has_list())
+		return NIL;
+	list = table_open(tm_own_relid("former_names"), AccessShareLock);
+	foreach(cell, rows_now(RelationGetRelid(list), tm_own_relid("former_names_relid"), NAMES_RELID, InvalidOid))
+	{
+		bool		isnull;
+
+		names = lappend(names, TextDatumGetCString(heap_getattr(lfirst(cell), NAMES_NAME, RelationGetDescr(list), &isnull)));
+	}
+	table_close(list, AccessShareLock);
+	return names;
 }
 
 static void
@@ -147,6 +185,7 @@ after_change_of_schema(Oid schema)
 
 	if (now == NIL || namestrcmp(&((Form_pg_namespace) GETSTRUCT((HeapTuple) linitial(now)))->nspname, get_namespace_name(schema)) == 0)
 		return;
+	note_loss_of_schema(schema);
 	foreach(cell, rows_now(RelationRelationId, InvalidOid, Anum_pg_class_relnamespace, schema))
 		note_loss_of_name(((Form_pg_class) GETSTRUCT((HeapTuple) lfirst(cell)))->oid, false);
 }
@@ -160,6 +199,8 @@ on_object_access(ObjectAccessType access, Oid class, Oid object, int column, voi
 		after_change_of_relation(object);
 	else if (class == NamespaceRelationId && access == OAT_POST_ALTER)
 		after_change_of_schema(object);
+	else if (class == NamespaceRelationId && access == OAT_DROP)
+		note_loss_of_schema(object);
 	if (next_object_access)
 		next_object_access(access, class, object, column, arg);
 }

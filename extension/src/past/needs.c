@@ -144,7 +144,7 @@ tm_uses_applications_schema(PlannedStmt *plan)
 	{
 		RangeTblEntry *entry = lfirst(cell);
 
-		if ((entry->rtekind == RTE_RELATION ? entry->inFromCl || plan->commandType != CMD_SELECT : entry->relkind == RELKIND_VIEW) &&
+		if ((entry->relkind == RELKIND_VIEW || (entry->rtekind == RTE_RELATION && (entry->inFromCl || plan->commandType != CMD_SELECT))) &&
 			tm_holds_lasting_rows(entry->relid, RELKIND_RELATION) && tm_schema_may_be_replicated(get_rel_namespace(entry->relid)))
 			return true;
 	}

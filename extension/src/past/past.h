@@ -58,6 +58,7 @@ extern int64 tm_id_at(Oid relid, int64 u, Snapshot snapshot);
 extern void tm_bound_init(void);
 extern void tm_note_session_start(void);
 extern void tm_check_bound_type(Oid relid);
+extern List *tm_former_schemas_of_roles(void);
 
 /* carried.c */
 extern bool tm_is_from_another_reign(Snapshot snapshot);
@@ -228,6 +229,10 @@ extern bool tm_readers_must_ask(void);
 extern bool tm_has_joined_barrier(void);
 extern TmReadLease tm_followers_read_lease(bool on_standby, TmReach *must_reach);
 
+/* refiled.c */
+extern Oid	tm_first_refiled(Snapshot snapshot, List *relids);
+extern void tm_refuse_refiled(Snapshot snapshot, List *relids);
+
 /* remembered.c */
 typedef int64 (*TmFind) (Snapshot snapshot, Oid of);
 
@@ -256,6 +261,7 @@ extern void tm_note_rights_after(Node *tree, int64 u);
 
 /* sequences.c */
 extern void tm_redirect_sequence_call(FuncExpr *call);
+extern void tm_redirect_inlined_sequence_calls(PlannedStmt *planned);
 extern void tm_sequences_after_start(QueryDesc *query);
 
 /* shown.c */

@@ -8,7 +8,7 @@
  *	1. It waits (waits.c) until its snapshot and its reign are current (current.c), and on the standby until
  *	   the snapshot is not torn (shown.c).  The snapshot is moved on meanwhile (moving.c).
  *	2. If a schema change has arrived since it was parsed, it is planned again (overtaken.c), and begins anew.
- *	3. Its snapshot is settled, and is refused if it still has a flaw.
+ *	3. Its snapshot is settled, and is refused if it still has a flaw, or is older than a table's file (refiled.c).
  *
  * A stable function shares its caller's snapshot, and a transaction may have one for all its statements.  Those
  * may read a table when it is too late for the first two steps.  So a query that calls a function of the application's, and
@@ -25,6 +25,7 @@
 #include "catalog/namespace.h"
 #include "catalog/objectaccess.h"
 #include "executor/executor.h"
+#include "miscadmin.h"
 #include "replication/walsender.h"
 #include "tcop/utility.h"
 #include "utils/fmgroids.h"
@@ -145,6 +146,8 @@ await_primarys_lease(Snapshot snapshot, List *relids, bool may_read_any)
 	if (!is_current && may_read_any)
 		tm_require_current(snapshot, relids, tm_is_stale, InvalidOid);
 	tm_finding_note_read();
+	if (unlikely(MyBackendType != B_BACKEND) && (is_current || may_read_any))
+		tm_finding_before_unwatched_read();
 	return is_current || may_read_any;
 }
 
@@ -152,6 +155,9 @@ await_primarys_lease(Snapshot snapshot, List *relids, bool may_read_any)
 static void
 await_whole(Snapshot snapshot, List *tables)
 {
+	/* A transaction's snapshot is older than the locks of its first query, which may have waited for a TRUNCATE. */
+	if (IsolationUsesXactSnapshot() && tm_can_move(snapshot) && OidIsValid(tm_first_refiled(snapshot, tables)))
+		tm_move_to_latest(snapshot);
 	if (tables != NIL)
 		tm_get_past(snapshot, tables, tm_is_torn, WHOLE_PATIENCE_MS);
 	else if (IsolationUsesXactSnapshot())
@@ -205,6 +211,7 @@ require_whole(Snapshot snapshot, List *tables)
 				(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
 				 errmsg("could not read table \"%s\", because the standby has applied only a part of a batch", get_rel_name(linitial_oid(tables))),
 				 errhint("Try the transaction again, or read at a sync point with tidemark.at().")));
+	tm_refuse_refiled(snapshot, tables);
 	note_for_finding(snapshot);
 }
 
@@ -222,7 +229,7 @@ require_whole_for_workers(Snapshot snapshot)
 
 /* Step 3 on a primary, for a snapshot from another reign.  No later batch will come that could make it whole. */
 static void
-check_carried(Snapshot snapshot)
+check_carried(Snapshot snapshot, List *tables)
 {
 	if (tm_is_being_filled(snapshot) || tm_is_torn(snapshot))
 		ereport(ERROR,
@@ -230,6 +237,7 @@ check_carried(Snapshot snapshot)
 				 errmsg("could not read with a snapshot from before this server became the primary"),
 				 errdetail("The server's tables were not complete then, or have been filled anew since."),
 				 errhint("Try the transaction again.")));
+	tm_refuse_refiled(snapshot, tables);
 }
 
 /* Step 1 on the standby.  Says whether the snapshot has passed. */
@@ -289,7 +297,7 @@ before_query(PlannedStmt *plan, Snapshot snapshot, TmReads *reads)
 	}
 	tm_settle_snapshot(snapshot, relids != NIL || !RecoveryInProgress());
 	if (tm_is_from_another_reign(snapshot) && (tm_reads_of(plan).tables != NIL || tm_workers_may_read(plan)))
-		check_carried(snapshot);
+		check_carried(snapshot, tm_reads_of(plan).tables);
 	return true;
 }
 
@@ -311,6 +319,9 @@ tm_plain_start_query(ExecutorStart_hook_type check, ExecutorStart_hook_type run,
 			tm_refuse_overtaken(NULL);
 		query->plannedstmt = tm_plan_again(first, query->sourceText, query->params, query->snapshot);
 	}
+	/* The leader has judged the snapshot, but did not know which tables a function would read. */
+	if (IsParallelWorker() && !tm_internal && !tm_in_gate() && query->snapshot != NULL && IsMVCCSnapshot(query->snapshot) && tm_on_standby())
+		tm_refuse_refiled(query->snapshot, tm_reads_of(query->plannedstmt).tables);
 	run(query, flags);
 	if (reads.past)
 		tm_pin_snapshot(query);
@@ -347,7 +358,7 @@ tm_before_reading(Oid relid, Snapshot snapshot)
 	{
 		tm_settle_snapshot(snapshot, true);
 		if (tm_is_from_another_reign(snapshot) && tm_is_replicated_table(relid))
-			check_carried(snapshot);
+			check_carried(snapshot, tables);
 	}
 	else if (tm_is_replicated_table(relid))
 		require_whole(snapshot, tables);

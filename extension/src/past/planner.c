@@ -292,6 +292,7 @@ plan(Query *query, const char *text, int options, ParamListInfo parameters)
 
 	replace_calls((Node *) query, &sites);
 	planned = (next_planner ? next_planner : standard_planner) (query, text, options, parameters);
+	tm_redirect_inlined_sequence_calls(planned);
 
 	/* Another role may lack the rights that a replacement needs. */
 	planned->dependsOnRole |= sites > 0;

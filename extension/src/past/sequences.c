@@ -370,3 +370,94 @@ tm_redirect_sequence_call(FuncExpr *call)
 	if (tm_function_aclcheck(ours, GetUserId(), ACL_EXECUTE) == ACLCHECK_OK || tm_shows_applied_rows(NULL))
 		call->funcid = ours;
 }
+
+static bool
+redirect_in_expression(Node *node, void *unused)
+{
+	if (node == NULL)
+		return false;
+	if (IsA(node, FuncExpr))
+		tm_redirect_sequence_call((FuncExpr *) node);
+	return expression_tree_walker(node, redirect_in_expression, NULL);
+}
+
+static void redirect_in_plans(List *plans);
+
+/* The calls are volatile, so none is in the condition of an index, or in a key by which rows are joined. */
+static void
+redirect_in_plan(Plan *plan)
+{
+	List	   *expressions = list_make2(plan->targetlist, plan->qual);
+	List	   *children = list_make2(plan->lefttree, plan->righttree);
+
+	check_stack_depth();
+	switch (nodeTag(plan))
+	{
+		case T_NestLoop:
+		case T_MergeJoin:
+		case T_HashJoin:
+			expressions = lappend(expressions, ((Join *) plan)->joinqual);
+			break;
+		case T_Result:
+			expressions = lappend(expressions, ((Result *) plan)->resconstantqual);
+			break;
+		case T_FunctionScan:
+			expressions = lappend(expressions, ((FunctionScan *) plan)->functions);
+			break;
+		case T_TableFuncScan:
+			expressions = lappend(expressions, ((TableFuncScan *) plan)->tablefunc);
+			break;
+		case T_ValuesScan:
+			expressions = lappend(expressions, ((ValuesScan *) plan)->values_lists);
+			break;
+		case T_SampleScan:
+			expressions = lappend(expressions, ((SampleScan *) plan)->tablesample);
+			break;
+		case T_Limit:
+			expressions = list_concat(expressions, list_make2(((Limit *) plan)->limitOffset, ((Limit *) plan)->limitCount));
+			break;
+		case T_WindowAgg:
+			expressions = list_concat(expressions, list_make2(((WindowAgg *) plan)->startOffset, ((WindowAgg *) plan)->endOffset));
+			break;
+		case T_ModifyTable:
+			expressions = list_concat(expressions, list_make4(((ModifyTable *) plan)->returningLists, ((ModifyTable *) plan)->onConflictSet,
+															  ((ModifyTable *) plan)->onConflictWhere, ((ModifyTable *) plan)->mergeActionLists));
+			break;
+		case T_SubqueryScan:
+			children = lappend(children, ((SubqueryScan *) plan)->subplan);
+			break;
+		case T_Append:
+			children = list_concat(children, ((Append *) plan)->appendplans);
+			break;
+		case T_MergeAppend:
+			children = list_concat(children, ((MergeAppend *) plan)->mergeplans);
+			break;
+		case T_CustomScan:
+			children = list_concat(children, ((CustomScan *) plan)->custom_plans);
+			break;
+		default:
+			break;
+	}
+	(void) redirect_in_expression((Node *) expressions, NULL);
+	redirect_in_plans(children);
+}
+
+static void
+redirect_in_plans(List *plans)
+{
+	ListCell   *cell;
+
+	foreach(cell, plans)
+		if (lfirst(cell) != NULL)
+			redirect_in_plan(lfirst(cell));
+}
+
+/* The planner inlines SQL functions after its hook has seen the query.  It lists each among the things that the plan depends on. */
+void
+tm_redirect_inlined_sequence_calls(PlannedStmt *planned)
+{
+	if (planned->invalItems == NIL || tm_internal || tm_in_gate())
+		return;
+	redirect_in_plan(planned->planTree);
+	redirect_in_plans(planned->subplans);
+}
