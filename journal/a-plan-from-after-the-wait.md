@@ -37,6 +37,7 @@ Only the chosen ones were built.
 ## Wrong guesses
 
 - At first every cached plan was thrown away at each schema change. That changed what old prepared statements mean, and a test of `tidemark.at` noticed. Now that happens only in a session that has parsed something since its last wait.
+- The scenarios' readers (`lab/check/versions.go`) at first demanded that rows, function, schema and partitions show one version. The primary's own leader failed that at once: PostgreSQL lets a migration commit between a plan and its snapshot. They now demand that none is older than what was due.
 - With C207 mended, a node whose coordinator was lost at the wrong moment refused all reads for as long as that lasted. It now takes the publication from etcd.
 
 ## The cost

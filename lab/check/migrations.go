@@ -164,7 +164,7 @@ func (m *migrators) during(ctx context.Context, work func() error) error {
 	m.run.migrating.Store(true)
 	defer m.run.migrating.Store(false)
 	m.joinPrimary(ctx)
-	err := work()
+	err := m.run.whileReadingVersions(ctx, work)
 	if err == nil {
 		err = trial.Until(ctx, trial.Patience, func(context.Context) error {
 			if !m.enough() {
