@@ -33,6 +33,8 @@ errors that are dropped or only logged. That is not a reading of every line.
 
 ## Left
 
+The first three were [taken up again](a-report-is-whole-by-its-records.md#the-leads-that-were-tried-with-it), and the first is mended as [K216](bugs/K216-a-failover-passed-over-sync-points.md).
+
 | Place | What can happen |
 |---|---|
 | `missedPoints` after 20 s, in a failover | Sync points whose markers nobody gave are passed over. Outside a failover [the node now asks](bugs/B600-a-salvage-passed-over-markers.md). |

@@ -58,7 +58,7 @@ follow, with all those of a node that was added meanwhile.`,
 					WithHint(`"tidemark rejoin --lost-writes FILE" lists what the old primary lost.`)
 			}
 			// Asked first, so that a node which saves its history meanwhile is not counted as listed.
-			unlisted, err := rejoin.Unlisted(ctx, d.store, nodes, role, since)
+			unlisted, err := rejoin.LackReport(ctx, nodes, since, role.Reign, role.Fork)
 			if err != nil {
 				return err
 			}
@@ -87,6 +87,11 @@ follow, with all those of a node that was added meanwhile.`,
 			if err != nil {
 				return err
 			}
+			disabled, err := rejoin.DisabledSubscriptions(ctx, nodes, since, role.Reign)
+			if err != nil {
+				return err
+			}
+			nameDisabled(o.commentary(), disabled)
 			if len(unlisted) > 0 {
 				return problem.New(rejoin.Unreported, "cannot list all that %q undid: the list is incomplete for %s", role.Primary, handoff.NameNodes(unlisted)).
 					WithDetail("%s has the %d lines that are known. A node can list only the history that it had, and none before it has opened.", args[0], lines).

@@ -77,7 +77,7 @@ func NoteSlotAtEnrolment(ctx context.Context, q Querier) error {
 	return err
 }
 
-// SlotLeftEnrolment reports whether a primary's slot is known to have been made anew or moved since the server was enrolled, other than
+// SlotLeftEnrolment reports whether a primary's slot may have been made anew or moved since the server was enrolled, other than
 // past its overflow.
 func SlotLeftEnrolment(ctx context.Context, q Querier) (left bool, err error) {
 	log, err := ReadLog(ctx, q)
@@ -85,7 +85,7 @@ func SlotLeftEnrolment(ctx context.Context, q Querier) (left bool, err error) {
 		return false, err
 	}
 	err = q.QueryRow(ctx, `
-		SELECT made > 1 OR through IS NULL OR (pg_lsn($1::bigint) > enrolled_at) IS TRUE
+		SELECT made > 1 OR through IS NULL OR (pg_lsn($1::bigint) > enrolled_at) IS NOT FALSE
 		FROM tidemark.slot_gap`, int64(log.Start())).Scan(&left)
 	return left, err
 }

@@ -9,8 +9,8 @@ State: mended. Harm: wrong answer. Mechanism: rejoins.
 
 **Cause.** `listsAll` asked whether a row of `tidemark.reigns` said "incomplete". A node that had not begun to save had no such row, and nor had a new disk.
 
-**Fix.** A node's list is whole only once it has opened the present reign, has finished every save, and etcd knows of no lease that its disk does not.
+**Fix.** A list is whole only if [the node has recorded](../a-report-is-whole-by-its-records.md) every reign that the report is about.
 
-**Cost.** `lost-writes` now also names a node that has not opened yet, even if that has nothing to list.
+**Cost.** `lost-writes` now also names a node whose agent has not acted on the failover yet, even if that has nothing to list.
 
 **Test.** `TestStartingAgainCallsNoListWholeThatANodeHasNotSaved`, which failed without the fix.

@@ -135,6 +135,7 @@ func TestThePrimaryIsLostBeforeTheOldOneHasRejoined(t *testing.T) {
 func TestThePrimaryIsLostInTheMiddleOfARejoin(t *testing.T) {
 	o := withNotes(t, 2)
 	ctx := t.Context()
+	o.subscribeNotes(1)
 	o.loseEast()
 	pgtest.Must(t, o.Start(ctx, "etcd:east", "coordinator:east", "east-n0", "server:east-n1"))
 	o.expectError("(unfinished)", "rejoin --yes --deadline 1s")
@@ -154,6 +155,7 @@ func TestThePrimaryIsLostInTheMiddleOfARejoin(t *testing.T) {
 			t.Fatalf("node %d has %d rows, and the sync point has one", node, rows)
 		}
 	}
+	o.expectDisabled(1)
 	undone := filepath.Join(t.TempDir(), "undone.jsonl")
 	o.expectError("incomplete for n1", "lost-writes "+undone)
 	if text, err := os.ReadFile(undone); err != nil || !strings.Contains(string(text), `"note":"east"`) {

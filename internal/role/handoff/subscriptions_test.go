@@ -1,10 +1,13 @@
 package handoff_test
 
 import (
+	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/trial"
 )
 
 // A rejoin judges a subscription by its tables, so the lost rows need not come from a publisher.
@@ -47,4 +50,33 @@ func TestARejoinDisablesTheSubscriptionsWhoseRowsItUndoes(t *testing.T) {
 			t.Errorf("node %d should have %d subscriptions enabled, and all their comments", node, spared)
 		}
 	}
+}
+
+// subscribeNotes gives a node of east a subscription that nothing is published to.
+func (o operator) subscribeNotes(node int) {
+	publisher := pgtest.Start(o.t)
+	publisher.Exec(`CREATE PUBLICATION nothing`)
+	o.admin("east", node, `CREATE SUBSCRIPTION shop CONNECTION '`+publisher.Conninfo("postgres")+`' PUBLICATION nothing WITH (copy_data = false)`)
+}
+
+func (o operator) expectDisabled(node int) {
+	o.t.Helper()
+	if o.ask("east", node, `SELECT count(*) FROM pg_subscription WHERE NOT subenabled`) != 1 {
+		o.t.Fatal("the node has opened without some of its rows, and its subscription goes on")
+	}
+	if out, _ := o.Tidemark(o.t.Context(), "lost-writes", filepath.Join(o.t.TempDir(), "undone")).CombinedOutput(); !strings.Contains(string(out), `subscriptions ["shop"]`) {
+		o.t.Errorf("lost-writes does not name the subscription: %s", out)
+	}
+}
+
+func TestAFailoverToBeforeANodeSteppedDownDisablesItsSubscriptions(t *testing.T) {
+	o := withNotes(t, 1)
+	o.subscribeNotes(0)
+	point := o.head().Number
+	o.awaitArchived(point)
+	o.note("east", 0, "undone")
+	o.switchOver("west")
+	o.awaitPoint("west")
+	o.must(fmt.Sprint("failover --yes --to east --accept-loss --deadline ", trial.Patience, " --point ", point))
+	o.expectDisabled(0)
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/role/promote"
-	"github.com/tidemark-db/tidemark/internal/store"
 )
 
 // describeStep gives the changes in one step of a fork's abandoned history. definitions follows the schema changes.
@@ -94,43 +93,4 @@ func writeAbandoned(ctx context.Context, out *bufio.Writer, node config.Node, si
 		out.WriteString("]}\n")
 	}
 	return lines, err
-}
-
-// Unlisted names the nodes of the primary that cannot show a whole list of what they undid: the history that a fork gave up, and what they
-// committed in a reign which got stuck. A node that has not opened may still have to save either.
-func Unlisted(ctx context.Context, s *store.Store, nodes []config.Node, role fleet.Role, since fleet.Epoch) (names []fleet.NodeName, err error) {
-	for _, node := range nodes {
-		whole, err := listsAll(ctx, s, node, role, since)
-		if err != nil {
-			return nil, err
-		}
-		if !whole {
-			names = append(names, node.Name)
-		}
-	}
-	return names, nil
-}
-
-func listsAll(ctx context.Context, s *store.Store, node config.Node, role fleet.Role, since fleet.Epoch) (whole bool, err error) {
-	conn, _, err := database.ConnectLeader(ctx, node, "lost writes")
-	if err != nil {
-		return false, err
-	}
-	defer database.Close(conn)
-	var before fleet.Epoch // the last reign that this disk has entered before the present one
-	err = conn.QueryRow(ctx, `
-		SELECT coalesce(bool_or(reign = $2) AND NOT bool_or(incomplete OR coalesce(todo IN ('save', 'ask'), false)), false),
-		       coalesce(max(reign) FILTER (WHERE reign < $2), $1 - 1)
-		FROM tidemark.reigns WHERE reign >= $1`, int64(since), int64(role.Reign)).Scan(&whole, &before)
-	if err != nil || !whole {
-		return false, err
-	}
-	if leased, err := s.LeasedBetween(ctx, before, role.Reign, role.Primary, node.Name); err != nil || leased {
-		return false, err // with another disk
-	}
-	if !role.Forked() {
-		return true, nil
-	}
-	extent, err := promote.ExtentOf(ctx, conn, since)
-	return extent.Covers(role.Fork), err
 }

@@ -8,22 +8,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 )
 
-// LackReport names the nodes that cannot show a whole report of an earlier failover, which began the reigns from since to through.
-// A node with a new disk has no record of those reigns. Nor has one that was added later, which is named too.
-func LackReport(ctx context.Context, nodes []config.Node, since, through fleet.Epoch) (names []fleet.NodeName, err error) {
-	for _, node := range nodes {
-		var whole bool
-		if err := askLeader(ctx, node, []any{&whole}, `SELECT coalesce(NOT bool_or(incomplete OR coalesce(todo IN ('save', 'ask'), false)), false)
-			FROM tidemark.reigns WHERE reign BETWEEN $1 AND $2`, int64(since), int64(through)); err != nil {
-			return nil, err
-		}
-		if !whole {
-			names = append(names, node.Name)
-		}
-	}
-	return names, nil
-}
-
 // NewestReport gives the reigns of the last report that some nodes hold, or zeros. Those of one report have the same base.
 func NewestReport(ctx context.Context, nodes []config.Node) (since, through fleet.Epoch, err error) {
 	for _, node := range nodes {

@@ -163,13 +163,12 @@ func Acknowledge(ctx context.Context, env lease.Env, role fleet.Role) error {
 		return err
 	}
 	// The report also has what the node undid in the reigns since the last sync point.
-	var earlier bool
-	err = conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tidemark.reigns WHERE reign >= $1 AND incomplete)`, int64(role.FirstWithoutPoint())).Scan(&earlier)
+	whole, err := listedAll(ctx, conn, role.FirstWithoutPoint(), role.Reign)
 	if err != nil {
 		return err
 	}
 	return env.Store.Report(ctx, role.Reign, store.Following, env.Server.Node,
-		store.Report{Server: env.Server.Name, Recopy: at.recopy, Incomplete: (at.incomplete || earlier) && role.Diverged})
+		store.Report{Server: env.Server.Name, Recopy: at.recopy, Incomplete: !whole && role.Diverged})
 }
 
 // progress is the node's row of tidemark.reigns.

@@ -21,9 +21,6 @@ import (
 // of a rejoin, and is then the standby that it was before. If its log cannot take it back, or it is an old primary that never
 // rejoined, refill is asked to bring it to the new reign's origin. Commits that no report lists go only if role.Discard allows it.
 func Retract(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, refill func(context.Context) error) error {
-	if role.Course == fleet.Back {
-		return nil
-	}
 	err := retract(ctx, env, conn, role, refill)
 	if problem.Has(err, Unreported) {
 		err = problem.New(Unreported, "%w", err).WithDetail("Its tables may be the only record of some writes. To open, it must be restored from the archive.").
@@ -41,6 +38,12 @@ func retract(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role
 	}
 	// The failover's --accept-loss is the consent to undo what can be listed.
 	f := &follower{Env: env, conn: conn, role: role, consent: store.Rejoin{Discard: role.Discard, Revision: 1}, refill: refill}
+	if err := f.recordIdle(ctx, o); err != nil || role.Course == fleet.Back {
+		return err
+	}
+	if err := f.disableSubscriptionsAfterOrigin(ctx); err != nil {
+		return err
+	}
 	var opened bool
 	if err := conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tidemark.reigns WHERE reign = $1 AND pin IS NOT NULL AND NOT resumed)`, int64(o.Reign)).Scan(&opened); err != nil {
 		return err
@@ -107,6 +110,9 @@ func (f *follower) abandonRejoin(ctx context.Context, o lease.Observation) error
 	const doomed = `tidemark.reigns.reign = (SELECT reign FROM tidemark.node) AND todo = 'recopy'`
 	var pending bool
 	if err := f.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tidemark.reigns WHERE `+doomed+`)`).Scan(&pending); err != nil || !pending {
+		return err
+	}
+	if err := f.disableAllSubscriptions(ctx); err != nil {
 		return err
 	}
 	if err := f.refill(ctx); err != nil {

@@ -107,7 +107,10 @@ func (f *follower) save(ctx context.Context, base base, known progress) error {
 		default:
 			next = progress{stage: stageRewind}
 		}
-		return next, s.store(ctx)
+		if err := s.store(ctx); err != nil || next.incomplete {
+			return next, err
+		}
+		return next, recordListed(ctx, tx, f.role.Reign-1)
 	})
 	if err == errUnread {
 		return f.giveUp(ctx, unread)

@@ -48,6 +48,14 @@ func (f *follower) stepDown(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if o.Side == fleet.Primary && first.stage == stageStart { // a switchover has sealed it, and its log has nothing beyond the base
+		err = recordListed(ctx, f.conn, f.role.Reign-1)
+	} else {
+		err = f.recordIdle(ctx, o)
+	}
+	if err != nil {
+		return err
+	}
 	damaged, err := f.damagedAsPrimary(ctx)
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
 )
 
 // A subscription has confirmed to its publisher all that it applied. If a rejoin undoes some of that, the subscription would go on past
@@ -22,24 +23,28 @@ const (
 // disableSubscriptions must precede each stage that takes rows away, and is safe to repeat.
 //
 // The log does not say who made a lost commit, so a subscription is judged by its tables. One with a trigger that fires for it may have
-// written any other. Unless the report has every lost row under its table's present name, all subscriptions are disabled.
+// written any other. Unless the saved history has every lost row under its table's present id, all subscriptions are disabled.
 func (f *follower) disableSubscriptions(ctx context.Context, at progress) error {
+	floor, err := f.undoFloor(ctx)
+	if err != nil {
+		return err
+	}
 	return pgx.BeginFunc(ctx, f.conn, func(tx pgx.Tx) error {
 		if err := tx.SendBatch(ctx, f.term.Statements()).Close(); err != nil {
 			return err
 		}
 		rows, _ := tx.Query(ctx, `
-			WITH lost AS MATERIALIZED (SELECT DISTINCT change->>'schema' AS nspname, change->>'table' AS relname FROM tidemark.lost_writes WHERE reign = $1)
+			WITH lost AS MATERIALIZED (SELECT relid FROM tidemark.tables WHERE id IN (SELECT table_id FROM tidemark.history WHERE u > $1))
 			SELECT format('ALTER SUBSCRIPTION %1$I DISABLE; COMMENT ON SUBSCRIPTION %1$I IS %2$L', subname,
 			              $3 || regexp_replace(coalesce(obj_description(s.oid, 'pg_subscription'), ''), $4, ''))
 			FROM `+ownSubscriptions+`
 			WHERE $2 OR EXISTS (
 			    SELECT FROM pg_subscription_rel
 			    JOIN pg_class c ON c.oid = srrelid OR c.oid IN (SELECT relid FROM pg_partition_tree(srrelid))
-			    JOIN pg_namespace n ON n.oid = relnamespace, lost
-			    WHERE srsubid = s.oid AND ((n.nspname, c.relname) = (lost.nspname, lost.relname)
+			    CROSS JOIN lost
+			    WHERE srsubid = s.oid AND (c.oid = lost.relid
 			                               OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgenabled IN ('A', 'R') AND NOT tgisinternal)))`,
-			int64(f.role.Reign), at.stage != stageRewind || at.incomplete, fmt.Sprintf(disabledNote, f.role.Reign), disabledPattern)
+			int64(floor), at.stage != stageRewind || at.incomplete, fmt.Sprintf(disabledNote, f.role.Reign), disabledPattern)
 		statements, err := pgx.CollectRows(rows, pgx.RowTo[string])
 		for i := 0; err == nil && i < len(statements); i++ {
 			_, err = tx.Exec(ctx, statements[i])
@@ -49,6 +54,33 @@ func (f *follower) disableSubscriptions(ctx context.Context, at progress) error 
 		}
 		return nil
 	})
+}
+
+// disableAllSubscriptions is for a node that is about to be promoted without rows that it once had as the primary.
+func (f *follower) disableAllSubscriptions(ctx context.Context) (err error) {
+	if f.term, err = history.TakeTerm(ctx, f.conn); err != nil {
+		return err
+	}
+	f.Log.Warn("any subscriptions of this node are disabled, since it opens without rows that they may have applied")
+	return f.disableSubscriptions(ctx, progress{stage: stageRecopy})
+}
+
+// disableSubscriptionsAfterOrigin is for a failover to a sync point from before the node last stepped down. No rejoin undoes what
+// it had committed in between, since it stepped down with all of that.
+func (f *follower) disableSubscriptionsAfterOrigin(ctx context.Context) error {
+	if !f.role.Forked() {
+		return nil
+	}
+	led, err := lastLed(ctx, f.conn)
+	if err != nil {
+		return err
+	}
+	var undoes bool
+	if err := f.conn.QueryRow(ctx, `SELECT (SELECT base_u > $2 FROM tidemark.reigns WHERE reign > $1 ORDER BY reign LIMIT 1) IS TRUE AND EXISTS (SELECT FROM `+ownSubscriptions+`)`,
+		int64(led.reign), int64(f.role.Origin().U)).Scan(&undoes); err != nil || !undoes {
+		return err
+	}
+	return f.disableAllSubscriptions(ctx)
 }
 
 // DisabledSubscriptions names, by node, those that the rejoins of a range of reigns have disabled, and that nobody has enabled since.

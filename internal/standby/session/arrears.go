@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -25,7 +26,7 @@ func (s *session) salvageArrears(ctx context.Context, surveyed second.Sources) e
 	if len(s.seconds) > 0 || s.role.Base.Number == 0 {
 		return nil // it has followed since, or has never done anything else
 	}
-	end, err := s.promotedAt(ctx)
+	end, err := s.promotedAt(ctx, surveyed)
 	if err != nil {
 		return err
 	}
@@ -42,15 +43,21 @@ func (s *session) salvageArrears(ctx context.Context, surveyed second.Sources) e
 }
 
 // promotedAt gives the last sync point before this cluster's last promotion, or zero.
-func (s *session) promotedAt(ctx context.Context) (fleet.Marker, error) {
+func (s *session) promotedAt(ctx context.Context, surveyed second.Sources) (fleet.Marker, error) {
 	handoffs, err := s.Store.Handoffs(ctx, lastHandoffs)
 	for _, h := range slices.Backward(handoffs) {
 		if h.To != s.Server.Cluster || h.Point.Number == 0 || h.Course != fleet.Across {
 			continue
 		}
 		if h.Fork != 0 { // the sync points that it gave up can be restored too
-			if found, _ := ledger.NewOlder(s.Config).Markers(ctx, h.Fork-1, 1); len(found) > 0 && found[0].Number < h.Fork {
+			found, err := ledger.Any(s.Store, s.Receiver.keeper.KeptMarkers(s.role), ledger.NewOlder(s.Config)).Markers(ctx, h.Fork-1, 1)
+			if len(found) > 0 && found[0].Number < h.Fork {
 				return found[0], nil
+			}
+			// The spools are released after the salvage, so it must not end at the fork's point merely because somebody was silent.
+			hasLater := func(source second.Source) bool { return source.Received > h.Point.U }
+			if err != nil && !s.role.CatchingUp && s.Config.Archive.URL != "" && slices.ContainsFunc(surveyed.During(h.Epoch), hasLater) {
+				return fleet.Marker{}, s.awaited(fmt.Errorf("the marker of the last one cannot be read: %w", err), "Bring back the servers and the archive. The node keeps trying.")
 			}
 		}
 		return h.Point, nil

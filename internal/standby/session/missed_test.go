@@ -74,3 +74,31 @@ func TestANodeThatCatchesUpFindsTheSyncPointsThatEtcdHasTrimmed(t *testing.T) {
 		return nil
 	}))
 }
+
+func TestASalvageDoesNotEndAtAForksPointBecauseAServerIsSilent(t *testing.T) {
+	ctx := t.Context()
+	point := fleet.Marker{}.Next(1, 100, 1, fleet.Digest{}, time.Now())
+	silent := config.Server{Name: "west-n0", Cluster: "west", Node: "n0", Conninfo: "host=" + t.TempDir()}
+	s := &session{}
+	s.Server, s.Monitor = silent, &Monitor{}
+	s.Config = &config.Config{Deployment: "d", StateDir: t.TempDir(), Clusters: []config.Cluster{{Name: "west", Nodes: []config.Node{{Name: "n0", Servers: []config.Server{silent}}}}}}
+	s.Config.Archive.URL = "file://" + t.TempDir()
+	s.Receiver = &Receiver{keeper: second.NewKeeper(second.Env{Config: s.Config, Cluster: "west", Node: "n0"})}
+	pgtest.Must(t, witness.WithScratch(ctx, func(endpoint string) (err error) {
+		s.Store, err = store.OpenScratch(s.Config, endpoint)
+		pgtest.Must(t, err)
+		defer s.Store.Close()
+		s.role, err = s.Store.Install(ctx, 0, store.Contents{
+			Role:     fleet.Role{Primary: "east", Standby: "west", Epoch: 3, Reign: 3, Identity: fleet.NewIdentity(1, time.Now())},
+			Handoffs: []fleet.Handoff{{Epoch: 1, Kind: fleet.Failover, To: "west", Point: point, Fork: 9, Timeline: []fleet.Entry{{Step: fleet.Done}}}},
+		})
+		pgtest.Must(t, err)
+		if end, err := s.promotedAt(ctx, second.Sources{{Kept: second.Kept{Reign: 1, Starts: 50, Received: 200}}}); !problem.Has(err, archiver.Awaited) {
+			t.Errorf("a spool leads beyond the point, and the salvage would end at sync point %d: %v", end.Number, err)
+		}
+		if end, err := s.promotedAt(ctx, nil); err != nil || end.Number != point.Number {
+			t.Errorf("there is nothing more to salvage, and it gives sync point %d: %v", end.Number, err)
+		}
+		return nil
+	}))
+}
