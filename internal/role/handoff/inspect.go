@@ -145,6 +145,12 @@ func (in *Inspector) Run(ctx context.Context, server config.Server, role fleet.R
 	if _, err := conn.Exec(ctx, `SET client_connection_check_interval = 100; SET synchronous_commit = local`); err != nil {
 		return err
 	}
+	// A trial could hold up the batches that a switchover waits for. But if they stop coming, the primary may have been lost amid it.
+	if role.Phase == fleet.Draining {
+		if err := restUnlessApplyStops(ctx, conn, longestRest, 0); err != nil {
+			return err
+		}
+	}
 	for {
 		began := time.Now()
 		found, err := inspectFully(ctx, conn, role)
