@@ -82,6 +82,29 @@ func (v *View) markersOf(ctx context.Context, c *Catalog, from uint64) ([]fleet.
 	return v.markersOf(ctx, c, next)
 }
 
+// NewestOfEach gives the last marker in each node's own copy of the ledger. With an error it gives those that could be read.
+func (v *View) NewestOfEach(ctx context.Context) (map[fleet.NodeName]fleet.Marker, error) {
+	type answer struct {
+		markers []fleet.Marker
+		err     error
+	}
+	answers, _ := inParallel(ctx, v.Catalogs, func(ctx context.Context, c *Catalog) (a answer, _ error) {
+		if last := c.Span().To.Number; last != 0 {
+			a.markers, a.err = v.markersOf(ctx, c, last)
+		}
+		return a, nil
+	})
+	newest := map[fleet.NodeName]fleet.Marker{}
+	var failure error
+	for i, a := range answers {
+		if a.err == nil && len(a.markers) > 0 {
+			newest[v.Catalogs[i].Node] = a.markers[0]
+		}
+		failure = cmp.Or(failure, a.err)
+	}
+	return newest, failure
+}
+
 // Marker finds one sync point.
 func (v *View) Marker(ctx context.Context, number uint64) (fleet.Marker, error) {
 	markers, err := v.Markers(ctx, number, 1)

@@ -94,7 +94,7 @@ func (o *options) fenceUnheard(ctx context.Context, builder rebuild.Rebuilder, p
 		occasion.Epoch++
 	}
 	return o.fence(ctx, builder.Config, occasion, builder.Without, func() error {
-		again, err := builder.Plan(ctx)
+		again, err := builder.Replan(ctx, plan)
 		if err != nil {
 			return err
 		}

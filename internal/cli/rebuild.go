@@ -49,7 +49,8 @@ records again in a new epoch. The primary stays the primary, and the standby kee
 points jump, because the lost etcd may have published some that no server stored. If etcd has no quorum, a new one is made
 on a member that answers, and the others join it when they return. It is safe to repeat.
 
-The leader of every node must answer, in both clusters. --without gives your word that some are down. Tidemark cannot
+The leader of every node must answer, in both clusters. So must all but one of a node's other servers, since two could be a
+later leader and its replica. --without gives your word that some are down. Tidemark cannot
 check that: if they are only cut off and still have a quorum of the old etcd, they go on taking writes. To promote the
 standby when the primary's region and the witness are both gone, use "tidemark failover --force". Both first run the hook
 "fence" for what they do without, and are refused if that fails or is not configured.
@@ -138,6 +139,13 @@ func describeRebuild(w io.Writer, plan rebuild.Plan) {
 		fmt.Fprintln(w, maxloss.MayBeLost)
 	} else {
 		fmt.Fprintf(w, "By the servers' records %s is the primary, since epoch %d, and the newest sync point is %d.\n", role.Primary, role.Reign, plan.Head.Number)
+	}
+	for _, doubt := range plan.Doubts {
+		fmt.Fprintln(w, doubt)
+	}
+	if len(plan.Unproved) > 0 {
+		fmt.Fprintf(w, "Only your word says that no silent server has replaced these leaders: %s.\n", strings.Join(plan.Unproved, ", "))
+		fmt.Fprintln(w, "IF ONE HAS, ALL THAT IT HAS ACKNOWLEDGED SINCE IS LOST. Check with your failover tool.")
 	}
 	if plan.NoQuorum {
 		fmt.Fprintln(w, "A new etcd will be made on one member. Until the others have joined it, the loss of that member stops writes.")

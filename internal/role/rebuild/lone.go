@@ -2,6 +2,7 @@ package rebuild
 
 import (
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -33,12 +34,16 @@ func (e evidence) requireSecondWord(role fleet.Role, head fleet.Marker, without 
 		}
 		refuse := func(claim string, args ...any) error {
 			return problem.New(problem.Refused, "cannot rebuild on the word of server %q alone", r.Name).WithDetail("No other node confirms "+claim+".", args...).
-				WithHint(`If that is what happened, %s. If not, its records may be forged: stop it, and name it in the rebuild's --without.`, e.howToBelieve(r, without))
+				WithHint(`If that is what happened, %s. If not, its records may be forged: stop it, and name it in the rebuild's --without.`,
+					e.howToRun(without, append([]string{string(r.Name)}, e.believed...)))
 		}
+		rest.archive.newest = maps.Clone(e.archive.newest)
+		delete(rest.archive.newest, r.Node)
+		isHead := func(m fleet.Marker) bool { return m.Number != 0 && m.Hash() == head.Hash() }
 		switch {
 		case saysTheSame(r.role, role) && !rest.confirmsRole(role):
 			return refuse("its role record, by which %s has been the primary since epoch %d, with the nodes %v", role.Primary, role.Reign, role.Nodes)
-		case slices.ContainsFunc(r.markers, func(m fleet.Marker) bool { return m.Hash() == head.Hash() }) && !rest.confirmsHead(role, head, emptied && r.Cluster == role.Standby):
+		case (slices.ContainsFunc(r.markers, isHead) || isHead(e.archive.newest[r.Node])) && !rest.confirmsHead(role, head, emptied && r.Cluster == role.Standby):
 			return refuse("its sync point %d, at %v", head.Number, head.U)
 		case rest.isLeftBehindBy(r):
 			return refuse("its epoch, %d, or its count of sync points, %d", r.highestEpoch(), r.highestNumber())
@@ -47,13 +52,15 @@ func (e evidence) requireSecondWord(role fleet.Role, head fleet.Marker, without 
 	return nil
 }
 
-// howToBelieve gives the whole command, since a forced failover has none of these flags, and leaves out the lost cluster by itself.
-func (e evidence) howToBelieve(r record, without []string) string {
+// howToRun gives the whole command, since a forced failover has none of these flags, and leaves out the lost cluster by itself.
+func (e evidence) howToRun(without, believed []string) string {
 	command := "tidemark rebuild"
 	if len(without) > 0 {
 		command += " --without " + strings.Join(without, ",")
 	}
-	command += " --believe " + strings.Join(append([]string{string(r.Name)}, e.believed...), ",")
+	if len(believed) > 0 {
+		command += " --believe " + strings.Join(believed, ",")
+	}
 	if e.promote != "" {
 		return fmt.Sprintf("run %q, and then the failover again", command)
 	}
@@ -86,7 +93,7 @@ func (e evidence) confirmsRole(role fleet.Role) bool {
 func (e evidence) confirmsHead(role fleet.Role, head fleet.Marker, emptied bool) bool {
 	hash := head.Hash()
 	same := func(m fleet.Marker) bool { return m.Hash() == hash }
-	known := slices.Concat(e.others, []fleet.Marker{role.Base, e.etcd.Head})
+	known := slices.Concat(e.others, []fleet.Marker{role.Base, e.etcd.Head}, slices.Collect(maps.Values(e.archive.newest)))
 	var sent, noted []fleet.Marker
 	for _, c := range e.coordinators {
 		known = append(known, c.overheard...)

@@ -60,6 +60,9 @@ type Rebuilder struct {
 	AcceptClosedNodes bool
 	// Say is told each step as it begins.
 	Say func(format string, args ...any)
+
+	// archive is what a plan has read. The later steps do not wait for the archive again.
+	archive archived
 }
 
 const (
@@ -84,20 +87,39 @@ func (b Rebuilder) Plan(ctx context.Context) (Plan, error) {
 			return Plan{}, problem.New(problem.BadConfig, "cannot find a cluster or a server %q in %s", name, b.Config.Path).WithHint("Correct --without.")
 		}
 	}
+	// The archive comes before the servers, so that it is not ahead of them merely because sync points go on.
+	b.archive = readArchive(ctx, b.Config, spareArchiveTimeout)
+	e, plan, err := b.survey(ctx)
+	if err == nil && b.archive.timedOut && e.serversLag(plan.Role) {
+		b.archive = readArchive(ctx, b.Config, archiveTimeout)
+		_, plan, err = b.survey(ctx)
+	}
+	return plan, err
+}
+
+// Replan is Plan for a caller who has made one, and asks whether it still holds.
+func (b Rebuilder) Replan(ctx context.Context, earlier Plan) (Plan, error) {
+	b.archive = earlier.archive
+	_, plan, err := b.survey(ctx)
+	return plan, err
+}
+
+func (b Rebuilder) survey(ctx context.Context) (evidence, Plan, error) {
 	b.Time.Ask(ctx)
 	e, err := b.gather(ctx, true)
 	if err != nil {
-		return Plan{}, err
+		return e, Plan{}, err
 	}
 	plan, err := e.plan(b.Without)
 	if err == nil && plan.NoQuorum {
 		_, err = b.Store.ChooseFounder(ctx, b.Without, false)
 	}
-	return plan, err
+	return e, plan, err
 }
 
 // Run carries out a plan that the operator has seen.
 func (b Rebuilder) Run(ctx context.Context, shown Plan) (Result, error) {
+	b.archive = shown.archive
 	// A person may have taken long to answer.
 	before, err := b.gather(ctx, !shown.NoQuorum)
 	if err != nil {
@@ -126,9 +148,13 @@ func (b Rebuilder) Run(ctx context.Context, shown Plan) (Result, error) {
 		return Result{}, problem.New(problem.Unreachable, "could not fence every server: %w", err).
 			WithHint("Run this again. The servers that were fenced get no leases until it has finished.")
 	}
-	if len(plan.Unheard) > 0 {
+	unheard := slices.Clone(plan.Unheard)
+	for _, leader := range plan.Unproved {
+		unheard = append(unheard, "a successor of "+leader)
+	}
+	if len(unheard) > 0 {
 		wait := lease.OutlastLapse(role.Lease)
-		b.Say("waiting %v, after which %s cannot resume any lease unaided", wait.Round(time.Second), some(plan.Unheard))
+		b.Say("waiting %v, after which %s cannot resume any lease unaided", wait.Round(time.Second), some(unheard))
 		if err := supervise.Pause(ctx, wait); err != nil {
 			return Result{}, err
 		}
@@ -193,7 +219,7 @@ func (b Rebuilder) Rehearse(ctx context.Context, plan Plan, scratch *store.Store
 	if err := tryFences(ctx, e, plan.Role); err != nil {
 		return err
 	}
-	e.readArchiveIfNeeded(ctx, b.Config, plan.Role)
+	e.archive = plan.archive
 	// Run would commit a prepared batch, to read its digest. Here it counts as still in the spool, from which a failover takes it too.
 	for i := range e.servers {
 		e.servers[i].held = nil
@@ -387,11 +413,12 @@ func (b Rebuilder) settle(ctx context.Context, role fleet.Role) (evidence, error
 	if err := b.readRefusals(ctx, &e); err != nil {
 		return e, err
 	}
-	e.readArchiveIfNeeded(ctx, b.Config, role)
-	var head fleet.Marker
-	if chain := e.ledger(role); len(chain) > 0 {
-		head = chain[len(chain)-1]
+	if e.archive.err == nil && e.serversLag(role) { // a node that does not answer may have archived more since the plan
+		if again := readArchive(ctx, b.Config, archiveTimeout); again.err == nil {
+			e.archive = again
+		}
 	}
+	head := e.head(role)
 	if err := e.requireSecondWord(role, head, b.Without); err != nil { // the markers have been read again
 		return e, err
 	}
@@ -484,9 +511,7 @@ func (b Rebuilder) found(ctx context.Context, parted bool, after time.Time) (*st
 }
 
 func (b Rebuilder) install(ctx context.Context, etcd *store.Store, e evidence, role fleet.Role) (result Result, err error) {
-	if chain := e.ledger(role); len(chain) > 0 {
-		result.Known = chain[len(chain)-1]
-	}
+	result.Known = e.head(role)
 	role.Identity.Forced = role.Identity.Forced || !e.quorum
 	if !role.Identity.Forced && e.etcd.Role.Epoch == 0 {
 		// An earlier run may have made this etcd and stopped. Unless it is marked as forced, it could give no leases.

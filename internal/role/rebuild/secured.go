@@ -2,6 +2,7 @@ package rebuild
 
 import (
 	"context"
+	"encoding/json"
 	"slices"
 	"sync"
 	"time"
@@ -31,6 +32,8 @@ type securing struct {
 	// overheard is the newest sync point that the process has seen in etcd. One agent's word for it shows that etcd has gone back, and
 	// puts nothing into the ledger. See witnessedAfter for that of two.
 	overheard fleet.Marker
+	// follows is the role record as it last heard it.
+	follows fleet.Role
 }
 
 func securingOf(status *wire.ProcessStatus) securing {
@@ -41,7 +44,10 @@ func securingOf(status *wire.ProcessStatus) securing {
 	for _, kept := range status.SecondSpools {
 		stoodIn[fleet.NodeName(kept.Node)] = fleet.Timestamp(kept.MostSecured)
 	}
+	var follows fleet.Role
+	_ = json.Unmarshal(status.Role, &follows) // it has none before it has reached etcd
 	return securing{
+		follows:   follows,
 		stoodIn:   stoodIn,
 		deputies:  status.Deputies,
 		through:   fleet.Timestamp(status.GetMostSecured()),
@@ -74,6 +80,18 @@ func (b Rebuilder) askAgents(ctx context.Context) map[fleet.ServerName]securing 
 	return answers
 }
 
+// processes gives what the agents and the coordinators remember, by their names.
+func (e evidence) processes() map[string]securing {
+	processes := map[string]securing{}
+	for _, c := range e.coordinators {
+		processes[c.name] = c.securing
+	}
+	for name, agent := range e.agents {
+		processes[string(name)] = agent
+	}
+	return processes
+}
+
 // securedAtMost bounds every watermark that an earlier etcd has shown.
 //
 // A watermark was written by one of the standby's coordinators, and an agent or partner of every node had reported at least as much. So the
@@ -102,13 +120,7 @@ func (e evidence) securedAtMost(role fleet.Role, head fleet.Marker) fleet.Timest
 			groups[coordinators] = max(groups[coordinators], bound(c.securing))
 		}
 	}
-	processes := map[string]securing{}
-	for _, c := range e.coordinators {
-		processes[c.name] = c.securing
-	}
-	for name, agent := range e.agents {
-		processes[string(name)] = agent
-	}
+	processes := e.processes()
 	// A node that was added lately has had no part in the watermarks before that.
 	for _, r := range e.servers {
 		if r.Cluster == role.Standby && slices.Contains(role.Nodes, r.Node) && (head.Nodes == len(role.Nodes) || !slices.Contains(role.Added, r.Node)) {
