@@ -230,3 +230,30 @@ func TestASuccessorOpensBesideADismissedRivalThatNobodyCanRead(t *testing.T) {
 	}
 	readers.Wait()
 }
+
+// Patroni rewinds a replica only from a server that libpq takes for writable. Its role is told nothing of an ordinary fence.
+func TestNoFailoverToolTakesAnOldDiskForASourceOfARewind(t *testing.T) {
+	n := startOneNode(t, 0)
+	ctx := t.Context()
+	n.exec(primary, "SET tidemark.internal = on", "CREATE ROLE rewinder LOGIN", "ALTER ROLE rewinder SET tidemark.announce_fence = off")
+	isSource := func(database string) bool {
+		psql := pgtest.Programs(t).Command("psql", "-X", "-c", "SELECT", "-d", n.conninfo(primary)+" user=rewinder target_session_attrs=read-write dbname="+database)
+		said, err := psql.CombinedOutput()
+		if err != nil && !strings.Contains(string(said), "read-only") {
+			t.Fatalf("%v: %s", err, said)
+		}
+		return err == nil
+	}
+	if !isSource("postgres") || !isSource("template1") {
+		t.Fatal("a sound disk is no source")
+	}
+	n.loseLastCommit()
+	pgtest.Must(t, n.Mend(ctx))
+	n.expectRefusal(primary, "old_disk")
+	pgtest.Eventually(t, "the old disk is no source", func() bool { return !isSource("postgres") && !isSource("template1") })
+
+	pgtest.Eventually(t, "west takes over", func() bool {
+		return n.Tidemark(ctx, "failover", "--to", "west", "--yes", "--accept-loss", "--force").Run() == nil
+	})
+	pgtest.Eventually(t, "its replicas may follow it again", func() bool { return isSource("postgres") })
+}

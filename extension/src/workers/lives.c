@@ -206,6 +206,15 @@ tm_admitted(PG_FUNCTION_ARGS)
 	PG_RETURN_BOOL(tm_shared->admitted);
 }
 
+/* Notes whether the agent has refused this server for an old disk.  See tm_report_at_login. */
+PG_FUNCTION_INFO_V1(tm_note_refused_disk);
+Datum
+tm_note_refused_disk(PG_FUNCTION_ARGS)
+{
+	tm_shared->disk_refused = PG_GETARG_BOOL(0);
+	PG_RETURN_VOID();
+}
+
 /* At or above every mark that this life has put into the log. */
 PG_FUNCTION_INFO_V1(tm_newest_mark);
 Datum

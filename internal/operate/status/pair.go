@@ -235,6 +235,9 @@ func (p pair) lacksReplica(s side, stage Stage) Holdup {
 	if stage == StageMark {
 		hint = probe.HintNoReplica + " Until then its shards commit nothing."
 	}
+	if stage == StageMark && s.Status.GetDutyFailure().GetCode() == string(lease.OldDisk) {
+		hint = "This server has an old disk, so a replica may have the only copy of the last commits. Do not rewind it or make it anew: promote it."
+	}
 	return p.holdup(s, stage, string(probe.NoReplica), cause, hint)
 }
 

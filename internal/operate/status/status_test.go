@@ -177,6 +177,16 @@ func TestANodeThatCannotOpenForWantOfAReplicaSaysSo(t *testing.T) {
 	}
 }
 
+func TestNobodyIsToldToRestartTheReplicaOfAnOldDisk(t *testing.T) {
+	s := dense(stall)
+	agent := s.Agents["east-n3"].Status
+	agent.Database.Writable, agent.Database.LacksReplica, agent.DutyFailure = false, true, &wire.Failure{Code: "old_disk"}
+	warnings := Diagnose(s).Warnings
+	if i := slices.IndexFunc(warnings, func(w Warning) bool { return w.Code == "no_replica" }); i < 0 || !strings.Contains(warnings[i].Hint, "promote it") {
+		t.Errorf("the warnings are %+v", warnings)
+	}
+}
+
 func TestAReplicaThatDoesNotFollowIsNamedWhateverElseIsWrong(t *testing.T) {
 	s := dense(stall)
 	node := &s.Config.Clusters[1].Nodes[3]
