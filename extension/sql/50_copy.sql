@@ -24,10 +24,9 @@ CREATE TABLE tidemark.copy_snapshots (
     clock    bigint NOT NULL
 );
 
--- On a primary: the snapshots that its twin has been given for a copy, each by the clock just after it was taken. Such a row is
--- committed after all that its snapshot saw. So a disk that has the row has those commits too, and an older disk lacks the row.
--- The two columns are equal, except in the one row by which the update to 5.0 stands for all earlier snapshots.
-CREATE TABLE tidemark.lent_snapshots (first_clock bigint NOT NULL, last_clock bigint PRIMARY KEY);
+-- On a primary: the snapshots that its twin has been given for a copy. Such a row is committed after all that its snapshot saw.
+-- So a disk that has the row has those commits too, and an older disk lacks the row.
+CREATE TABLE tidemark.lent_snapshots (handle text PRIMARY KEY, clock bigint NOT NULL);
 
 -- The statements that have yet to run.
 CREATE TABLE tidemark.copy_steps (

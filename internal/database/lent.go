@@ -2,8 +2,8 @@ package database
 
 import (
 	"context"
-
-	"github.com/tidemark-db/tidemark/internal/fleet"
+	"crypto/rand"
+	"strings"
 )
 
 // A copy holds the commits that its snapshots saw. If the primary then comes back with an old disk, or a replica that lags is
@@ -13,26 +13,27 @@ import (
 // lentKept bounds that record. A twin asks only for the last snapshot that it has stored.
 const lentKept = 1000
 
-// NoteLent records a snapshot by the clock just after it was taken. It does nothing before the catalog has format 5.
-func NoteLent(ctx context.Context, q Querier, clock fleet.Timestamp) error {
+// recorded begins the handle of each snapshot that is in the record. A catalog of format 4 has none, and a twin may name such a
+// snapshot after the upgrade too.
+const recorded = "lent-"
+
+// NoteLent gives the handle for a snapshot that has just been taken. It is random, since two runs from one disk can read the same
+// clock and give out the same transaction ids.
+func NoteLent(ctx context.Context, q Querier) (handle string, err error) {
 	if updated, err := Updated(ctx, q); err != nil || !updated {
-		return err
+		return rand.Text(), err
 	}
-	_, err := q.Exec(ctx, `
-		WITH older AS (DELETE FROM tidemark.lent_snapshots WHERE last_clock IN (SELECT last_clock FROM tidemark.lent_snapshots ORDER BY 1 DESC OFFSET $2))
-		INSERT INTO tidemark.lent_snapshots VALUES ($1, $1) ON CONFLICT DO NOTHING`, int64(clock), lentKept)
-	return err
+	handle = recorded + rand.Text()
+	_, err = q.Exec(ctx, `
+		WITH older AS (DELETE FROM tidemark.lent_snapshots WHERE handle IN (SELECT handle FROM tidemark.lent_snapshots ORDER BY clock DESC OFFSET $2))
+		INSERT INTO tidemark.lent_snapshots VALUES ($1, tidemark.clock())`, handle, lentKept)
+	return handle, err
 }
 
-// LacksLent reports whether the server's log may lack commits that such a snapshot saw. The clock 0 names no snapshot.
-// Before the catalog has format 5 there is no record to go by, and it gives false.
-func LacksLent(ctx context.Context, q Querier, clock fleet.Timestamp) (lacks bool, err error) {
-	if clock == 0 {
-		return false, nil
+// LacksLent reports whether the server's log may lack commits that a snapshot saw. It gives false for one that was never recorded.
+func LacksLent(ctx context.Context, q Querier, handle string) (lacks bool, err error) {
+	if strings.HasPrefix(handle, recorded) {
+		err = q.QueryRow(ctx, `SELECT NOT EXISTS (SELECT FROM tidemark.lent_snapshots WHERE handle = $1)`, handle).Scan(&lacks)
 	}
-	if updated, err := Updated(ctx, q); err != nil || !updated {
-		return false, err
-	}
-	err = q.QueryRow(ctx, `SELECT NOT EXISTS (SELECT FROM tidemark.lent_snapshots WHERE $1 BETWEEN first_clock AND last_clock)`, int64(clock)).Scan(&lacks)
 	return lacks, err
 }

@@ -111,7 +111,7 @@ func (c *copier) prepareRetry(ctx context.Context, cause error) error {
 		return cause
 	}
 	statements := c.Term.Statements()
-	statements.Queue(`UPDATE tidemark.copy_snapshots SET handle = ''`)
+	statements.Queue(`UPDATE tidemark.copy_snapshots SET handle = rtrim(handle, ` + givenUp + `) || ` + givenUp)
 	table := refused.IndexedTable()
 	if table != "" && !hasClass(e.Code, insufficientResources, systemError) {
 		statements.Queue(`UPDATE tidemark.copy_pieces SET sum = NULL WHERE table_id IN (SELECT id FROM tidemark.tables WHERE relid = to_regclass($1))`, table)

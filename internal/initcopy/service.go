@@ -13,7 +13,6 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
-	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -125,7 +124,7 @@ func (s *Service) Open(request *wire.SeedOpen, stream grpc.ServerStreamingServer
 	}
 	plan := proto.CloneOf(lent.plan)
 	var err error
-	if plan.LacksLastSnapshot, err = s.lacksLent(ctx, fleet.Timestamp(request.LastSnapshot)); err != nil {
+	if plan.LacksLastSnapshot, err = s.lacksLent(ctx, request.LastSnapshot); err != nil {
 		return err
 	}
 	encoded, err := proto.Marshal(plan)
@@ -135,13 +134,13 @@ func (s *Service) Open(request *wire.SeedOpen, stream grpc.ServerStreamingServer
 	return newPacker(stream.Send).pack(encoded)
 }
 
-func (s *Service) lacksLent(ctx context.Context, clock fleet.Timestamp) (bool, error) {
+func (s *Service) lacksLent(ctx context.Context, handle string) (bool, error) {
 	conn, err := database.Connect(ctx, s.server, "copy guard")
 	if err != nil {
 		return false, err
 	}
 	defer database.Close(conn)
-	return database.LacksLent(ctx, conn, clock)
+	return database.LacksLent(ctx, conn, handle)
 }
 
 // Read implements wire.SeedServer.

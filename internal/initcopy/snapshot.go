@@ -3,7 +3,6 @@ package initcopy
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"io"
 	"slices"
@@ -13,7 +12,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
-	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/schema"
@@ -53,7 +51,7 @@ func takeSnapshot(ctx context.Context, server config.Server, folder string, shie
 		return nil, err
 	}
 	defer database.Close(guard)
-	s := &snapshot{spoilers: spoilers, plan: &wire.CopyPlan{Handle: rand.Text(), DigestsBytes: true}}
+	s := &snapshot{spoilers: spoilers, plan: &wire.CopyPlan{DigestsBytes: true}}
 	slot, err := database.EnsureSlot(ctx, guard)
 	if err != nil {
 		return nil, fmt.Errorf("could not create the replication slot: %w", err)
@@ -141,7 +139,7 @@ func takeSnapshot(ctx context.Context, server config.Server, folder string, shie
 	if err := guard.QueryRow(ctx, `SELECT tidemark.clock(), `+database.MajorSQL+`, `+database.LocaleSQL).Scan(&s.plan.Clock, &s.plan.Major, &s.plan.Locale); err != nil {
 		return nil, err
 	}
-	if err := database.NoteLent(ctx, guard, fleet.Timestamp(s.plan.Clock)); err != nil {
+	if s.plan.Handle, err = database.NoteLent(ctx, guard); err != nil {
 		return nil, err
 	}
 	// Else a promoted replica could lack commits that the snapshot saw, and give out their transaction ids again.

@@ -33,7 +33,7 @@ type state struct {
 	slot         uint64
 	fingerprint  []byte
 	handle       string // of the newest snapshot; empty once a step has been refused under it
-	lastSnapshot int64  // the clock of that snapshot
+	lastSnapshot string // that handle, refused or not
 	unfinished   int    // pieces
 	wanted       bool   // an operator has asked for a new copy
 }
@@ -41,13 +41,17 @@ type state struct {
 // unfinishedCopy reports whether a copy or a restore has begun to replace the tables, and has not ended.
 func (s state) unfinishedCopy() bool { return s.stage == stageSchema || s.stage == stageRows }
 
-// lastSnapshot selects the clock of the copy's newest snapshot, or 0. See database.LacksLent.
-const lastSnapshot = `coalesce((SELECT clock FROM tidemark.copy_snapshots ORDER BY number DESC LIMIT 1), 0)`
+// givenUp follows the handle of a snapshot under which a step has been refused.
+const givenUp = `'!'`
+
+// lastSnapshot selects the handle of the copy's newest snapshot, if it has one. See database.LacksLent.
+const lastSnapshot = `coalesce((SELECT rtrim(handle, ` + givenUp + `) FROM tidemark.copy_snapshots ORDER BY number DESC LIMIT 1), '')`
 
 func readState(ctx context.Context, q database.Querier) (s state, err error) {
 	err = q.QueryRow(ctx, `
 		SELECT stage, reign, coalesce(slot_lsn - '0/0', 0)::bigint, fingerprint,
-		       coalesce((SELECT handle FROM tidemark.copy_snapshots ORDER BY number DESC LIMIT 1), ''), `+lastSnapshot+`,
+		       coalesce((SELECT CASE WHEN right(handle, 1) <> `+givenUp+` THEN handle END FROM tidemark.copy_snapshots ORDER BY number DESC LIMIT 1), ''),
+		       `+lastSnapshot+`,
 		       (SELECT count(*) FROM tidemark.copy_pieces WHERE sum IS NULL),
 		       (wanted_in = (SELECT reign FROM tidemark.node)) IS TRUE
 		FROM tidemark.copy`).Scan(&s.stage, &s.reign, &s.slot, &s.fingerprint, &s.handle, &s.lastSnapshot, &s.unfinished, &s.wanted)

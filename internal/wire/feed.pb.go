@@ -435,8 +435,8 @@ type Overlap struct {
 	ReadyAt int64 `protobuf:"varint,1,opt,name=ready_at,json=readyAt,proto3" json:"ready_at,omitempty"`
 	// The first is the one that the schema was copied under.
 	Snapshots []*CopySnapshot `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
-	// The CopyPlan.clock of the last snapshot, by which the primary knows whether that was taken from its own log. It filters nothing.
-	LastSnapshot  int64 `protobuf:"varint,3,opt,name=last_snapshot,json=lastSnapshot,proto3" json:"last_snapshot,omitempty"`
+	// The handle of the last snapshot, by which the primary knows whether that was taken from its own log. It filters nothing.
+	LastSnapshot  string `protobuf:"bytes,3,opt,name=last_snapshot,json=lastSnapshot,proto3" json:"last_snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -485,11 +485,11 @@ func (x *Overlap) GetSnapshots() []*CopySnapshot {
 	return nil
 }
 
-func (x *Overlap) GetLastSnapshot() int64 {
+func (x *Overlap) GetLastSnapshot() string {
 	if x != nil {
 		return x.LastSnapshot
 	}
-	return 0
+	return ""
 }
 
 type CopySnapshot struct {
@@ -1278,7 +1278,7 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"\aOverlap\x12\x19\n" +
 	"\bready_at\x18\x01 \x01(\x03R\areadyAt\x127\n" +
 	"\tsnapshots\x18\x02 \x03(\v2\x19.tidemark.v1.CopySnapshotR\tsnapshots\x12#\n" +
-	"\rlast_snapshot\x18\x03 \x01(\x03R\flastSnapshot\"B\n" +
+	"\rlast_snapshot\x18\x03 \x01(\tR\flastSnapshot\"B\n" +
 	"\fCopySnapshot\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x16\n" +
 	"\x06tables\x18\x02 \x03(\x03R\x06tables\"\x81\x04\n" +

@@ -26,8 +26,8 @@ type SeedOpen struct {
 	Twin  *Twin                  `protobuf:"bytes,1,opt,name=twin,proto3" json:"twin,omitempty"`
 	// The handle of the snapshot that the caller would like to go on with, if any.
 	Handle string `protobuf:"bytes,2,opt,name=handle,proto3" json:"handle,omitempty"`
-	// The CopyPlan.clock of the last snapshot that the caller has stored rows of, or 0.
-	LastSnapshot  int64 `protobuf:"varint,3,opt,name=last_snapshot,json=lastSnapshot,proto3" json:"last_snapshot,omitempty"`
+	// The handle of the last snapshot that the caller has stored rows of, if any. It need not want to go on with that one.
+	LastSnapshot  string `protobuf:"bytes,3,opt,name=last_snapshot,json=lastSnapshot,proto3" json:"last_snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -76,11 +76,11 @@ func (x *SeedOpen) GetHandle() string {
 	return ""
 }
 
-func (x *SeedOpen) GetLastSnapshot() int64 {
+func (x *SeedOpen) GetLastSnapshot() string {
 	if x != nil {
 		return x.LastSnapshot
 	}
-	return 0
+	return ""
 }
 
 type SeedRead struct {
@@ -924,7 +924,7 @@ const file_internal_wire_seed_proto_rawDesc = "" +
 	"\bSeedOpen\x12%\n" +
 	"\x04twin\x18\x01 \x01(\v2\x11.tidemark.v1.TwinR\x04twin\x12\x16\n" +
 	"\x06handle\x18\x02 \x01(\tR\x06handle\x12#\n" +
-	"\rlast_snapshot\x18\x03 \x01(\x03R\flastSnapshot\"y\n" +
+	"\rlast_snapshot\x18\x03 \x01(\tR\flastSnapshot\"y\n" +
 	"\bSeedRead\x12%\n" +
 	"\x04twin\x18\x01 \x01(\v2\x11.tidemark.v1.TwinR\x04twin\x12\x16\n" +
 	"\x06handle\x18\x02 \x01(\tR\x06handle\x12.\n" +

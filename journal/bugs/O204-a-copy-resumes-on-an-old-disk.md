@@ -15,9 +15,12 @@ an operator has accepted, does the same to any copy. So refusing a joining node'
 | Store the server's life and its position in the log, and ask `tidemark.lives` | Needs no new table, but a machine that is reverted with its memory keeps its life, and its log grows again. |
 | **The primary commits a row for each snapshot, and the twin names its last one** | Chosen. A disk that has the row has all that the snapshot saw. |
 
-The others were only reasoned about. The twin already stored each snapshot's clock, so only the primary needed a table, `tidemark.lent_snapshots`. Each new snapshot is checked against the last, so the last stands for all.
+The others were only reasoned about. The twin already stored each snapshot's random handle, so only the primary needed a table, `tidemark.lent_snapshots`. Each new snapshot is checked against the last, so the last stands for all.
 If the primary lacks it, an unfinished copy starts from nothing, and the stream after a finished one stops as `forked`.
 
-**What it cost.** One commit for each snapshot, and one query when a stream starts within a copy's overlap. It needs format 5. The update gives one row to all earlier snapshots, since a twin that named one would otherwise stop for no reason.
+**A wrong guess.** The first fix named a snapshot by its clock, because a node's clock never gives a reading twice. Its test passed six times, and then failed in the first whole run. A server that starts goes on from its disk's ceiling,
+which lies ahead of the time. So two runs from one disk can read the very same clock, and the new snapshot passed for the lost one.
+
+**What it cost.** One commit for each snapshot, and one query when a stream starts within a copy's overlap. It needs format 5. A handle says by its form whether it was recorded, since a twin that named an earlier one would otherwise stop for no reason.
 
 The tests are `TestTheCopyStartsAgainIfThePrimaryReturnsWithADiskFromBeforeItsSnapshot` and `TestAStreamDoesNotGoOnFromACopyWhoseSnapshotThePrimaryLacks`.
