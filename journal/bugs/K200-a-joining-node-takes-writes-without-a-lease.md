@@ -21,4 +21,4 @@ The others were only reasoned about. The rule is one test in `tm_fence_verdict`,
 A commit pays one more comparison.
 
 The test is `TestANodeThatTwoSwitchoversOvertookTakesNoWritesAndIsCopiedAgain`. Its predecessor demanded the write that is now refused. The other tests of a joining node still make it write, by clearing its flag for a moment,
-since a join that 0.4.0 began can have such commits.
+since a join that 0.4.0 began can have such commits. Two tests of the way back disarm a new member by hand so that it writes without a lease. They failed in the first whole run, and now clear that flag too.

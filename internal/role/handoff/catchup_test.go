@@ -200,12 +200,12 @@ func TestANodeThatIsAddedTakesNoWritesBeforeItsFirstLease(t *testing.T) {
 	o.awaitWrite("east", 1, "CREATE TABLE IF NOT EXISTS public.late ()")
 }
 
-// addNodeThatGetsNoLease gives a node that takes writes all the same, as one does on a disk from before init armed its fence.
+// addNodeThatGetsNoLease gives a node that takes writes all the same, as one that an earlier release added could before its fence was armed.
 func (o operator) addNodeThatGetsNoLease() {
 	t := o.t
 	ctx := t.Context()
 	o.addNodeWithoutItsAgent()
-	pgtest.Must(t, trial.Exec(ctx, o.Leaders("east")[1].AdminConninfo, "SET tidemark.internal = on", "UPDATE tidemark.node SET armed = false"))
+	pgtest.Must(t, trial.Exec(ctx, o.Leaders("east")[1].AdminConninfo, "SET tidemark.internal = on", "UPDATE tidemark.node SET armed = false, joining = false"))
 	pgtest.Must(t, trial.Exec(ctx, o.Leaders("east")[1].Conninfo, "CREATE TABLE public.late AS SELECT 'on the new node' AS note"))
 	if epoch := o.ask("east", 1, "SELECT tidemark.current_epoch()"); epoch != 0 {
 		t.Fatalf("the node has had a lease in epoch %d", epoch)
