@@ -12,7 +12,7 @@ The base for the seeds was drawn once, as 00dab5ef5844ce79, and all runs had it.
 | 6196fa8f, with only those mends | 2,816 passed | 35 minutes, the first 20 beside such work |
 | d3cd14a8, with the next mends | It had not ended when this was written | |
 
-The 60 new marked tests and the other new tests cost about 100 of the run's 810 minutes of CPU. N58's marked test could not tell in the first run, and showed its bug in the second.
+The 60 new marked tests and the other new tests cost about 100 of the run's 810 minutes of CPU. They have no measured cost yet, so they start slowly: run `go run ./test/runner -update`. N58's marked test could not tell in any run, and whether it could on c840de6a was not checked.
 
 ## The independent tests
 
